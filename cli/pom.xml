@@ -1,0 +1,70 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.isoproof</groupId>
+    <artifactId>isoproof-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>isoproof-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-report</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-reference</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-mongodb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-postgresql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-mariadb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-external</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
