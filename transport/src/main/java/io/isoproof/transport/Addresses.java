@@ -1,0 +1,23 @@
+package io.isoproof.transport;
+
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.net.URI;
+
+/** Converts between socket addresses and their {@code host:port} notation. */
+public final class Addresses {
+  private Addresses() {}
+
+  /** Parses and resolves {@code host:port} or {@code [IPv6]:port}. */
+  public static InetSocketAddress parse(String hostAndPort) {
+    URI uri = URI.create("tcp://" + hostAndPort.strip());
+    if (uri.getHost() == null || uri.getPort() < 0) {
+      throw new IllegalArgumentException("Address '" + hostAndPort + "' is not in host:port form");
+    }
+    return new InetSocketAddress(uri.getHost(), uri.getPort());
+  }
+
+  public static String format(InetSocketAddress address) {
+    return NetUtil.toSocketAddressString(address);
+  }
+}

@@ -1,0 +1,53 @@
+package io.isoproof.transport;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JavaType;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Encodes a request as {@code {"SimpleClassName": {...}}}. Only the registered types are ever
+ * instantiated. Immutable after construction.
+ */
+final class MessageCodec {
+  private final Map<String, Class<?>> requestTypesByName = new HashMap<>();
+
+  MessageCodec(List<Class<?>> requestTypes) {
+    requestTypes.forEach(this::registerType);
+  }
+
+  private void registerType(Class<?> type) {
+    if (type.isSealed()) {
+      List.of(type.getPermittedSubclasses()).forEach(this::registerType);
+      return;
+    }
+    Class<?> previous = requestTypesByName.put(type.getSimpleName(), type);
+    if (previous != null && previous != type) {
+      throw new IllegalArgumentException(type + " has the same simple name as " + previous);
+    }
+  }
+
+  static byte[] encodeRequest(Request<?> request) throws IOException {
+    return Json.MAPPER.writeValueAsBytes(Map.of(request.getClass().getSimpleName(), request));
+  }
+
+  Request<?> decodeRequest(byte[] json) throws IOException {
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      parser.nextToken();
+      String typeName = parser.nextFieldName();
+      Class<?> type = requestTypesByName.get(typeName);
+      parser.nextToken();
+      if (type != null && parser.readValueAs(type) instanceof Request<?> request) {
+        return request;
+      }
+      throw new IOException("Request type " + typeName + " is not served by this endpoint");
+    }
+  }
+
+  static <R> R decodeReply(Request<R> request, byte[] json) throws IOException {
+    JavaType requestType = Json.MAPPER.constructType(request.getClass());
+    return Json.MAPPER.readValue(json, requestType.findTypeParameters(Request.class)[0]);
+  }
+}
