@@ -1,0 +1,101 @@
+package io.isoproof.history;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A history as numbered blocks of paired transactions, in approximate completion order.
+ *
+ * <p>A transaction's rank is its block's base plus its row. The transactions of one process have
+ * ranks in the order in which that process ran them. Any thread may read any block, in any order
+ * and repeatedly; a block's contents never change. I/O errors are {@link
+ * java.io.UncheckedIOException}s.
+ */
+public interface HistorySource extends AutoCloseable {
+  /** Returns the number of blocks, which only {@link #refresh} increases. */
+  int getBlockCount();
+
+  /** Returns the rank of a block's first row. {@code blockIndex} may equal the block count. */
+  long getBlockBase(int blockIndex);
+
+  /** Decodes a block into {@code target}. The wall-time columns are left unspecified. */
+  void readBlock(int blockIndex, TransactionBlock target);
+
+  /** Decodes a block into {@code target}, including the wall-time columns. */
+  default void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
+    readBlock(blockIndex, target);
+  }
+
+  /** Returns a block's transactions with every recorded field. The list may create them lazily. */
+  List<RecordedTransaction> readTransactions(int blockIndex);
+
+  /** Returns the evidence for two ranks if {@code latestEnd(earlier) < earliestStart(later)}. */
+  Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank);
+
+  /**
+   * Returns the missing ranges. Reading a block can reveal corruption, so the list is final only
+   * after the source is complete and every block has been read. Rows that are lost in that way
+   * appear as failed transactions without micro-operations.
+   */
+  List<Gap> getGaps();
+
+  /** Returns the number of transactions in all blocks. */
+  default long getTransactionCount() {
+    return getBlockBase(getBlockCount());
+  }
+
+  /** Returns the index of the block that holds {@code rank}. */
+  default int findBlockIndex(long rank) {
+    int low = 0;
+    int high = getBlockCount() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (getBlockBase(middle) <= rank) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns one transaction with every recorded field. This may decode a whole block. */
+  default RecordedTransaction getTransaction(long rank) {
+    int blockIndex = findBlockIndex(rank);
+    return readTransactions(blockIndex).get(Math.toIntExact(rank - getBlockBase(blockIndex)));
+  }
+
+  /** Returns a key as the original history wrote it. */
+  default String formatKey(long key) {
+    return Long.toString(key);
+  }
+
+  /** Returns a list element as the original history wrote it. */
+  default String formatElement(long element) {
+    return Long.toString(element);
+  }
+
+  /** Returns the control records, ordered by stream and then by sequence. */
+  default List<ControlRecord> getControlRecords() {
+    return List.of();
+  }
+
+  /** Returns a subset of the clock measurements, spread over the run and ordered by wall time. */
+  default List<ClockMeasurement> getClockMeasurements() {
+    return List.of();
+  }
+
+  /** Returns false while {@link #refresh} may still add blocks. */
+  default boolean isComplete() {
+    return true;
+  }
+
+  /**
+   * Adds the blocks that a live run has completed since the last call, without waiting for more.
+   * One thread calls this; others may read blocks meanwhile.
+   */
+  default void refresh() {}
+
+  @Override
+  default void close() {}
+}

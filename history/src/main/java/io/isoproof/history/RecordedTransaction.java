@@ -1,0 +1,36 @@
+package io.isoproof.history;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An invocation paired with its completion, with every recorded field.
+ *
+ * @param id an identifier that does not depend on rank: {@code STREAM:INVOCATION} in a run, and the
+ *     operation index in a Jepsen file
+ * @param process the logical process, which runs one transaction at a time
+ * @param sweep whether this is a read-only transaction of the final sweep
+ * @param node the database node that the client contacted
+ */
+public record RecordedTransaction(
+    String id,
+    long process,
+    Outcome outcome,
+    boolean sweep,
+    List<MicroOperation> microOperations,
+    Timing timing,
+    @Nullable String node,
+    @Nullable String error,
+    @Nullable String databaseTransactionId) {
+
+  /** Returns a transaction outside the sweep that has none of the optional fields. */
+  public static RecordedTransaction of(
+      String id,
+      long process,
+      Outcome outcome,
+      List<MicroOperation> microOperations,
+      Timing timing) {
+    return new RecordedTransaction(
+        id, process, outcome, false, microOperations, timing, null, null, null);
+  }
+}
