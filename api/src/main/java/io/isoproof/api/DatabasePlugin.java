@@ -1,0 +1,43 @@
+package io.isoproof.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Connects Isoproof to one kind of database. Implementations are stateless, and are listed in
+ * {@code META-INF/services/io.isoproof.api.DatabasePlugin}.
+ */
+public interface DatabasePlugin {
+  /** Returns the name that selects this plugin in a test file. */
+  String getName();
+
+  /** Returns the options that a test file may set. Any other option is rejected. */
+  default List<PluginOption> getOptions() {
+    return List.of();
+  }
+
+  /** Returns the consistency model to check when the test file names none. */
+  default String getDefaultConsistencyModel(Map<String, String> options) {
+    return "snapshot-isolation";
+  }
+
+  /** Returns how many consecutive ports a node uses, starting at {@link Node#port()}. */
+  default int getPortCount() {
+    return 1;
+  }
+
+  /**
+   * Returns one process's handle on the cluster. The nodes may be down, so this must not connect.
+   *
+   * @throws IllegalArgumentException if the options or the node count are invalid
+   */
+  Database openDatabase(Cluster cluster);
+
+  /**
+   * Returns the launcher that agents use, or empty if the plugin only attaches to running nodes.
+   */
+  default Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    return Optional.empty();
+  }
+}

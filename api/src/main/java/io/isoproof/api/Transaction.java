@@ -1,0 +1,64 @@
+package io.isoproof.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction to run, and what the client learns while it runs. Owned by the worker's thread. The
+ * final sweep uses read-only transactions of up to 1,000 distinct keys, which a client may answer
+ * with one query.
+ */
+public final class Transaction {
+  private final List<MicroOperation> operations;
+  private Node node;
+  private boolean commitSent;
+  private @Nullable String databaseTransactionId;
+
+  public Transaction(List<? extends MicroOperation> operations, Node node) {
+    this.operations = List.copyOf(operations);
+    this.node = node;
+  }
+
+  public List<MicroOperation> getOperations() {
+    return operations;
+  }
+
+  public boolean isReadOnly() {
+    for (MicroOperation operation : operations) {
+      if (operation instanceof MicroOperation.Append) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the node that the history names as contacted. Initially the worker's assigned node. */
+  public Node getNode() {
+    return node;
+  }
+
+  /** Records that the client routed this transaction to {@code node}. */
+  public void setNode(Node node) {
+    this.node = node;
+  }
+
+  /** Records that the commit may reach the database. Call it before sending the commit. */
+  public void markCommitSent() {
+    commitSent = true;
+  }
+
+  public boolean isCommitSent() {
+    return commitSent;
+  }
+
+  /**
+   * Records the database's own ID for this transaction. It appears in proofs and costs disk space.
+   */
+  public void setDatabaseTransactionId(String id) {
+    databaseTransactionId = id;
+  }
+
+  public @Nullable String getDatabaseTransactionId() {
+    return databaseTransactionId;
+  }
+}

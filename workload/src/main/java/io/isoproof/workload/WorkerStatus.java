@@ -1,0 +1,36 @@
+package io.isoproof.workload;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A line on a worker process's standard output, printed each second and when a task ends. Counts
+ * are totals for this incarnation. Histograms cover the time since the previous line, in
+ * microseconds, as {@link Histograms} encodes them.
+ *
+ * @param invocationTotal the highest run-wide total of recorded invocations that the process saw
+ * @param recordedCount this stream's transactions whose completion a majority has acknowledged
+ * @param lastError the latest error of the plugin since the previous line
+ */
+public record WorkerStatus(
+    int streamId,
+    Phase phase,
+    List<Long> completedTaskIds,
+    long okCount,
+    long failCount,
+    long indeterminateCount,
+    long recordedCount,
+    long sweptKeyCount,
+    long invocationTotal,
+    String transactionLatencies,
+    String recordingLatencies,
+    @Nullable String lastError) {
+  /** What the process is doing. */
+  public enum Phase {
+    /** No task runs, and every completion is recorded. */
+    IDLE,
+    RUNNING,
+    PROBING,
+    SWEEPING
+  }
+}
