@@ -1,0 +1,130 @@
+package io.isoproof.proof;
+
+import static io.isoproof.proof.OrderScope.NONE;
+import static io.isoproof.proof.OrderScope.PROCESS;
+import static io.isoproof.proof.OrderScope.REALTIME;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of anomalies. Names and meanings are those of Elle (Kingsbury and Alvaro, VLDB 2020),
+ * which follows Adya's "Weak Consistency"; {@code garbage-read} and {@code lost-write} are
+ * additions. {@link #toString} returns the external name.
+ */
+public enum AnomalyType {
+  GARBAGE_READ("garbage-read", "A read returned an element that no transaction appended."),
+  DUPLICATE_ELEMENTS("duplicate-elements", "A read returned the same element twice."),
+  LOST_WRITE("lost-write", "A committed append is missing from the final state of the database."),
+  G1A("G1a", "A read returned an element that a failed transaction appended."),
+  G1B("G1b", "A read saw only part of another transaction's appends to a key."),
+  DIRTY_UPDATE("dirty-update", "A committed append was applied on top of a failed one."),
+  FUTURE_READ("future-read", "A transaction read an element before appending it."),
+  INCOMPATIBLE_ORDER(
+      "incompatible-order", "No single order of a key's appends explains its reads."),
+  INTERNAL("internal", "A read contradicts an earlier operation of its own transaction."),
+  LOST_UPDATE(
+      "lost-update", "Two transactions read the same version of a key, and both appended to it."),
+
+  G0("G0", CycleClass.G0, NONE),
+  G1C("G1c", CycleClass.G1C, NONE),
+  G_SINGLE_ITEM("G-single-item", CycleClass.G_SINGLE, NONE),
+  G_NONADJACENT_ITEM("G-nonadjacent-item", CycleClass.G_NONADJACENT, NONE),
+  G2_ITEM("G2-item", CycleClass.G2, NONE),
+
+  G0_PROCESS("G0-process", CycleClass.G0, PROCESS),
+  G1C_PROCESS("G1c-process", CycleClass.G1C, PROCESS),
+  G_SINGLE_ITEM_PROCESS("G-single-item-process", CycleClass.G_SINGLE, PROCESS),
+  G_NONADJACENT_ITEM_PROCESS("G-nonadjacent-item-process", CycleClass.G_NONADJACENT, PROCESS),
+  G2_ITEM_PROCESS("G2-item-process", CycleClass.G2, PROCESS),
+
+  G0_REALTIME("G0-realtime", CycleClass.G0, REALTIME),
+  G1C_REALTIME("G1c-realtime", CycleClass.G1C, REALTIME),
+  G_SINGLE_ITEM_REALTIME("G-single-item-realtime", CycleClass.G_SINGLE, REALTIME),
+  G_NONADJACENT_ITEM_REALTIME("G-nonadjacent-item-realtime", CycleClass.G_NONADJACENT, REALTIME),
+  G2_ITEM_REALTIME("G2-item-realtime", CycleClass.G2, REALTIME);
+
+  private final String externalName;
+  private final String description;
+  private final @Nullable CycleClass cycleClass;
+  private final OrderScope orderScope;
+
+  AnomalyType(String externalName, String description) {
+    this.externalName = externalName;
+    this.description = description;
+    this.cycleClass = null;
+    this.orderScope = NONE;
+  }
+
+  AnomalyType(String externalName, CycleClass cycleClass, OrderScope orderScope) {
+    this.externalName = externalName;
+    this.description = describeCycle(cycleClass, orderScope);
+    this.cycleClass = cycleClass;
+    this.orderScope = orderScope;
+  }
+
+  /** Returns the type whose external name is {@code name}, ignoring case. */
+  public static Optional<AnomalyType> findByName(String name) {
+    return Arrays.stream(values())
+        .filter(type -> type.externalName.equalsIgnoreCase(name))
+        .findFirst();
+  }
+
+  public static AnomalyType ofCycle(CycleClass cycleClass, OrderScope orderScope) {
+    return Arrays.stream(values())
+        .filter(type -> type.cycleClass == cycleClass && type.orderScope == orderScope)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public boolean isCycle() {
+    return cycleClass != null;
+  }
+
+  /** Returns the class of a type for which {@link #isCycle} is true. */
+  public CycleClass getCycleClass() {
+    if (cycleClass == null) {
+      throw new IllegalStateException(externalName + " is not a cycle type");
+    }
+    return cycleClass;
+  }
+
+  public OrderScope getOrderScope() {
+    return orderScope;
+  }
+
+  /** Returns one sentence that defines this type without Adya's terms. */
+  public String getDescription() {
+    return description;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return externalName;
+  }
+
+  private static String describeCycle(CycleClass cycleClass, OrderScope orderScope) {
+    String cycle =
+        switch (cycleClass) {
+          case G0 ->
+              "Write cycle: appends were applied in orders that no order of their transactions explains";
+          case G1C ->
+              "Circular information flow: a transaction saw data from one that must follow it";
+          case G_SINGLE ->
+              "Read skew or stale read: a transaction missed an append of one that must precede it";
+          case G_NONADJACENT ->
+              "Long fork: the snapshots of these transactions fit no single commit order";
+          case G2 ->
+              "Write skew: transactions missed each other's appends, so they have no serial order";
+        };
+    return cycle.concat(
+        switch (orderScope) {
+          case NONE -> ".";
+          case PROCESS -> ", given the order in which each process ran its transactions.";
+          case REALTIME -> ", given which transactions ended before others started.";
+        });
+  }
+}

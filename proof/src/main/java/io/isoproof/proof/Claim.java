@@ -1,0 +1,139 @@
+package io.isoproof.proof;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/**
+ * What a proof asserts about its transactions. Transactions are referenced by rank, and keys and
+ * elements by display name. The key of a direct anomaly is the key of its {@code read}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = Claim.Cycle.class, name = "cycle"),
+  @JsonSubTypes.Type(value = Claim.AbortedRead.class, name = "aborted-read"),
+  @JsonSubTypes.Type(value = Claim.IntermediateRead.class, name = "intermediate-read"),
+  @JsonSubTypes.Type(value = Claim.DirtyUpdate.class, name = "dirty-update"),
+  @JsonSubTypes.Type(value = Claim.Internal.class, name = "internal"),
+  @JsonSubTypes.Type(value = Claim.FutureRead.class, name = "future-read"),
+  @JsonSubTypes.Type(value = Claim.DuplicateElements.class, name = "duplicate-elements"),
+  @JsonSubTypes.Type(value = Claim.IncompatibleOrder.class, name = "incompatible-order"),
+  @JsonSubTypes.Type(value = Claim.ReorderedAppends.class, name = "reordered-appends"),
+  @JsonSubTypes.Type(value = Claim.GarbageRead.class, name = "garbage-read"),
+  @JsonSubTypes.Type(value = Claim.LostWrite.class, name = "lost-write"),
+  @JsonSubTypes.Type(value = Claim.LostUpdate.class, name = "lost-update")
+})
+public sealed interface Claim {
+  /** Returns the type of anomaly that this claim establishes if it holds. */
+  default AnomalyType classifyAnomaly() {
+    return switch (this) {
+      case Cycle cycle -> AnomalyType.ofCycle(cycle.classifyEdges(), cycle.findOrderScope());
+      case AbortedRead _ -> AnomalyType.G1A;
+      case IntermediateRead _ -> AnomalyType.G1B;
+      case DirtyUpdate _ -> AnomalyType.DIRTY_UPDATE;
+      case Internal _ -> AnomalyType.INTERNAL;
+      case FutureRead _ -> AnomalyType.FUTURE_READ;
+      case DuplicateElements _ -> AnomalyType.DUPLICATE_ELEMENTS;
+      case IncompatibleOrder _, ReorderedAppends _ -> AnomalyType.INCOMPATIBLE_ORDER;
+      case GarbageRead _ -> AnomalyType.GARBAGE_READ;
+      case LostWrite _ -> AnomalyType.LOST_WRITE;
+      case LostUpdate _ -> AnomalyType.LOST_UPDATE;
+    };
+  }
+
+  /**
+   * A minimal simple cycle: each edge ends where the next begins, and the last where the first
+   * begins.
+   */
+  record Cycle(List<Edge> edges) implements Claim {
+    public Cycle {
+      edges = List.copyOf(edges);
+    }
+
+    private CycleClass classifyEdges() {
+      for (int index = 0; index < edges.size(); index++) {
+        if (edges.get(index) instanceof Edge.ReadWrite
+            && edges.get((index + 1) % edges.size()) instanceof Edge.ReadWrite) {
+          return CycleClass.G2;
+        }
+      }
+      long readWriteCount = countEdges(Edge.ReadWrite.class);
+      if (readWriteCount > 1) {
+        return CycleClass.G_NONADJACENT;
+      }
+      if (readWriteCount == 1 || countEdges(Edge.SnapshotWriteWrite.class) > 0) {
+        return CycleClass.G_SINGLE;
+      }
+      return countEdges(Edge.WriteRead.class) > 0 ? CycleClass.G1C : CycleClass.G0;
+    }
+
+    private OrderScope findOrderScope() {
+      if (countEdges(Edge.RealtimeOrder.class) > 0) {
+        return OrderScope.REALTIME;
+      }
+      return countEdges(Edge.ProcessOrder.class) > 0 ? OrderScope.PROCESS : OrderScope.NONE;
+    }
+
+    private long countEdges(Class<? extends Edge> kind) {
+      return edges.stream().filter(kind::isInstance).count();
+    }
+  }
+
+  /** G1a: {@code read} contains the {@code element} of the failed {@code writer}. */
+  record AbortedRead(ReadReference read, long writer, String element) implements Claim {}
+
+  /**
+   * G1b: {@code read} contains {@code element} but lacks {@code laterElement}; {@code writer},
+   * which is not the reader, appended both, in this order.
+   */
+  record IntermediateRead(ReadReference read, long writer, String element, String laterElement)
+      implements Claim {}
+
+  /**
+   * In {@code read}, the {@code failedElement} of {@code failedWriter} precedes the {@code element}
+   * of {@code writer}, which did not fail.
+   */
+  record DirtyUpdate(
+      ReadReference read, long failedWriter, String failedElement, long writer, String element)
+      implements Claim {}
+
+  /**
+   * {@code read} differs from its transaction's previous read of the key followed by its appends
+   * since then; or, with no previous read, it does not end with the transaction's earlier appends.
+   */
+  record Internal(ReadReference read) implements Claim {}
+
+  /** {@code read} contains an {@code element} that its own transaction appends afterwards. */
+  record FutureRead(ReadReference read, String element) implements Claim {}
+
+  /** {@code read} contains {@code element} more than once. */
+  record DuplicateElements(ReadReference read, String element) implements Claim {}
+
+  /** Neither of two reads of one key is a prefix of the other. */
+  record IncompatibleOrder(ReadReference read, ReadReference otherRead) implements Claim {}
+
+  /**
+   * {@code writer} appended {@code earlierElement} and then {@code element}, but {@code read}
+   * contains {@code element} without {@code earlierElement} before it.
+   */
+  record ReorderedAppends(ReadReference read, long writer, String earlierElement, String element)
+      implements Claim {}
+
+  /**
+   * {@code read} contains an {@code element} that no transaction of the history appended to the
+   * key.
+   */
+  record GarbageRead(ReadReference read, String element) implements Claim {}
+
+  /**
+   * {@code read}, in the final sweep, lacks the {@code element} of {@code writer}, which committed
+   * before the read started. For an indeterminate writer, its commit witness ended before then.
+   */
+  record LostWrite(ReadReference read, long writer, String element) implements Claim {}
+
+  /**
+   * Two transactions read the same list before their first append to its key, and both append to
+   * it.
+   */
+  record LostUpdate(ReadReference read, ReadReference otherRead) implements Claim {}
+}
