@@ -1,0 +1,53 @@
+package io.isoproof.recorder;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A coordinator's access to the recorders. Thread-safe. Futures complete on the client's network
+ * thread and fail with {@link RecordingException}.
+ */
+public interface ControlClient extends AutoCloseable {
+  /**
+   * The result of {@link #acquireEpoch}.
+   *
+   * @param epoch at least 1, and held by no other coordinator
+   * @param records every recorded control record of earlier epochs, in epoch and append order
+   * @param workerStreamsClosed true if an earlier coordinator began to seal the run
+   */
+  record Takeover(int epoch, List<String> records, boolean workerStreamsClosed) {}
+
+  /** Opens a client without waiting for connections. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static ControlClient open(RecorderGroup group) {
+    throw new UnsupportedOperationException("not implemented");
+  }
+
+  /**
+   * Fences all earlier coordinators on a majority with a new epoch, reads their control streams,
+   * and opens this client's own.
+   */
+  CompletableFuture<Takeover> acquireEpoch(Duration timeout);
+
+  /**
+   * Appends a JSON control record after {@link #acquireEpoch}; completes once a majority has it.
+   * After a timeout the record stays queued, in order, and may still be recorded.
+   */
+  CompletableFuture<Void> appendRecord(String json, Duration timeout);
+
+  /**
+   * Waits for this client's records, closes all streams on a majority, brings a majority up to the
+   * longest copy of each, and stores the seal. A later epoch may append records and seal again.
+   *
+   * @return the number of batches in each stream, by stream ID
+   */
+  CompletableFuture<Map<Integer, Long>> sealRun(Duration timeout);
+
+  /** Returns each recorder's status, by index. Needs no epoch, and does not fail on timeout. */
+  CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout);
+
+  @Override
+  void close();
+}

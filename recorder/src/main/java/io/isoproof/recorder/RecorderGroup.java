@@ -1,0 +1,28 @@
+package io.isoproof.recorder;
+
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recorders of one run. Serializable as JSON.
+ *
+ * @param runId identifies the run; recorders refuse peers, clients and directories of other runs
+ * @param addresses {@code host:port} of each recorder, in the same order in every process
+ * @param credentialsDirectory mutual TLS credentials on the local machine, or null on loopback
+ */
+public record RecorderGroup(
+    String runId, List<String> addresses, @Nullable String credentialsDirectory) {
+  public static final int MAX_RECORDER_COUNT = 15;
+
+  public RecorderGroup {
+    addresses = List.copyOf(addresses);
+    if (addresses.isEmpty() || addresses.size() > MAX_RECORDER_COUNT) {
+      throw new IllegalArgumentException(
+          "expected 1 to " + MAX_RECORDER_COUNT + " recorder addresses, got " + addresses.size());
+    }
+    if (new HashSet<>(addresses).size() != addresses.size()) {
+      throw new IllegalArgumentException("recorder addresses must be distinct: " + addresses);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.isoproof.recorder;
+
+/**
+ * Health, disk use and counts of one recorder. Serializable as JSON.
+ *
+ * @param incarnation increases with each start; 0 until enough peers have answered
+ * @param epoch the highest coordinator epoch that the recorder knows
+ * @param missingBatchCount batches that peers are known to hold and this recorder does not
+ * @param lowSpace true when the run should stop and seal; soon afterwards the recorder accepts only
+ *     control records
+ */
+public record RecorderStatus(
+    int index,
+    State state,
+    long incarnation,
+    int epoch,
+    boolean sealed,
+    int streamCount,
+    long batchCount,
+    long missingBatchCount,
+    long invocationTotal,
+    long usedBytes,
+    long freeBytes,
+    boolean lowSpace) {
+
+  /** Whether the recorder takes part in majorities. */
+  public enum State {
+    /** Did not answer. All counts are 0. */
+    UNREACHABLE,
+    /** Started, and too few peers have answered. The first start of a run needs all of them. */
+    WAITING_FOR_PEERS,
+    CATCHING_UP,
+    ACTIVE,
+    /** A majority of the recorders lost data, so this recorder cannot prove that it caught up. */
+    MAJORITY_LOST
+  }
+
+  public static RecorderStatus createUnreachable(int index) {
+    return new RecorderStatus(index, State.UNREACHABLE, 0, 0, false, 0, 0, 0, 0, 0, 0, false);
+  }
+}

@@ -1,0 +1,56 @@
+package io.isoproof.recorder;
+
+import java.time.Duration;
+
+/**
+ * The only writer of one append-only stream. It sends each batch to every recorder and retries
+ * until a majority has it on disk; it never drops one. Thread-safe.
+ */
+public interface StreamWriter extends AutoCloseable {
+  /** Receives events on the writer's network thread. Methods must not block; they may append. */
+  interface Listener {
+    /**
+     * The batches with a sequence number below {@code batchCount} are recorded.
+     *
+     * @param invocationTotal the highest count of the run's invocations that a recorder reported
+     */
+    void onAcknowledged(long batchCount, long invocationTotal);
+
+    /**
+     * A recorder replied. Called for every reply, before the acknowledgement that it completes. An
+     * idle writer probes each recorder every 100 ms.
+     */
+    default void onRoundTrip(RoundTrip roundTrip) {}
+
+    /** No further batch will be acknowledged. A missing majority is not a failure. */
+    void onFailed(RecordingException exception);
+  }
+
+  /**
+   * Opens a writer without waiting for connections.
+   *
+   * @param streamId at least 0 for a worker process, and never used before in this run
+   */
+  @SuppressWarnings("DoNotCallSuggester")
+  static StreamWriter open(RecorderGroup group, int streamId, StampClock clock, Listener listener) {
+    throw new UnsupportedOperationException("not implemented");
+  }
+
+  /**
+   * Appends an encoded batch without blocking. The caller must not modify {@code batch} afterwards,
+   * and bounds memory by not invoking further operations while batches are unacknowledged.
+   *
+   * @param invocationCount the number of invocations in {@code batch}
+   * @return the batch's sequence number: 0, 1, 2 and so on, in call order
+   */
+  long append(byte[] batch, int invocationCount);
+
+  /** Waits until every batch appended so far is recorded; returns false on timeout or failure. */
+  boolean awaitAcknowledged(Duration timeout) throws InterruptedException;
+
+  WriterStatistics takeStatistics();
+
+  /** Disconnects without waiting for acknowledgements. */
+  @Override
+  void close();
+}
