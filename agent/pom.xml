@@ -26,5 +26,9 @@
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-workload</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,144 @@
+package io.isoproof.agent;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.isoproof.agent.protocol.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An agent's local settings, which docs/deployment.md describes. Programs and commands come only
+ * from here, never from a coordinator.
+ *
+ * @param host the address to advertise, or null for that of the connection to the coordinator
+ * @param databaseOptions values of plugin options of scope LOCAL, by plugin name
+ * @param javaOptions JVM options of the recorder, worker and checker processes
+ * @param nodeUser the user of nodes that refuse to run as root, if the agent is root
+ * @param firstGroupId the first of the otherwise unused group IDs that identify packet senders
+ * @param retainedRunCount how many earlier runs to keep when a run starts, or null to keep all
+ * @param abandonTimeoutSeconds how long a run continues without any coordinator
+ * @param ownerPid for a local run, the process whose exit ends the agent. {@code directory} is then
+ *     the run directory itself.
+ */
+public record AgentConfiguration(
+    String name,
+    List<String> coordinators,
+    String directory,
+    @Nullable String credentials,
+    @Nullable String host,
+    int firstPort,
+    List<Role> roles,
+    List<String> pluginJars,
+    Map<String, Map<String, String>> databaseOptions,
+    Map<Role, List<String>> javaOptions,
+    String nodeUser,
+    int firstGroupId,
+    @Nullable Integer retainedRunCount,
+    int abandonTimeoutSeconds,
+    @Nullable Long ownerPid) {
+  private static final ObjectMapper YAML =
+      YAMLMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .build();
+
+  private static final String DEFAULTS =
+      """
+      coordinators: []
+      directory: isoproof-agent
+      first-port: 7100
+      roles: [node, recorder, worker, checker]
+      plugin-jars: []
+      database-options: {}
+      java-options: {}
+      node-user: nobody
+      first-group-id: 60600
+      abandon-timeout-seconds: 600
+      """;
+
+  public AgentConfiguration {
+    RunDirectory.checkName("name", name);
+    requireRange("first-port", firstPort, 1, 65_000);
+    requireRange("first-group-id", firstGroupId, 1, 2_000_000_000);
+    requireRange("abandon-timeout-seconds", abandonTimeoutSeconds, 1, Integer.MAX_VALUE);
+    if (retainedRunCount != null) {
+      requireRange("retained-run-count", retainedRunCount, 0, Integer.MAX_VALUE);
+    }
+    directory = Path.of(directory).toAbsolutePath().normalize().toString();
+  }
+
+  private static void requireRange(String key, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be between %d and %d, but is %d".formatted(key, minimum, maximum, value));
+    }
+  }
+
+  /**
+   * Returns the defaults, overridden by the YAML {@code file} and then by {@code overrides}, which
+   * has the file's keys. Null values are ignored.
+   */
+  public static AgentConfiguration load(@Nullable Path file, Map<String, ?> overrides)
+      throws IOException {
+    ObjectNode settings = (ObjectNode) YAML.readTree(DEFAULTS);
+    settings.put("name", Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
+    try {
+      if (file != null) {
+        mergeSettings(settings, YAML.readTree(file.toFile()));
+      }
+      mergeSettings(settings, YAML.valueToTree(overrides));
+      return YAML.treeToValue(settings, AgentConfiguration.class);
+    } catch (IOException e) {
+      String source = file == null ? "" : " " + file;
+      throw new IOException("Invalid agent configuration" + source + ": " + describeError(e), e);
+    }
+  }
+
+  private static void mergeSettings(ObjectNode settings, JsonNode overrides) throws IOException {
+    if (!overrides.isObject() && !overrides.isMissingNode()) {
+      throw new IOException("expected 'key: value' lines, but found " + overrides);
+    }
+    for (Map.Entry<String, JsonNode> entry : overrides.properties()) {
+      if (!entry.getValue().isNull()) {
+        settings.set(entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
+  private static @Nullable String describeError(IOException error) {
+    return switch (error) {
+      case UnrecognizedPropertyException e ->
+          "unknown key '" + e.getPropertyName() + "'; the keys are " + e.getKnownPropertyIds();
+      case ValueInstantiationException e ->
+          Objects.requireNonNullElse(e.getCause(), e).getMessage();
+      case JsonProcessingException e -> e.getOriginalMessage();
+      default -> error.getMessage();
+    };
+  }
+
+  void writeFile(Path file) throws IOException {
+    YAML.writeValue(file.toFile(), this);
+  }
+
+  /** Returns the directory of the agent's lock and of its record of the active run. */
+  public Path resolveStateDirectory() {
+    return new RunDirectory(Path.of(directory)).resolveAgentState(name);
+  }
+
+  public RunDirectory resolveRunDirectory(String runId) {
+    RunDirectory.checkName("runId", runId);
+    return new RunDirectory(ownerPid == null ? Path.of(directory, runId) : Path.of(directory));
+  }
+}

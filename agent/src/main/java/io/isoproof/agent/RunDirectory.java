@@ -1,0 +1,32 @@
+package io.isoproof.agent;
+
+import java.nio.file.Path;
+
+/** The layout of one run's files on one machine. */
+public record RunDirectory(Path root) {
+  static final String AGENTS = "agents";
+
+  /** Rejects a {@code value} that is unsafe as a file name. */
+  public static void checkName(String parameter, String value) {
+    if (!value.matches("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}")) {
+      throw new IllegalArgumentException(
+          parameter + " must be 1 to 128 letters, digits, '_', '.' or '-', but is '" + value + "'");
+    }
+  }
+
+  public Path resolveAgentState(String agentName) {
+    return root.resolve(AGENTS, agentName);
+  }
+
+  public Path resolveNode(String name) {
+    return root.resolve("nodes", name);
+  }
+
+  public Path resolveRecorder(String name) {
+    return root.resolve("recorders", name);
+  }
+
+  public Path resolveLog(String processName) {
+    return root.resolve("logs", processName + ".log");
+  }
+}

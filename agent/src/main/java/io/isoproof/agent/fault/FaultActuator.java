@@ -1,0 +1,24 @@
+package io.isoproof.agent.fault;
+
+import java.io.IOException;
+
+/** The side effects of faults. Calls for different fault IDs may be concurrent. */
+public interface FaultActuator {
+  /**
+   * Applies a fault and returns the evidence of its effect.
+   *
+   * @throws IOException if the effect is not confirmed. The fault may be partly applied.
+   */
+  String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException;
+
+  /**
+   * Removes whatever exists of a fault, and returns the evidence. Idempotent, and safe for a fault
+   * that was never applied.
+   *
+   * @throws IOException if the fault may remain
+   */
+  String undoFault(long faultId, Fault fault) throws IOException;
+
+  /** Returns the shell command with which an operator can undo the fault. */
+  String formatUndoCommand(long faultId, Fault fault);
+}

@@ -1,0 +1,229 @@
+package io.isoproof.agent.fault;
+
+import io.isoproof.agent.fault.FaultStatus.State;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of one run's faults on one agent. All I/O and time are injected.
+ *
+ * <p>A fault is applied at most once, only after its intent is durable, and never after a request
+ * to heal it. It is undone on request, when its lease expires, and after a restart. Healing never
+ * depends on a successful log write.
+ *
+ * <p>Thread-safe. The steps of one fault hold that fault's lock, which is taken before this
+ * object's, so a slow fault does not delay the application of another.
+ */
+public final class FaultStateMachine {
+  /** The interval between attempts to undo a stuck fault. */
+  public static final long RETRY_INTERVAL_MILLIS = 5_000;
+
+  private static final class OpenFault {
+    final long faultId;
+    final Fault fault;
+    volatile long deadlineMillis;
+    volatile @Nullable FaultStatus status;
+
+    OpenFault(long faultId, Fault fault, long deadlineMillis) {
+      this.faultId = faultId;
+      this.fault = fault;
+      this.deadlineMillis = deadlineMillis;
+    }
+  }
+
+  private final UndoLog log;
+  private final FaultActuator actuator;
+  private final LongSupplier clockMillis;
+  private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
+  private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
+  private long currentEpoch;
+
+  private FaultStateMachine(UndoLog log, FaultActuator actuator, LongSupplier clockMillis) {
+    this.log = log;
+    this.actuator = actuator;
+    this.clockMillis = clockMillis;
+  }
+
+  /**
+   * Replays {@code log}, and undoes every fault that it leaves open.
+   *
+   * @param clockMillis a monotonic clock
+   */
+  public static FaultStateMachine recover(
+      UndoLog log, FaultActuator actuator, LongSupplier clockMillis) throws IOException {
+    FaultStateMachine machine = new FaultStateMachine(log, actuator, clockMillis);
+    log.readEntries().forEach(machine::replayEntry);
+    machine.healAllFaults("the agent restarted");
+    return machine;
+  }
+
+  private synchronized void replayEntry(UndoLog.Entry entry) {
+    switch (entry) {
+      case UndoLog.Epoch(long epoch) -> currentEpoch = Math.max(currentEpoch, epoch);
+      case UndoLog.Intent(long faultId, Fault fault) ->
+          openFaults.put(faultId, new OpenFault(faultId, fault, clockMillis.getAsLong()));
+      case UndoLog.Resolution(FaultStatus status) -> {
+        openFaults.remove(status.faultId());
+        resolvedFaults.put(status.faultId(), status);
+      }
+    }
+  }
+
+  public synchronized long getEpoch() {
+    return currentEpoch;
+  }
+
+  /**
+   * Rejects all lower epochs from now on.
+   *
+   * @throws StaleEpochException if a higher epoch was accepted
+   * @throws IOException if {@code epoch} is new and could not be made durable
+   */
+  public synchronized void acceptEpoch(long epoch) throws IOException {
+    rejectStaleEpoch(epoch);
+    if (epoch > currentEpoch) {
+      log.appendEntry(new UndoLog.Epoch(epoch));
+      currentEpoch = epoch;
+    }
+  }
+
+  /** Throws {@link StaleEpochException} if an epoch above {@code epoch} was accepted. */
+  public synchronized void rejectStaleEpoch(long epoch) {
+    if (epoch < currentEpoch) {
+      throw new StaleEpochException(epoch, currentEpoch);
+    }
+  }
+
+  /**
+   * Applies a fault for at most {@code leaseMillis}. For a known ID, only returns its status.
+   *
+   * @throws IOException if the intent could not be made durable. Nothing was applied.
+   */
+  public FaultStatus applyFault(long epoch, long faultId, Fault fault, long leaseMillis)
+      throws IOException {
+    OpenFault created = new OpenFault(faultId, fault, clockMillis.getAsLong() + leaseMillis);
+    OpenFault existing;
+    synchronized (created) {
+      synchronized (this) {
+        acceptEpoch(epoch);
+        FaultStatus resolved = resolvedFaults.get(faultId);
+        if (resolved != null) {
+          return resolved;
+        }
+        existing = openFaults.get(faultId);
+        if (existing == null) {
+          log.appendEntry(new UndoLog.Intent(faultId, fault));
+          openFaults.put(faultId, created);
+        }
+      }
+      if (existing == null) {
+        return actuateFault(created, leaseMillis);
+      }
+    }
+    synchronized (existing) {
+      return Objects.requireNonNull(existing.status);
+    }
+  }
+
+  private FaultStatus actuateFault(OpenFault open, long leaseMillis) {
+    try {
+      String evidence = actuator.applyFault(open.faultId, open.fault, leaseMillis);
+      FaultStatus status = new FaultStatus(open.faultId, State.APPLIED, evidence);
+      open.status = status;
+      return status;
+    } catch (IOException e) {
+      return undoFault(open, State.NO_EFFECT, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * Heals a fault. An unknown ID is recorded as healed, so that a delayed request to apply it is
+   * rejected.
+   *
+   * @throws IOException if that record could not be made durable
+   */
+  public FaultStatus healFault(long epoch, long faultId) throws IOException {
+    OpenFault open;
+    synchronized (this) {
+      rejectStaleEpoch(epoch);
+      open = openFaults.get(faultId);
+      if (open == null) {
+        FaultStatus status = resolvedFaults.get(faultId);
+        if (status == null) {
+          status = new FaultStatus(faultId, State.HEALED, "never applied");
+          log.appendEntry(new UndoLog.Resolution(status));
+          resolvedFaults.put(faultId, status);
+        }
+        return status;
+      }
+    }
+    return undoFault(open, State.HEALED, "requested");
+  }
+
+  /** Heals every open fault, the latest first, and returns their statuses. */
+  public List<FaultStatus> healAllFaults(String reason) {
+    return listOpenFaults().reversed().stream()
+        .map(open -> undoFault(open, State.HEALED, reason))
+        .toList();
+  }
+
+  /** Heals the faults whose lease has expired, and retries stuck ones. Call it periodically. */
+  public void expireLeases() {
+    for (OpenFault open : listOpenFaults()) {
+      if (clockMillis.getAsLong() >= open.deadlineMillis) {
+        undoFault(open, State.HEALED, "the lease expired");
+      }
+    }
+  }
+
+  /** Returns the faults that are applied or stuck. */
+  public List<FaultStatus> getActiveFaults() {
+    return listOpenFaults().stream().map(open -> open.status).filter(Objects::nonNull).toList();
+  }
+
+  private synchronized List<OpenFault> listOpenFaults() {
+    return List.copyOf(openFaults.values());
+  }
+
+  private synchronized @Nullable FaultStatus findResolution(long faultId) {
+    return resolvedFaults.get(faultId);
+  }
+
+  private FaultStatus undoFault(OpenFault open, State finalState, String reason) {
+    synchronized (open) {
+      FaultStatus resolved = findResolution(open.faultId);
+      if (resolved != null) {
+        return resolved;
+      }
+      try {
+        String evidence = actuator.undoFault(open.faultId, open.fault);
+        String detail = finalState == State.HEALED ? reason + ": " + evidence : reason;
+        return resolveFault(new FaultStatus(open.faultId, finalState, detail));
+      } catch (IOException e) {
+        String undoCommand = actuator.formatUndoCommand(open.faultId, open.fault);
+        FaultStatus stuck =
+            new FaultStatus(open.faultId, State.STUCK, String.valueOf(e.getMessage()), undoCommand);
+        open.status = stuck;
+        open.deadlineMillis = clockMillis.getAsLong() + RETRY_INTERVAL_MILLIS;
+        return stuck;
+      }
+    }
+  }
+
+  private synchronized FaultStatus resolveFault(FaultStatus status) {
+    UndoLog.Resolution resolution = new UndoLog.Resolution(status);
+    replayEntry(resolution);
+    try {
+      log.appendEntry(resolution);
+    } catch (IOException _) {
+      // The durable intent still blocks a second application, and a restart undoes it again.
+    }
+    return status;
+  }
+}

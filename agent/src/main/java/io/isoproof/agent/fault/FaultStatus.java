@@ -1,0 +1,28 @@
+package io.isoproof.agent.fault;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a fault on one agent.
+ *
+ * @param detail the evidence for the state, or the reason for it
+ * @param undoCommand for a stuck fault, what an operator runs on the agent's machine. It is only
+ *     displayed, never executed.
+ */
+public record FaultStatus(long faultId, State state, String detail, @Nullable String undoCommand) {
+  /** {@link #NO_EFFECT} and {@link #HEALED} are final. */
+  public enum State {
+    /** The effect is confirmed. */
+    APPLIED,
+    /** The effect could not be produced or confirmed, and nothing of the fault remains. */
+    NO_EFFECT,
+    /** The fault is confirmed to be absent, and can never be applied again. */
+    HEALED,
+    /** Healing failed. The agent keeps retrying. */
+    STUCK
+  }
+
+  public FaultStatus(long faultId, State state, String detail) {
+    this(faultId, state, detail, null);
+  }
+}

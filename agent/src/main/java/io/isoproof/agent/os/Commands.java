@@ -1,0 +1,94 @@
+package io.isoproof.agent.os;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
+/** Runs system programs to completion. */
+public final class Commands {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private Commands() {}
+
+  /** Searches PATH, then the sbin directories, which a regular user's PATH often lacks. */
+  public static Optional<String> findProgram(String name) {
+    String searchPath = System.getenv().getOrDefault("PATH", "/usr/bin:/bin") + ":/usr/sbin:/sbin";
+    return Stream.of(searchPath.split(":", -1))
+        .map(directory -> Path.of(directory, name))
+        .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
+        .map(file -> file.toAbsolutePath().toString())
+        .findFirst();
+  }
+
+  /** Returns the path of program {@code name}, or fails with the package that provides it. */
+  public static String requireProgram(String name, String packageName) throws IOException {
+    return findProgram(name)
+        .orElseThrow(
+            () -> new IOException(name + " is not on PATH: install the package " + packageName));
+  }
+
+  public static List<String> concatenate(List<String> prefix, List<String> arguments) {
+    return Stream.concat(prefix.stream(), arguments.stream()).toList();
+  }
+
+  /** Returns the standard output and error of {@code command}, and fails unless it exits with 0. */
+  public static String runCommand(List<String> command) throws IOException {
+    return runCommand(command, "");
+  }
+
+  public static String runCommand(List<String> command, String input) throws IOException {
+    return runCommand(new ProcessBuilder(command), input, DEFAULT_TIMEOUT);
+  }
+
+  /** Runs {@code builder}. Errors omit the arguments, because those may contain secrets. */
+  public static String runCommand(ProcessBuilder builder, String input, Duration timeout)
+      throws IOException {
+    String program = builder.command().getFirst();
+    Process process = builder.redirectErrorStream(true).start();
+    FutureTask<String> exchange = new FutureTask<>(() -> exchangeText(process, input));
+    Thread.ofPlatform().daemon().start(exchange);
+    try {
+      String output = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      if (process.exitValue() != 0) {
+        throw new IOException(program + " exited with code " + process.exitValue() + ": " + output);
+      }
+      return output;
+    } catch (TimeoutException e) {
+      throw new IOException(program + " did not finish within " + timeout.toSeconds() + " s", e);
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot read the output of " + program, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for " + program);
+    } finally {
+      if (process.isAlive()) {
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+      }
+      process.destroyForcibly();
+    }
+  }
+
+  private static String exchangeText(Process process, String input)
+      throws IOException, InterruptedException {
+    try (OutputStream stream = process.getOutputStream()) {
+      stream.write(input.getBytes(UTF_8));
+    } catch (IOException _) {
+      // The program exited without reading its input. Its exit code and output say why.
+    }
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    process.waitFor();
+    return output;
+  }
+}

@@ -1,0 +1,52 @@
+package io.isoproof.agent.protocol;
+
+import io.isoproof.api.Node;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator needs to place processes on a machine.
+ *
+ * @param name unique in the fleet, and the same after a restart
+ * @param host the address at which other machines reach this one
+ * @param firstPort the first of the ports that the agent's processes may use
+ * @param nodeNamespaces whether each node gets a network namespace and an address of its own
+ * @param roles the roles that the machine's configuration allows
+ * @param missingCapabilities the faults that cannot be applied, each with the reason and the remedy
+ * @param directory the directory that holds one run directory for each run ID
+ * @param activeRun the run that the agent serves, without secret options
+ * @param epoch the highest epoch accepted for {@code activeRun}
+ */
+public record AgentDescription(
+    String name,
+    String version,
+    String host,
+    int firstPort,
+    boolean nodeNamespaces,
+    List<Role> roles,
+    int coreCount,
+    long memoryBytes,
+    long freeDiskBytes,
+    Map<Capability, String> missingCapabilities,
+    String directory,
+    @Nullable RunAssignment activeRun,
+    long epoch) {
+  private static final int RECORDER_PORT_COUNT = 16;
+  private static final int NODES_PER_SUBNET = 250;
+
+  /** Returns the address of recorder {@code index} when it is placed on this machine. */
+  public String formatRecorderAddress(int index) {
+    return host + ":" + (firstPort + index);
+  }
+
+  /** Returns the cluster's node {@code index}, with its address on this machine. */
+  public Node createNode(int index, String nodeName, int portCount) {
+    // 198.18.0.0/15 is reserved for test networks by RFC 2544.
+    String nodeHost =
+        nodeNamespaces
+            ? "198.18." + (1 + index / NODES_PER_SUBNET) + "." + (1 + index % NODES_PER_SUBNET)
+            : host;
+    return new Node(index, nodeName, nodeHost, firstPort + RECORDER_PORT_COUNT + index * portCount);
+  }
+}

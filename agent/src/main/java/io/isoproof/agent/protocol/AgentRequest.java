@@ -1,0 +1,129 @@
+package io.isoproof.agent.protocol;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.transport.Request;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkloadOptions;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A coordinator's request to an agent. Every request is idempotent. {@link OpenRun} binds the
+ * connection to a run and an epoch, which each {@link RunRequest} then acts under.
+ */
+public sealed interface AgentRequest<R> extends Request<R> {
+  /** Returns the agent's current description. */
+  record Describe() implements AgentRequest<AgentDescription> {}
+
+  /**
+   * Starts or rejoins a run. Send it on each new connection, and again when the epoch rises. Fails
+   * if the agent serves another run or has accepted a higher epoch.
+   *
+   * @param epoch 0 until the recorders have granted one
+   */
+  record OpenRun(RunAssignment run, long epoch) implements AgentRequest<AgentStatus> {}
+
+  /**
+   * Lists the regular files under {@code path}, recursively. Needs no {@link OpenRun} if the run
+   * has ended.
+   *
+   * @param path relative to the run directory, such as {@code logs} or {@code recorders}
+   */
+  record ListFiles(String runId, String path) implements AgentRequest<List<RunFile>> {}
+
+  /** Returns at most {@link #MAX_LENGTH} bytes of a listed file, and none at its end. */
+  record ReadFile(String runId, String path, long offset) implements AgentRequest<byte[]> {
+    public static final int MAX_LENGTH = 4 << 20;
+  }
+
+  /** A request that needs an open run. */
+  sealed interface RunRequest<R> extends AgentRequest<R> {}
+
+  /** Returns the state of the run's processes and faults. */
+  record GetStatus() implements RunRequest<AgentStatus> {}
+
+  /**
+   * Starts a process, unless one of that name is running or a fault keeps it down. The reply does
+   * not wait for readiness. Its output goes to {@code logs/NAME.log}.
+   */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(StartNode.class),
+    @JsonSubTypes.Type(StartRecorder.class),
+    @JsonSubTypes.Type(StartWorker.class),
+    @JsonSubTypes.Type(StartChecker.class)
+  })
+  sealed interface StartProcess extends RunRequest<ProcessStatus> {
+    /** Returns the process's name, which is unique in the run across all roles. */
+    String name();
+  }
+
+  /** Starts the cluster's node {@code name} in {@code nodes/NAME}, and initializes it once. */
+  record StartNode(String name) implements StartProcess {}
+
+  /** Starts a recorder in {@code recorders/NAME}. The agent restarts it whenever it exits. */
+  record StartRecorder(String name, int index, long maxBytes, ClockFault clockFault)
+      implements StartProcess {}
+
+  /** Starts a worker process. The fields are those of its {@code WorkerConfiguration}. */
+  record StartWorker(
+      String name,
+      int streamId,
+      int firstWorkerIndex,
+      int workerCount,
+      int totalWorkerCount,
+      double totalRate,
+      long seed,
+      WorkloadOptions workload,
+      ClockFault clockFault)
+      implements StartProcess {}
+
+  /**
+   * Starts {@code isoproof follow RUN_DIRECTORY} with {@code configuration} as its first input
+   * line. Its JSON output lines are relayed in reports.
+   */
+  record StartChecker(String name, JsonNode configuration) implements StartProcess {}
+
+  /** Writes a line to a worker process's standard input. */
+  record SendToWorker(String name, WorkerRequest request) implements RunRequest<Void> {}
+
+  /** Writes a line to a checker process's standard input. */
+  record SendToChecker(String name, JsonNode message) implements RunRequest<Void> {}
+
+  /** Stops a process cleanly, and kills it after {@code timeout}. It is not restarted. */
+  record StopProcess(String name, Duration timeout) implements RunRequest<Void> {}
+
+  /**
+   * Applies a fault, which the agent heals by itself after {@code lease}.
+   *
+   * @param faultId not negative, and unique in the run across epochs
+   */
+  record ApplyFault(long faultId, Fault fault, Duration lease) implements RunRequest<FaultStatus> {
+    public ApplyFault {
+      if (faultId < 0 || lease.toMillis() <= 0) {
+        throw new IllegalArgumentException(
+            "Expected faultId >= 0 and a positive lease, but got " + faultId + " and " + lease);
+      }
+    }
+  }
+
+  /** Heals a fault, and rejects any later request to apply it. */
+  record HealFault(long faultId) implements RunRequest<FaultStatus> {}
+
+  /** Heals every applied or stuck fault, and returns their statuses. */
+  record HealAllFaults() implements RunRequest<List<FaultStatus>> {}
+
+  /**
+   * Heals all faults, stops the processes, copies the nodes' log files to {@code logs}, and frees
+   * the agent for another run. Returns the statuses of the faults that were still active.
+   *
+   * @param deleteNodeData deletes {@code nodes/NAME} of each stopped node
+   */
+  record EndRun(boolean leaveNodesRunning, boolean deleteNodeData)
+      implements RunRequest<List<FaultStatus>> {}
+}

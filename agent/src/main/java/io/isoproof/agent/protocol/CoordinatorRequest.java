@@ -1,0 +1,19 @@
+package io.isoproof.agent.protocol;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.transport.Request;
+import io.isoproof.workload.WorkerStatus;
+import java.util.List;
+
+/** An agent's request to a coordinator. An agent has at most one in flight on a connection. */
+public sealed interface CoordinatorRequest extends Request<Void> {
+  /** The first request on each connection. */
+  record Register(AgentDescription description) implements CoordinatorRequest {}
+
+  /**
+   * Sent to the connection that last opened the run: each second, and at once when a process prints
+   * a line or exits. Output lines are in order, and are sent again if a report fails.
+   */
+  record Report(AgentStatus status, List<WorkerStatus> workerStatuses, List<JsonNode> checkerOutput)
+      implements CoordinatorRequest {}
+}
