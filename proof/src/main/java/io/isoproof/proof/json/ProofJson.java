@@ -1,0 +1,125 @@
+package io.isoproof.proof.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.proof.InvalidProofException;
+import io.isoproof.proof.Proof;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Reads and writes proof files. A file carries a digest of its content, because the logical rules
+ * cannot notice a change to a value that the claim does not use.
+ */
+public final class ProofJson {
+  public static final int MAX_FILE_BYTES = 64 << 20;
+
+  private static final String FORMAT = "isoproof-proof";
+  private static final int VERSION = 1;
+  private static final JsonMapper MAPPER = ProofMapper.createMapper();
+
+  private ProofJson() {}
+
+  /**
+   * Returns the content of the file for {@code proof}, which can also be embedded in other JSON.
+   */
+  public static ObjectNode toJsonTree(Proof proof) {
+    ObjectNode document = MAPPER.createObjectNode().put("format", FORMAT).put("version", VERSION);
+    document.setAll(MAPPER.<ObjectNode>valueToTree(proof));
+    return document.put("digest", computeDigest(document));
+  }
+
+  public static void writeProof(Proof proof, Path file) throws IOException {
+    Files.write(file, (toJsonTree(proof).toPrettyString() + "\n").getBytes(UTF_8));
+  }
+
+  /** Reads {@code file} as {@link #parseProof} does. */
+  public static Proof readProof(Path file) throws IOException {
+    checkSize(Files.size(file));
+    try (InputStream input = Files.newInputStream(file)) {
+      return parseProof(input.readNBytes(MAX_FILE_BYTES + 1));
+    }
+  }
+
+  /**
+   * Returns the proof in {@code content}, without verifying its claim.
+   *
+   * @throws InvalidProofException if the content is malformed, exceeds a limit or has a wrong
+   *     digest
+   */
+  public static Proof parseProof(byte[] content) {
+    checkSize(content.length);
+    try {
+      // This pass enforces the limits before any memory is spent on a tree.
+      try (JsonParser parser = MAPPER.createParser(content)) {
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      return bindDocument(MAPPER.readTree(content));
+    } catch (IOException exception) {
+      throw new InvalidProofException(
+          "malformed proof: " + describeException(exception), exception);
+    }
+  }
+
+  static String computeDigest(ObjectNode documentWithoutDigest) {
+    try {
+      String canonicalJson =
+          MAPPER
+              .writer()
+              .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+              .writeValueAsString(documentWithoutDigest);
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(canonicalJson.getBytes(UTF_8)));
+    } catch (JsonProcessingException | NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private static Proof bindDocument(JsonNode root) throws JsonProcessingException {
+    if (!(root instanceof ObjectNode document) || !FORMAT.equals(root.path("format").textValue())) {
+      throw new InvalidProofException(
+          "not a proof: expected a JSON object whose format is " + FORMAT);
+    }
+    if (!document.path("version").equals(IntNode.valueOf(VERSION))) {
+      throw new InvalidProofException(
+          "unsupported version " + document.get("version") + "; expected " + VERSION);
+    }
+    JsonNode digest = document.remove("digest");
+    if (digest == null || !computeDigest(document).equals(digest.textValue())) {
+      throw new InvalidProofException(
+          "the digest does not match: the proof changed after it was written");
+    }
+    return MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
+  }
+
+  private static void checkSize(long byteCount) {
+    if (byteCount > MAX_FILE_BYTES) {
+      throw new InvalidProofException("the file exceeds the limit of " + MAX_FILE_BYTES + " bytes");
+    }
+  }
+
+  private static String describeException(IOException exception) {
+    if (exception instanceof JsonProcessingException jsonException) {
+      JsonLocation location = jsonException.getLocation();
+      boolean hasLine = location != null && location.getLineNr() > 0;
+      return (hasLine ? "line " + location.getLineNr() + ": " : "")
+          + jsonException.getOriginalMessage();
+    }
+    return exception.toString();
+  }
+}

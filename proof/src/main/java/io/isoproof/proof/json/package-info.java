@@ -1,0 +1,5 @@
+/** The proof file format, specified in docs/proof-format.md. */
+@NullMarked
+package io.isoproof.proof.json;
+
+import org.jspecify.annotations.NullMarked;

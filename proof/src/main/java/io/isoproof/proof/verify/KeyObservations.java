@@ -1,0 +1,98 @@
+package io.isoproof.proof.verify;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the transactions of a cycle show about one key. The verifying thread owns an instance. */
+final class KeyObservations {
+  /** Receives the edges on one key. Vertices are indexes into the cycle. */
+  interface EdgeConsumer {
+    void addEdge(DerivedEdge kind, int from, int to);
+  }
+
+  /** The kinds of data dependency. */
+  enum DerivedEdge {
+    WRITE_WRITE,
+    SNAPSHOT_WRITE_WRITE,
+    WRITE_READ,
+    READ_WRITE
+  }
+
+  private static final int UNREAD = Integer.MAX_VALUE;
+
+  private final List<ResolvedRead> reads = new ArrayList<>();
+  private final Map<Integer, Range> readLengths = new HashMap<>();
+  private final Map<String, Integer> writers = new HashMap<>();
+
+  void addAppend(int vertex, String element) {
+    writers.put(element, vertex);
+  }
+
+  void addRead(int vertex, ResolvedRead read) {
+    addWitness(read);
+    readLengths.merge(vertex, Range.of(read.elements().size()), Range::mergeWith);
+  }
+
+  void addWitness(ResolvedRead read) {
+    reads.add(read);
+  }
+
+  /** Reports every edge on this key, or none if its reads establish no single order. */
+  void deriveEdges(EdgeConsumer consumer) {
+    ResolvedRead longest =
+        reads.stream().max(Comparator.comparingInt(read -> read.elements().size())).orElse(null);
+    if (longest == null || !reads.stream().allMatch(read -> read.isPrefixOf(longest))) {
+      return;
+    }
+    Map<String, Integer> indexes = new HashMap<>();
+    for (String element : longest.elements()) {
+      if (indexes.put(element, indexes.size()) != null) {
+        return;
+      }
+    }
+    Map<Integer, Range> appendIndexes = new HashMap<>();
+    writers.forEach(
+        (element, writer) ->
+            appendIndexes.merge(
+                writer, Range.of(indexes.getOrDefault(element, UNREAD)), Range::mergeWith));
+    appendIndexes.forEach(
+        (writer, appended) -> deriveEdgesOfWriter(writer, appended, appendIndexes, consumer));
+  }
+
+  private void deriveEdgesOfWriter(
+      int writer, Range appended, Map<Integer, Range> appendIndexes, EdgeConsumer consumer) {
+    appendIndexes.forEach(
+        (otherWriter, otherAppended) -> {
+          if (appended.minimum() < otherAppended.maximum()) {
+            consumer.addEdge(DerivedEdge.WRITE_WRITE, writer, otherWriter);
+          }
+        });
+    readLengths.forEach(
+        (reader, lengths) -> {
+          if (appended.minimum() < lengths.maximum()) {
+            consumer.addEdge(DerivedEdge.WRITE_READ, writer, reader);
+          }
+          if (lengths.minimum() <= appended.maximum()) {
+            consumer.addEdge(
+                appendIndexes.containsKey(reader)
+                    ? DerivedEdge.SNAPSHOT_WRITE_WRITE
+                    : DerivedEdge.READ_WRITE,
+                reader,
+                writer);
+          }
+        });
+  }
+
+  private record Range(int minimum, int maximum) {
+    static Range of(int value) {
+      return new Range(value, value);
+    }
+
+    Range mergeWith(Range other) {
+      return new Range(Math.min(minimum, other.minimum), Math.max(maximum, other.maximum));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.isoproof.proof.verify;
+
+import static io.isoproof.proof.verify.Requirements.requireThat;
+
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.Claim;
+import io.isoproof.proof.InvalidProofException;
+import io.isoproof.proof.Proof;
+
+/** Checks a proof without its history, by the rules in docs/proof-format.md. */
+public final class ProofVerifier {
+  private ProofVerifier() {}
+
+  /**
+   * Checks that the claim of {@code proof} holds, has the stated type and is minimal.
+   *
+   * @throws InvalidProofException if it does not
+   */
+  public static void verifyProof(Proof proof) {
+    AnomalyType actualType = proof.claim().classifyAnomaly();
+    requireThat(
+        proof.type() == actualType,
+        "type is %s, but the claim is of type %s",
+        proof.type(),
+        actualType);
+    Evidence evidence = new Evidence(proof);
+    DirectAnomalyRules rules = new DirectAnomalyRules(evidence);
+    switch (proof.claim()) {
+      case Claim.Cycle(var edges) -> {
+        new CycleRules(evidence).verifyCycle(edges);
+        new MinimalityRule(new InducedGraph(proof, edges, evidence), actualType.getCycleClass())
+            .verifyMinimality();
+      }
+      case Claim.AbortedRead claim -> rules.verifyAbortedRead(claim);
+      case Claim.IntermediateRead claim -> rules.verifyIntermediateRead(claim);
+      case Claim.DirtyUpdate claim -> rules.verifyDirtyUpdate(claim);
+      case Claim.Internal claim -> rules.verifyInternal(claim);
+      case Claim.FutureRead claim -> rules.verifyFutureRead(claim);
+      case Claim.DuplicateElements claim -> rules.verifyDuplicateElements(claim);
+      case Claim.IncompatibleOrder claim -> rules.verifyIncompatibleOrder(claim);
+      case Claim.ReorderedAppends claim -> rules.verifyReorderedAppends(claim);
+      case Claim.GarbageRead claim -> rules.verifyGarbageRead(claim);
+      case Claim.LostWrite claim -> rules.verifyLostWrite(claim);
+      case Claim.LostUpdate claim -> rules.verifyLostUpdate(claim);
+    }
+    evidence.requireAllUsed();
+  }
+}
