@@ -1,0 +1,50 @@
+package io.isoproof.checker;
+
+import io.isoproof.history.Gap;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.ViolatedModels;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of a check. Maps iterate in the declaration order of their keys.
+ *
+ * @param reason one sentence that explains {@code verdict}
+ * @param models the models that decided {@code verdict}
+ * @param proofs verified examples of each anomaly type that the options forbid, shortest first
+ * @param permittedProofs with {@link CheckOptions#allModels}, examples of the types that only other
+ *     models forbid
+ * @param violatedModels the models that {@code proofs} and {@code permittedProofs} rule out
+ * @param modelVerdicts the verdict for each of {@code models}, or for every model with {@link
+ *     CheckOptions#allModels}
+ */
+public record CheckResult(
+    Verdict verdict,
+    String reason,
+    List<ConsistencyModel> models,
+    Map<AnomalyType, List<Proof>> proofs,
+    Map<AnomalyType, List<Proof>> permittedProofs,
+    ViolatedModels violatedModels,
+    Map<ConsistencyModel, Verdict> modelVerdicts,
+    List<Gap> gaps,
+    CheckStatistics statistics) {
+
+  /** Returns this result with the verdict unknown, for a run that tested too little to pass. */
+  public CheckResult withUnknownVerdict(String newReason) {
+    Map<ConsistencyModel, Verdict> verdicts = new LinkedHashMap<>(modelVerdicts);
+    verdicts.replaceAll((_, old) -> old == Verdict.VALID ? Verdict.UNKNOWN : old);
+    return new CheckResult(
+        Verdict.UNKNOWN,
+        newReason,
+        models,
+        proofs,
+        permittedProofs,
+        violatedModels,
+        verdicts,
+        gaps,
+        statistics);
+  }
+}
