@@ -1,0 +1,26 @@
+package io.isoproof.coordinator.schedule;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+
+/** What a fault does to its targets. */
+public enum FaultKind {
+  /** SIGKILL. Healing starts the process again. */
+  CRASH,
+  /** A clean stop. Healing starts the process again. */
+  RESTART,
+  PAUSE,
+  PARTITION,
+  PACKET_LOSS,
+  CLOCK_OFFSET;
+
+  /** Returns whether the targets do not run while the fault is active. */
+  public boolean suspendsProcess() {
+    return this == CRASH || this == RESTART || this == PAUSE;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return Keywords.formatKeyword(this);
+  }
+}
