@@ -11,4 +11,9 @@ package io.isoproof.history;
  *     {@code recorder} and {@code incarnation} are equal
  */
 public record ClockSample(
-    int stream, int recorder, long incarnation, long sendStamp, long reading, long receiveStamp) {}
+    int stream, int recorder, long incarnation, long sendStamp, long reading, long receiveStamp) {
+  /** Returns whether the two readings come from one recorder incarnation. */
+  public boolean hasSameClock(ClockSample other) {
+    return recorder == other.recorder && incarnation == other.incarnation;
+  }
+}

@@ -26,4 +26,9 @@ public record Timing(
   public static Timing of(long startStamp, long endStamp) {
     return new Timing(0, startStamp, endStamp, UNKNOWN, UNKNOWN);
   }
+
+  /** Returns a timing whose stamps, in microseconds since the Unix epoch, give the wall times. */
+  public static Timing ofEpochMicros(int stream, long startStamp, long endStamp) {
+    return new Timing(stream, startStamp, endStamp, startStamp, endStamp - startStamp);
+  }
 }

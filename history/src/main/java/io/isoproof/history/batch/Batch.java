@@ -1,0 +1,69 @@
+package io.isoproof.history.batch;
+
+import io.isoproof.history.codec.ByteReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One numbered entry of a stream. The payload comes from {@link BatchEncoder} and is never
+ * modified. Methods that read it throw {@link io.isoproof.history.HistoryFormatException} if it is
+ * malformed.
+ *
+ * @param stream at least 0 for a worker process, and {@code -epoch} for a coordinator
+ * @param sequence the position in the stream, from 0
+ */
+@SuppressWarnings("ArrayRecordComponent") // Payloads are not copied; equals compares contents.
+public record Batch(int stream, long sequence, byte[] payload) {
+  /** The limit on the length of a payload. */
+  public static final int MAX_PAYLOAD_BYTES = 32 << 20;
+
+  /** The limit on a sequence number or invocation number. */
+  public static final long MAX_SEQUENCE = 1L << 48;
+
+  /** Returns the number of invocations, from the payload's header. */
+  public int getInvocationCount() {
+    ByteReader reader = new ByteReader(payload, 0, payload.length);
+    reader.readVersion("batch", BatchFormat.VERSION);
+    return reader.readCount("invocation count");
+  }
+
+  /** Checks the checksum and the structure. A segment can hold every batch that passes. */
+  public void validate() {
+    new BatchDecoder().decodeBatch(this, new BatchVisitor() {});
+  }
+
+  /** Returns the JSON control records, in order. */
+  public List<String> readControlRecords() {
+    List<String> records = new ArrayList<>();
+    BatchVisitor visitor =
+        new BatchVisitor() {
+          @Override
+          public void visitControlRecord(String json) {
+            records.add(json);
+          }
+        };
+    new BatchDecoder().decodeBatch(this, visitor);
+    return records;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Batch batch
+        && stream == batch.stream
+        && sequence == batch.sequence
+        && Arrays.equals(payload, batch.payload);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(stream, sequence, Arrays.hashCode(payload));
+  }
+
+  @Override
+  public String toString() {
+    return "batch " + sequence + " of stream " + stream + " (" + payload.length + " bytes)";
+  }
+}

@@ -1,0 +1,20 @@
+package io.isoproof.history.batch;
+
+import io.isoproof.history.Outcome;
+import io.isoproof.history.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker learned by running an invocation, apart from the results of its reads.
+ *
+ * @param invocation the number that {@link BatchEncoder#addInvocation} returned
+ * @param timing its stream is not stored: the batch gives it
+ */
+public record Completion(
+    long invocation,
+    Outcome outcome,
+    long process,
+    Timing timing,
+    @Nullable String node,
+    @Nullable String error,
+    @Nullable String databaseTransactionId) {}

@@ -1,0 +1,165 @@
+package io.isoproof.history.batch;
+
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.TransactionBlockBuilder;
+import io.isoproof.history.codec.ByteReader;
+import io.isoproof.history.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A reusable buffer for what a transaction asks of the database, and for the results of its reads.
+ * One thread owns an instance.
+ */
+public final class Request {
+  private static final int NO_RESULT = -1;
+
+  private boolean sweep;
+  private int operationCount;
+  private boolean[] appendFlags = new boolean[4];
+  private long[] keys = new long[4];
+
+  /** The value of an append, or the packed range of a read in {@link #elements}. */
+  private long[] arguments = new long[4];
+
+  private long[] elements = LongArrays.EMPTY_ARRAY;
+  private int elementCount;
+
+  /** Removes all micro-operations and sets the sweep flag. */
+  public void reset(boolean sweep) {
+    this.sweep = sweep;
+    operationCount = 0;
+    elementCount = 0;
+  }
+
+  public void addAppend(long key, long value) {
+    addOperation(true, key, value);
+  }
+
+  /** Adds a read that has no result yet. */
+  public void addRead(long key) {
+    addOperation(false, key, NO_RESULT);
+  }
+
+  /** Copies {@code values[offset, offset + length)} as the result of the read at {@code index}. */
+  public void setResult(int index, long[] values, int offset, int length) {
+    int start = reserveResult(index, length);
+    System.arraycopy(values, offset, elements, start, length);
+  }
+
+  /** Replaces the contents with one row of {@code block}. */
+  public void copyRow(TransactionBlock block, int row) {
+    reset(block.getSweepFlags()[row]);
+    int end = block.getOperationOffsets()[row + 1];
+    for (int operation = block.getOperationOffsets()[row]; operation < end; operation++) {
+      long key = block.getKeys()[block.getKeyIndexes()[operation]];
+      long argument = block.getArguments()[operation];
+      byte kind = block.getKinds()[operation];
+      if (kind == TransactionBlock.APPEND) {
+        addAppend(key, argument);
+      } else {
+        addRead(key);
+      }
+      if (kind == TransactionBlock.READ) {
+        int offset = TransactionBlock.getReadOffset(argument);
+        int length = TransactionBlock.getReadLength(argument);
+        setResult(operationCount - 1, block.getElements(), offset, length);
+      }
+    }
+  }
+
+  /** Adds the micro-operations to the current row of {@code builder}. */
+  public void addOperationsTo(TransactionBlockBuilder builder) {
+    for (int index = 0; index < operationCount; index++) {
+      long argument = arguments[index];
+      if (appendFlags[index]) {
+        builder.addAppend(keys[index], argument);
+      } else if (argument == NO_RESULT) {
+        builder.addReadWithoutResult(keys[index]);
+      } else {
+        int offset = TransactionBlock.getReadOffset(argument);
+        builder.addRead(keys[index], elements, offset, TransactionBlock.getReadLength(argument));
+      }
+    }
+  }
+
+  public boolean isSweep() {
+    return sweep;
+  }
+
+  /** Writes everything but the results. */
+  public void writeOperations(ByteWriter writer) {
+    writer.writeByte(sweep ? 1 : 0);
+    writer.writeUnsigned(operationCount);
+    for (int index = 0; index < operationCount; index++) {
+      writer.writeByte(appendFlags[index] ? TransactionBlock.APPEND : TransactionBlock.READ);
+      writer.writeSigned(keys[index]);
+      if (appendFlags[index]) {
+        writer.writeSigned(arguments[index]);
+      }
+    }
+  }
+
+  /** Replaces the contents with what {@link #writeOperations} wrote. */
+  public void readOperations(ByteReader reader) {
+    reset(reader.readBoundedInt("sweep flag", 1) == 1);
+    for (int remaining = reader.readCount("micro-operation count"); remaining > 0; remaining--) {
+      if (reader.readBoundedInt("kind", TransactionBlock.READ) == TransactionBlock.APPEND) {
+        addAppend(reader.readSigned(), reader.readSigned());
+      } else {
+        addRead(reader.readSigned());
+      }
+    }
+  }
+
+  void writeResults(ByteWriter writer) {
+    for (int index = 0; index < operationCount; index++) {
+      if (!appendFlags[index]) {
+        int offset = TransactionBlock.getReadOffset(arguments[index]);
+        int length = TransactionBlock.getReadLength(arguments[index]);
+        writer.writeUnsigned(length + 1L);
+        for (int element = 0; element < length; element++) {
+          writer.writeSigned(elements[offset + element]);
+        }
+      }
+    }
+  }
+
+  void readResults(ByteReader reader) {
+    for (int index = 0; index < operationCount; index++) {
+      if (appendFlags[index]) {
+        continue;
+      }
+      int length = reader.readBoundedInt("list length + 1", reader.getRemaining()) - 1;
+      if (length != NO_RESULT) {
+        int start = reserveResult(index, length);
+        for (int element = 0; element < length; element++) {
+          elements[start + element] = reader.readSigned();
+        }
+      }
+    }
+  }
+
+  private int reserveResult(int index, int length) {
+    if (appendFlags[Objects.checkIndex(index, operationCount)]) {
+      throw new IllegalArgumentException("micro-operation " + index + " is not a read");
+    }
+    int start = elementCount;
+    elementCount = Math.addExact(start, length);
+    elements = LongArrays.grow(elements, elementCount);
+    arguments[index] = TransactionBlock.packRead(start, length);
+    return start;
+  }
+
+  private void addOperation(boolean isAppend, long key, long argument) {
+    if (operationCount == keys.length) {
+      appendFlags = Arrays.copyOf(appendFlags, 2 * operationCount);
+      keys = Arrays.copyOf(keys, 2 * operationCount);
+      arguments = Arrays.copyOf(arguments, 2 * operationCount);
+    }
+    appendFlags[operationCount] = isAppend;
+    keys[operationCount] = key;
+    arguments[operationCount++] = argument;
+  }
+}
