@@ -1,6 +1,8 @@
 package io.isoproof.workload;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.RecorderGroup;
 import java.util.List;
 
 /**
@@ -8,7 +10,6 @@ import java.util.List;
  *
  * @param pluginJars paths from the agent's local configuration
  * @param cluster the run ID, the nodes and all plugin options, local and secret ones included
- * @param recorderAddresses {@code host:port} of each recorder, in recorder order
  * @param streamId the ID of this incarnation's stream. Never reuse one, and number them densely,
  *     because appended values contain it.
  * @param firstWorkerIndex the run-wide index of this process's first worker. A replacement process
@@ -22,11 +23,12 @@ public record WorkerConfiguration(
     String pluginName,
     List<String> pluginJars,
     Cluster cluster,
-    List<String> recorderAddresses,
+    RecorderGroup recorders,
     int streamId,
     int firstWorkerIndex,
     int workerCount,
     int totalWorkerCount,
     double totalRate,
     long seed,
-    WorkloadOptions workload) {}
+    WorkloadOptions workload,
+    ClockFault clockFault) {}
