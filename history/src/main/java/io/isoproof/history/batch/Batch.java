@@ -30,7 +30,7 @@ public record Batch(int stream, long sequence, byte[] payload) {
     return reader.readCount("invocation count");
   }
 
-  /** Checks the checksum and the structure. A segment can hold every batch that passes. */
+  /** Checks the checksum and the structure. */
   public void validate() {
     new BatchDecoder().decodeBatch(this, new BatchVisitor() {});
   }

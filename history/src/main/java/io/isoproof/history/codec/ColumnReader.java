@@ -1,0 +1,91 @@
+package io.isoproof.history.codec;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.isoproof.history.HistoryFormatException;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * Reads what a {@link ColumnWriter} wrote. Every method throws {@link HistoryFormatException} on
+ * malformed input. One thread owns an instance.
+ */
+public final class ColumnReader {
+  private final ByteReader input;
+  private final int maxCount;
+  private byte[] plane = ByteArrays.EMPTY_ARRAY;
+
+  /** Creates a reader that refuses any count above {@code maxCount}. */
+  public ColumnReader(ByteReader input, int maxCount) {
+    this.input = input;
+    this.maxCount = maxCount;
+  }
+
+  public int readCount(String name) {
+    return input.readBoundedInt(name, maxCount);
+  }
+
+  public long[] readColumn(int count) {
+    return readColumn(count, new long[count]);
+  }
+
+  /** Reads a column into {@code buffer}, or into a new array if that is too short. */
+  public long[] readColumn(int count, long[] buffer) {
+    long[] values = LongArrays.grow(buffer, count, 0);
+    int width = input.readBoundedInt("column width", Long.BYTES);
+    if (width == 0) {
+      Arrays.fill(values, 0, count, 0);
+    } else {
+      copyPlane(readPlane(count), values, count);
+    }
+    for (int shift = Byte.SIZE; shift < width * Byte.SIZE; shift += Byte.SIZE) {
+      mergePlane(readPlane(count), values, count, shift);
+    }
+    for (int remaining = input.readCount("exception count"); remaining > 0; remaining--) {
+      int index = input.readBoundedInt("exception index", count - 1);
+      values[index] = input.readUnsigned();
+    }
+    return values;
+  }
+
+  /** Returns a reader of what {@link ColumnWriter#writeBlob} wrote. */
+  public ByteReader readBlob() {
+    int length = readCount("blob length");
+    return new ByteReader(Arrays.copyOf(readPlane(length), length), 0, length);
+  }
+
+  private static void copyPlane(byte[] plane, long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] = plane[index] & 0xFFL;
+    }
+  }
+
+  private static void mergePlane(byte[] plane, long[] values, int count, int shift) {
+    for (int index = 0; index < count; index++) {
+      values[index] |= (plane[index] & 0xFFL) << shift;
+    }
+  }
+
+  private byte[] readPlane(int length) {
+    int storedLength = input.readCount("stored plane length");
+    int offset = input.getPosition();
+    input.skipBytes(storedLength);
+    plane = ByteArrays.grow(plane, length, 0);
+    if (storedLength == length) {
+      System.arraycopy(input.getBytes(), offset, plane, 0, length);
+      return plane;
+    }
+    try {
+      long actualLength =
+          Zstd.decompressByteArray(plane, 0, length, input.getBytes(), offset, storedLength);
+      if (actualLength != length) {
+        throw new HistoryFormatException(
+            "plane has " + actualLength + " bytes, expected " + length);
+      }
+      return plane;
+    } catch (ZstdException exception) {
+      throw new HistoryFormatException("invalid zstd frame at offset " + offset, exception);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.isoproof.history.segment;
+
+import static io.isoproof.history.codec.ByteReader.checkBound;
+
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.codec.ColumnReader;
+import io.isoproof.history.codec.Deltas;
+import io.isoproof.history.codec.ZigZag;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * Decodes the rows of segments into transaction blocks, reusing its buffers. Every index in a
+ * decoded block has been checked. One thread owns an instance at a time.
+ */
+public final class RowDecoder {
+  private byte[] sectionBuffer = ByteArrays.EMPTY_ARRAY;
+  private long[] column = LongArrays.EMPTY_ARRAY;
+  private long[] values = LongArrays.EMPTY_ARRAY;
+  private long[] lengths = LongArrays.EMPTY_ARRAY;
+  private long[] batchStreams = LongArrays.EMPTY_ARRAY;
+  private long[] batchRowCounts = LongArrays.EMPTY_ARRAY;
+  private int[] rowStreams = IntArrays.EMPTY_ARRAY;
+  private int[] offsetsByKey = IntArrays.EMPTY_ARRAY;
+  private int batchCount;
+
+  /**
+   * Verifies the checksums of all sections, and decodes the rows. The earliest-start and latest-end
+   * columns of {@code target} receive the stamps of each row's own stream.
+   *
+   * @throws HistoryFormatException if the segment is corrupt
+   */
+  public void decodeRows(Segment segment, TransactionBlock target) {
+    sectionBuffer = ByteArrays.grow(sectionBuffer, segment.getLength(), 0);
+    for (Section section : Section.values()) {
+      ColumnReader columns = segment.readSection(section, sectionBuffer);
+      if (section == Section.ROWS) {
+        readRows(segment.getSummary(), columns, target);
+      }
+    }
+  }
+
+  /** Returns the stream index of each row of the segment that was decoded last. */
+  public int[] getRowStreams() {
+    return rowStreams;
+  }
+
+  int getBatchCount() {
+    return batchCount;
+  }
+
+  int getBatchStream(int batchIndex) {
+    return (int) batchStreams[batchIndex];
+  }
+
+  int getBatchRowCount(int batchIndex) {
+    return (int) batchRowCounts[batchIndex];
+  }
+
+  private void readRows(SegmentSummary summary, ColumnReader columns, TransactionBlock target) {
+    target.resize(
+        summary.rowCount(),
+        columns.readCount("micro-operation count"),
+        columns.readCount("key count"),
+        columns.readCount("element count"));
+    int streamCount = summary.ranges().size();
+    readBatches(columns, summary.rowCount(), streamCount);
+    readHeaders(columns, target);
+    readProcesses(columns, target, streamCount);
+    readStamps(columns, target, streamCount);
+    readKeyIndexes(columns, target);
+    readOperations(columns, target, summary.payloadBytes());
+    columns.readColumn(target.getKeyCount(), target.getKeys());
+    columns.readColumn(target.getElementCount(), target.getElements());
+  }
+
+  private void readBatches(ColumnReader columns, int rowCount, int streamCount) {
+    batchCount = columns.readCount("batch count");
+    batchStreams = columns.readColumn(batchCount, batchStreams);
+    batchRowCounts = columns.readColumn(batchCount, batchRowCounts);
+    rowStreams = IntArrays.grow(rowStreams, rowCount, 0);
+    int row = 0;
+    for (int batch = 0; batch < batchCount; batch++) {
+      int stream = (int) checkBound("stream index", batchStreams[batch], streamCount - 1);
+      int end = row + (int) checkBound("batch row count", batchRowCounts[batch], rowCount - row);
+      while (row < end) {
+        rowStreams[row++] = stream;
+      }
+    }
+    checkBound("row count", rowCount, row);
+  }
+
+  private void readHeaders(ColumnReader columns, TransactionBlock target) {
+    int rowCount = target.getRowCount();
+    column = columns.readColumn(rowCount, column);
+    byte[] outcomes = target.getOutcomes();
+    boolean[] sweepFlags = target.getSweepFlags();
+    int[] offsets = target.getOperationOffsets();
+    int operationCount = target.getOperationCount();
+    long offset = 0;
+    offsets[0] = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long header = column[row];
+      long outcome = header & RowFormat.OUTCOME_MASK;
+      outcomes[row] = (byte) checkBound("outcome", outcome, TransactionBlock.INDETERMINATE);
+      sweepFlags[row] = (header & RowFormat.SWEEP_FLAG) != 0;
+      offset += header >>> RowFormat.OPERATION_COUNT_SHIFT;
+      offsets[row + 1] = (int) checkBound("micro-operation offset", offset, operationCount);
+    }
+    checkBound("micro-operation count", operationCount, offset);
+  }
+
+  private void readProcesses(ColumnReader columns, TransactionBlock target, int streamCount) {
+    int processCount = columns.readCount("process count");
+    int[] dictionaryOffsets = Offsets.readOffsets(columns, streamCount, processCount);
+    column = columns.readColumn(processCount, column);
+    int rowCount = target.getRowCount();
+    long[] processes = columns.readColumn(rowCount, target.getProcesses());
+    for (int row = 0; row < rowCount; row++) {
+      long index = dictionaryOffsets[rowStreams[row]] + processes[row];
+      processes[row] = column[(int) checkBound("process index", index, processCount - 1)];
+    }
+  }
+
+  private void readStamps(ColumnReader columns, TransactionBlock target, int streamCount) {
+    int rowCount = target.getRowCount();
+    long[] ends = columns.readColumn(rowCount, target.getLatestEnds());
+    long[] starts = columns.readColumn(rowCount, target.getEarliestStarts());
+    long[] previousEnds = new long[streamCount];
+    for (int row = 0; row < rowCount; row++) {
+      long endStamp = previousEnds[rowStreams[row]] + ZigZag.decode(ends[row]);
+      previousEnds[rowStreams[row]] = endStamp;
+      ends[row] = endStamp;
+      starts[row] = endStamp - starts[row];
+    }
+  }
+
+  private static void readKeyIndexes(ColumnReader columns, TransactionBlock target) {
+    int operationCount = target.getOperationCount();
+    long[] indexes = columns.readColumn(operationCount, target.getArguments());
+    int[] keyIndexes = target.getKeyIndexes();
+    int maxKeyIndex = target.getKeyCount() - 1;
+    for (int operation = 0; operation < operationCount; operation++) {
+      keyIndexes[operation] = (int) checkBound("key index", indexes[operation], maxKeyIndex);
+    }
+  }
+
+  private void readOperations(ColumnReader columns, TransactionBlock target, int payloadBytes) {
+    int operationCount = target.getOperationCount();
+    long[] arguments = columns.readColumn(operationCount, target.getArguments());
+    int valueCount = columns.readCount("append count");
+    values = columns.readColumn(valueCount, LongArrays.grow(values, operationCount, 0));
+    int lengthCount = columns.readCount("read count");
+    lengths = columns.readColumn(lengthCount, LongArrays.grow(lengths, operationCount, 0));
+    int offsetCount = columns.readCount("list count");
+    column = columns.readColumn(offsetCount, LongArrays.grow(column, operationCount, 0));
+    Deltas.decodeInPlace(column, offsetCount);
+    offsetsByKey = IntArrays.grow(offsetsByKey, target.getKeyCount(), 0);
+    Arrays.fill(offsetsByKey, 0, target.getKeyCount(), 0);
+
+    byte[] kinds = target.getKinds();
+    int[] keyIndexes = target.getKeyIndexes();
+    int elementCount = target.getElementCount();
+    int valueIndex = 0;
+    int lengthIndex = 0;
+    int offsetIndex = 0;
+    long totalLength = 0;
+    for (int operation = 0; operation < operationCount; operation++) {
+      long kind = checkBound("kind", arguments[operation], RowFormat.READ_AT_NEW_OFFSET);
+      if (kind == TransactionBlock.APPEND) {
+        kinds[operation] = TransactionBlock.APPEND;
+        arguments[operation] = values[valueIndex++];
+      } else if (kind == TransactionBlock.READ_WITHOUT_RESULT) {
+        kinds[operation] = TransactionBlock.READ_WITHOUT_RESULT;
+        arguments[operation] = 0;
+      } else {
+        if (kind == RowFormat.READ_AT_NEW_OFFSET) {
+          offsetsByKey[keyIndexes[operation]] =
+              (int) checkBound("read offset", column[offsetIndex++], elementCount);
+        }
+        int offset = offsetsByKey[keyIndexes[operation]];
+        int length = (int) checkBound("read length", lengths[lengthIndex++], elementCount - offset);
+        totalLength += length;
+        kinds[operation] = TransactionBlock.READ;
+        arguments[operation] = TransactionBlock.packRead(offset, length);
+      }
+    }
+    checkBound("append count", valueIndex, valueCount);
+    checkBound("read count", lengthIndex, lengthCount);
+    checkBound("list count", offsetIndex, offsetCount);
+    checkBound("total read length", totalLength, payloadBytes);
+  }
+}

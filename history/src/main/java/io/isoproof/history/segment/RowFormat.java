@@ -1,0 +1,15 @@
+package io.isoproof.history.segment;
+
+/** Constants of the rows section. */
+final class RowFormat {
+  /** A row header is the outcome, the sweep flag and then the micro-operation count. */
+  static final int OUTCOME_MASK = 3;
+
+  static final int SWEEP_FLAG = 1 << 2;
+  static final int OPERATION_COUNT_SHIFT = 3;
+
+  /** The stored kind of a read whose pool offset differs from that of its key's previous read. */
+  static final int READ_AT_NEW_OFFSET = 3;
+
+  private RowFormat() {}
+}

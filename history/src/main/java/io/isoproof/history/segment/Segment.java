@@ -1,0 +1,159 @@
+package io.isoproof.history.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.history.ControlRecord;
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.codec.ByteReader;
+import io.isoproof.history.codec.ByteWriter;
+import io.isoproof.history.codec.ColumnReader;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A segment whose summary has been read and verified. Sections are read and verified on each use.
+ * Methods throw {@link HistoryFormatException} if the bytes are corrupt or cannot be read.
+ * Immutable.
+ */
+public final class Segment {
+  /** The limit on the length of a segment file. */
+  public static final int MAX_FILE_BYTES = 512 << 20;
+
+  /** The limit on payload bytes for each file byte, which keeps memory linear in input size. */
+  private static final int MAX_EXPANSION_RATIO = 1024;
+
+  private static final int MAGIC = 0x49534547; // "ISEG"
+  private static final int VERSION = 1;
+  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  private final SegmentBytes bytes;
+  private final int length;
+  private final SegmentSummary summary;
+  private final Map<Section, Extent> extents = new EnumMap<>(Section.class);
+
+  private record Extent(int offset, int length) {}
+
+  /** Reads the summary of the segment that has {@code length} bytes. */
+  public Segment(SegmentBytes bytes, long length) {
+    this.bytes = bytes;
+    this.length = (int) ByteReader.checkBound("segment length", length, MAX_FILE_BYTES);
+    ByteBuffer prefix =
+        ByteBuffer.wrap(readExtent(bytes, length, new Extent(0, PREFIX_BYTES), new byte[0]));
+    if (prefix.getInt() != MAGIC) {
+      throw new HistoryFormatException("the file does not begin with the segment magic number");
+    }
+    int summaryLength = prefix.getInt();
+    Extent summaryExtent = new Extent(PREFIX_BYTES, summaryLength);
+    ByteReader reader =
+        ByteReader.ofChecksummed(
+            readExtent(bytes, length, summaryExtent, new byte[0]), summaryLength);
+    reader.readVersion("segment", VERSION);
+    summary = SegmentSummary.readFrom(reader);
+    ByteReader.checkBound(
+        "payload byte count", summary.payloadBytes(), length * MAX_EXPANSION_RATIO);
+    int offset = PREFIX_BYTES + summaryLength;
+    for (Section section : Section.values()) {
+      int sectionLength = reader.readBoundedInt("section length", this.length - offset);
+      extents.put(section, new Extent(offset, sectionLength));
+      offset += sectionLength;
+    }
+  }
+
+  public static Segment ofArray(byte[] contents) {
+    return new Segment(
+        (offset, target, length) -> System.arraycopy(contents, offset, target, 0, length),
+        contents.length);
+  }
+
+  /** Opens a segment file. No file descriptor stays open between reads. */
+  public static Segment ofFile(Path path) throws IOException {
+    SegmentBytes bytes =
+        (offset, target, length) -> {
+          try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            file.seek(offset);
+            file.readFully(target, 0, length);
+          }
+        };
+    return new Segment(bytes, Files.size(path));
+  }
+
+  /** Returns the contents of a segment file with the given checksummed sections. */
+  static byte[] assembleFile(SegmentSummary summary, Map<Section, byte[]> sections) {
+    ByteWriter header = new ByteWriter();
+    header.writeByte(VERSION);
+    summary.writeTo(header);
+    int sectionBytes = 0;
+    for (byte[] section : sections.values()) {
+      header.writeUnsigned(section.length);
+      sectionBytes += section.length;
+    }
+    int minLength = summary.payloadBytes() / MAX_EXPANSION_RATIO;
+    header.writeBytes(new byte[Math.max(0, minLength - sectionBytes)]);
+    byte[] headerBytes = header.toChecksummedArray();
+    byte[] contents = new byte[PREFIX_BYTES + headerBytes.length + sectionBytes];
+    ByteBuffer buffer = ByteBuffer.wrap(contents);
+    buffer.putInt(MAGIC).putInt(headerBytes.length).put(headerBytes);
+    sections.values().forEach(buffer::put);
+    return contents;
+  }
+
+  public SegmentSummary getSummary() {
+    return summary;
+  }
+
+  /** Returns the length of each section by name, in file order. */
+  public Map<String, Integer> getSectionLengths() {
+    Map<String, Integer> lengths = new LinkedHashMap<>();
+    extents.forEach((section, extent) -> lengths.put(section.name(), extent.length()));
+    return lengths;
+  }
+
+  public ClockSamples readClockSamples() {
+    return new ClockSamples(summary, readSection(Section.CLOCKS));
+  }
+
+  public Pairing readPairing() {
+    return new Pairing(summary.ranges().size(), readSection(Section.PAIRING));
+  }
+
+  /** Returns the control records, in batch order. */
+  public List<ControlRecord> readControlRecords() {
+    return ControlSection.readRecords(readSection(Section.CONTROL));
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  ColumnReader readSection(Section section) {
+    return readSection(section, ByteArrays.EMPTY_ARRAY);
+  }
+
+  /** Reads and verifies a section, using {@code buffer} if it is long enough. */
+  ColumnReader readSection(Section section, byte[] buffer) {
+    Extent extent = requireNonNull(extents.get(section));
+    byte[] contents = readExtent(bytes, length, extent, buffer);
+    return new ColumnReader(
+        ByteReader.ofChecksummed(contents, extent.length()), summary.payloadBytes());
+  }
+
+  private static byte[] readExtent(
+      SegmentBytes bytes, long segmentLength, Extent extent, byte[] buffer) {
+    ByteReader.checkBound("extent length", extent.length(), segmentLength - extent.offset());
+    byte[] contents = ByteArrays.grow(buffer, extent.length(), 0);
+    try {
+      bytes.readBytes(extent.offset(), contents, extent.length());
+    } catch (IOException exception) {
+      throw new HistoryFormatException("cannot read the segment: " + exception, exception);
+    }
+    return contents;
+  }
+}

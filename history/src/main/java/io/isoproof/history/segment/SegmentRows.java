@@ -1,0 +1,99 @@
+package io.isoproof.history.segment;
+
+import static io.isoproof.history.codec.ByteReader.checkBound;
+
+import io.isoproof.history.Outcome;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.batch.Completion;
+import io.isoproof.history.batch.Request;
+import io.isoproof.history.codec.ByteReader;
+import io.isoproof.history.codec.ColumnReader;
+import io.isoproof.history.codec.Deltas;
+import io.isoproof.history.codec.ZigZag;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a segment with every recorded field. Immutable. */
+public final class SegmentRows {
+  private final RowDecoder decoder = new RowDecoder();
+  private final TransactionBlock block = new TransactionBlock();
+  private final List<StreamRange> ranges;
+  private final List<String> strings = new ArrayList<>();
+  private final long[] invocations;
+  private final long[] nodes;
+  private final long[] errors;
+  private final long[] databaseTransactionIds;
+
+  /** Decodes {@code segment}, or throws {@link io.isoproof.history.HistoryFormatException}. */
+  public SegmentRows(Segment segment) {
+    ranges = segment.getSummary().ranges();
+    decoder.decodeRows(segment, block);
+    WallTimes.decodeWallTimes(segment, block);
+    ColumnReader columns = segment.readSection(Section.DETAILS);
+    ByteReader dictionary = columns.readBlob();
+    while (dictionary.getRemaining() > 0) {
+      strings.add(dictionary.readString());
+    }
+    int rowCount = block.getRowCount();
+    invocations = columns.readColumn(rowCount);
+    nodes = columns.readColumn(rowCount);
+    errors = columns.readColumn(rowCount);
+    databaseTransactionIds = columns.readColumn(rowCount);
+    Deltas.decodeInPlace(databaseTransactionIds, rowCount);
+    long[] previousInvocations = new long[ranges.size()];
+    Long2IntOpenHashMap nodesByProcess = new Long2IntOpenHashMap();
+    for (int row = 0; row < rowCount; row++) {
+      int streamIndex = decoder.getRowStreams()[row];
+      previousInvocations[streamIndex] += ZigZag.decode(invocations[row]);
+      invocations[row] = previousInvocations[streamIndex];
+      long process = block.getProcesses()[row];
+      nodes[row] ^= nodesByProcess.get(process);
+      nodesByProcess.put(process, (int) checkBound("node index", nodes[row], strings.size()));
+      checkBound("error index", errors[row], strings.size());
+      checkBound("transaction ID index", databaseTransactionIds[row], strings.size());
+    }
+  }
+
+  public int getRowCount() {
+    return block.getRowCount();
+  }
+
+  public Completion getCompletion(int row) {
+    Timing timing =
+        new Timing(
+            ranges.get(decoder.getRowStreams()[row]).stream(),
+            block.getEarliestStarts()[row],
+            block.getLatestEnds()[row],
+            block.getWallStartMicros()[row],
+            block.getLatencyMicros()[row]);
+    return new Completion(
+        invocations[row],
+        Outcome.fromCode(block.getOutcomes()[row]),
+        block.getProcesses()[row],
+        timing,
+        getString(nodes[row]),
+        getString(errors[row]),
+        getString(databaseTransactionIds[row]));
+  }
+
+  /** Copies a row's micro-operations and results into {@code target}. */
+  public void readRequest(int row, Request target) {
+    target.copyRow(block, row);
+  }
+
+  long getInvocation(int row) {
+    return invocations[row];
+  }
+
+  /** Returns the decoder, which holds the assignment of rows to batches and streams. */
+  RowDecoder getDecoder() {
+    return decoder;
+  }
+
+  private @Nullable String getString(long index) {
+    return index == 0 ? null : strings.get((int) index - 1);
+  }
+}

@@ -1,0 +1,4 @@
+package io.isoproof.history.segment;
+
+/** The batches of one stream whose sequence numbers are in {@code [from, to)}. */
+public record StreamRange(int stream, long from, long to) {}
