@@ -1,0 +1,53 @@
+package io.isoproof.cli;
+
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.CycleClass;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * Interprets the names of elle-cli's {@code --anomalies}, each of which covers its special cases.
+ */
+final class AnomalyNames {
+  private AnomalyNames() {}
+
+  /** Returns the types that {@code name} covers, or throws {@link IllegalArgumentException}. */
+  static Set<AnomalyType> expandName(String name) {
+    if (name.matches("(?i)G1(-process|-realtime)?")) {
+      Set<AnomalyType> types = EnumSet.of(AnomalyType.G1B);
+      types.addAll(expandName("G1a"));
+      types.addAll(expandName("G1c" + name.substring(2)));
+      return types;
+    }
+    // List-append has no predicates, so each of these classes equals its item form.
+    String itemName = name.replaceFirst("(?i)^(G2|G-single|G-nonadjacent)(?!-item)", "$1-item");
+    AnomalyType named =
+        AnomalyType.findByName(itemName)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "unknown anomaly '%s'; expected one of %s"
+                            .formatted(name, Arrays.toString(AnomalyType.values()))));
+    Set<AnomalyType> types = EnumSet.allOf(AnomalyType.class);
+    types.removeIf(type -> type != named && !isSpecialCase(type, named));
+    return types;
+  }
+
+  private static boolean isSpecialCase(AnomalyType type, AnomalyType general) {
+    return switch (type) {
+      case DIRTY_UPDATE, INCOMPATIBLE_ORDER -> general == AnomalyType.G1A;
+      case FUTURE_READ -> isSpecialCase(AnomalyType.G1C, general);
+      default ->
+          type.isCycle()
+              && general.isCycle()
+              && hasReadWriteEdge(type) == hasReadWriteEdge(general)
+              && general.getCycleClass().includes(type.getCycleClass())
+              && general.getOrderScope().includes(type.getOrderScope());
+    };
+  }
+
+  private static boolean hasReadWriteEdge(AnomalyType cycleType) {
+    return cycleType.getCycleClass().includes(CycleClass.G_SINGLE);
+  }
+}

@@ -1,0 +1,202 @@
+package io.isoproof.cli;
+
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.jepsen.JepsenOptions;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Checks run directories and Jepsen histories. */
+@Command(
+    name = "check",
+    description = "Checks run directories or Jepsen list-append histories.",
+    sortOptions = false,
+    footer = {
+      "%nExit code: 0 valid, 1 invalid, 2 unknown, 3 valid with a stuck fault,",
+      "254 bad input.",
+      "%nExamples:",
+      "  isoproof check runs/latest",
+      "  isoproof check -c snapshot-isolation -d results history.edn.gz",
+      "  cat history.json | isoproof check --output json -"
+    })
+@SuppressWarnings("NullAway.Init")
+final class CheckCommand implements Callable<Integer> {
+  private static final String WORKLOAD = "list-append";
+
+  @Spec private CommandSpec specification;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PATH",
+      description =
+          "A run directory, a Jepsen history (EDN, JSON or JSON Lines, optionally compressed with gzip or zstd), or - for standard input.")
+  private List<Path> paths;
+
+  @Option(
+      names = {"-c", "--consistency-models"},
+      paramLabel = "MODEL",
+      split = ",",
+      description = "Models to satisfy. Default: the run's, or else strict-serializable.")
+  private @Nullable List<String> modelNames;
+
+  @Option(
+      names = {"-a", "--anomalies"},
+      paramLabel = "ANOMALY",
+      split = ",",
+      description = "Anomalies to forbid in addition to those that the models forbid.")
+  private List<String> anomalyNames = new ArrayList<>();
+
+  @Option(
+      names = "--all-models",
+      negatable = true,
+      description = "Also give the verdict for every other model. Default: for runs only.")
+  private @Nullable Boolean allModels;
+
+  @Option(
+      names = {"-v", "--output"},
+      paramLabel = "text|json",
+      description = "Format of standard output. Default: text.")
+  private OutputFormat outputFormat = OutputFormat.TEXT;
+
+  @Option(
+      names = {"-d", "--directory"},
+      paramLabel = "DIR",
+      description =
+          "Write results.json, report.html, junit.xml and proofs/ here. Several histories get a subdirectory each.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Memory limit, such as 4g. Default: half of the machine's memory.")
+  private @Nullable String memoryLimit;
+
+  @Mixin private JepsenInputOptions inputOptions;
+
+  @Option(
+      names = {"-m", "--model"},
+      paramLabel = WORKLOAD,
+      description = "The workload, as in elle-cli. Only list-append is supported.")
+  private String workload = WORKLOAD;
+
+  @Option(names = "--verbose", hidden = true)
+  void setVerbose(boolean verbose) {
+    outputFormat = verbose ? OutputFormat.JSON : outputFormat;
+  }
+
+  /** Accepts elle-cli's limits on searches and plots. No timeout decides a verdict here. */
+  @Option(
+      names = {
+        "-s",
+        "--cycle-search-timeout",
+        "-p",
+        "--plot-format",
+        "-t",
+        "--plot-timeout",
+        "-b",
+        "--max-plot-bytes"
+      },
+      hidden = true)
+  @Nullable List<String> ignoredValues;
+
+  @Override
+  public Integer call() {
+    if (!workload.equalsIgnoreCase(WORKLOAD)) {
+      throw new BadInputException(
+          "--model names the workload, which must be list-append, but is '"
+              + workload
+              + "'. To choose a consistency model, use --consistency-models.");
+    }
+    JepsenOptions jepsenOptions = inputOptions.createOptions();
+    UnaryOperator<CheckOptions> overrides = parseOverrides(jepsenOptions);
+    List<Integer> exitCodes = new ArrayList<>();
+    for (int index = 0; index < paths.size(); index++) {
+      exitCodes.add(checkPath(index, jepsenOptions, overrides));
+    }
+    // Among the nonzero codes, the lowest is the most severe.
+    return exitCodes.stream()
+        .filter(code -> code != ExitCode.VALID)
+        .min(Integer::compare)
+        .orElse(ExitCode.VALID);
+  }
+
+  private int checkPath(
+      int index, JepsenOptions jepsenOptions, UnaryOperator<CheckOptions> overrides) {
+    Path path = paths.get(index);
+    HistoryCheck check =
+        new HistoryCheck(
+            path.toString(),
+            createOutputDirectory(index),
+            outputFormat,
+            specification.commandLine().getOut());
+    try (HistorySource history = HistoryInput.openHistory(path, jepsenOptions)) {
+      RunLog runLog = RunLog.readFromHistory(history);
+      return check.checkHistory(
+          history, overrides.apply(HistoryCheck.createDefaultOptions(runLog)), runLog);
+    } catch (HistoryFormatException exception) {
+      throw FileErrors.createBadInput(path, exception);
+    }
+  }
+
+  /** Parses the options before any history is read, and returns the function that applies them. */
+  private UnaryOperator<CheckOptions> parseOverrides(JepsenOptions resources) {
+    List<ConsistencyModel> models =
+        modelNames == null
+            ? null
+            : OptionValues.parseValues(
+                "--consistency-models", modelNames, ConsistencyModel::parseName);
+    Set<AnomalyType> extraTypes = EnumSet.noneOf(AnomalyType.class);
+    OptionValues.parseValues("--anomalies", anomalyNames, AnomalyNames::expandName)
+        .forEach(extraTypes::addAll);
+    if (models != null && models.isEmpty() && extraTypes.isEmpty()) {
+      throw new BadInputException(
+          "--consistency-models is empty, and --anomalies names nothing to check");
+    }
+    Long memoryBytes =
+        memoryLimit == null
+            ? null
+            : OptionValues.parseValue("--memory", memoryLimit, Quantities::parseSize);
+    return defaults ->
+        CheckOptions.forModels(models == null ? defaults.models() : models)
+            .withExtraAnomalyTypes(extraTypes)
+            .withAllModels(allModels == null ? defaults.allModels() : allModels)
+            .withMemoryLimitBytes(memoryBytes == null ? defaults.memoryLimitBytes() : memoryBytes)
+            .withThreadCount(resources.threadCount())
+            .withScratchDirectory(resources.scratchDirectory());
+  }
+
+  private @Nullable Path createOutputDirectory(int index) {
+    if (directory == null) {
+      return null;
+    }
+    Path outputDirectory =
+        paths.size() == 1
+            ? directory
+            : directory.resolve((index + 1) + "-" + paths.get(index).getFileName());
+    try {
+      Files.createDirectories(outputDirectory);
+      return outputDirectory;
+    } catch (IOException exception) {
+      throw FileErrors.createBadInput(outputDirectory, exception);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.isoproof.cli;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.jepsen.JepsenHistory;
+import io.isoproof.history.jepsen.JepsenOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Opens the history that a command-line argument names. */
+final class HistoryInput {
+  private static final Path STANDARD_INPUT = Path.of("-");
+
+  private HistoryInput() {}
+
+  /** Opens a history with the default options. */
+  static HistorySource openHistory(Path path) {
+    return openHistory(path, new JepsenOptions(null, null));
+  }
+
+  /** Opens a run directory, a Jepsen file, or for {@code -} a Jepsen history on standard input. */
+  static HistorySource openHistory(Path path, JepsenOptions options) {
+    try {
+      if (path.equals(STANDARD_INPUT)) {
+        return JepsenHistory.readStream(System.in, options);
+      }
+      return JepsenHistory.readFile(path, options);
+    } catch (IOException | HistoryFormatException exception) {
+      throw FileErrors.createBadInput(path, exception);
+    }
+  }
+}

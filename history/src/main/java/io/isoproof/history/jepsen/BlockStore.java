@@ -1,0 +1,91 @@
+package io.isoproof.history.jepsen;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.isoproof.history.codec.ByteReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Keeps encoded blocks in an unlinked scratch file. Safe for concurrent use. */
+final class BlockStore implements AutoCloseable {
+  private record Extent(long offset, int length, int rowCount) {}
+
+  private final Path directory;
+  private final FileChannel channel;
+  private final AtomicLong fileSize = new AtomicLong();
+  private final Map<Integer, Extent> extents = new ConcurrentHashMap<>();
+
+  BlockStore(Path directory) {
+    this.directory = directory;
+    try {
+      Path file = Files.createTempFile(directory, "isoproof-", ".blocks");
+      this.channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
+    } catch (IOException exception) {
+      throw wrapException(exception);
+    }
+  }
+
+  int getBlockCount() {
+    return extents.size();
+  }
+
+  int getRowCount(int blockIndex) {
+    return getExtent(blockIndex).rowCount();
+  }
+
+  void writeBlock(int blockIndex, int rowCount, byte[] encoded) {
+    long offset = fileSize.getAndAdd(encoded.length);
+    try {
+      for (ByteBuffer buffer = ByteBuffer.wrap(encoded); buffer.hasRemaining(); ) {
+        channel.write(buffer, offset + buffer.position());
+      }
+    } catch (IOException exception) {
+      throw wrapException(exception);
+    }
+    extents.put(blockIndex, new Extent(offset, encoded.length, rowCount));
+  }
+
+  ByteReader readBlock(int blockIndex) {
+    Extent extent = getExtent(blockIndex);
+    byte[] encoded = new byte[extent.length()];
+    try {
+      for (ByteBuffer buffer = ByteBuffer.wrap(encoded); buffer.hasRemaining(); ) {
+        if (channel.read(buffer, extent.offset() + buffer.position()) < 0) {
+          throw new EOFException("block " + blockIndex + " is truncated");
+        }
+      }
+    } catch (IOException exception) {
+      throw wrapException(exception);
+    }
+    return new ByteReader(encoded, 0, encoded.length);
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException exception) {
+      throw wrapException(exception);
+    }
+  }
+
+  private Extent getExtent(int blockIndex) {
+    return Objects.requireNonNull(extents.get(blockIndex));
+  }
+
+  private UncheckedIOException wrapException(IOException exception) {
+    return new UncheckedIOException(
+        "cannot use a scratch file in " + directory + ": " + exception, exception);
+  }
+}

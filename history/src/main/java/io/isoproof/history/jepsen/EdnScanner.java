@@ -1,0 +1,118 @@
+package io.isoproof.history.jepsen;
+
+/** Scans EDN, and the other forms that Clojure's printer writes, such as {@code #object[...]}. */
+final class EdnScanner extends Scanner {
+  EdnScanner() {
+    super(",;\"()[]{}", "nil");
+  }
+
+  @Override
+  int peekByte() {
+    int next = bytes[position];
+    while (next == ' ' || next == ',') {
+      next = bytes[++position];
+    }
+    return next > '#' && next != ';' ? next : skipIgnoredText(0);
+  }
+
+  @Override
+  int enterSequence() {
+    int opener = peekByte();
+    if (opener != '[' && opener != '(') {
+      return NO_SEQUENCE;
+    }
+    position++;
+    return opener == '[' ? ']' : ')';
+  }
+
+  /** Also accepts a record such as {@code #jepsen.history.Op{...}}. */
+  @Override
+  boolean enterMap() {
+    if (peekByte() == '#' && bytes[position + 1] != '{') {
+      scanToken(1, false);
+    }
+    return tryConsume('{');
+  }
+
+  @Override
+  boolean hasNextElement(int closer, boolean first) {
+    return !tryConsume(closer);
+  }
+
+  @Override
+  void skipKeySeparator() {}
+
+  @Override
+  long readName() {
+    if (peekByte() != ':') {
+      skipValue();
+      return OTHER_NAME;
+    }
+    int start = position + 1;
+    int end = start;
+    long packed = 0;
+    for (byte next = bytes[end]; !isDelimiter(next); next = bytes[++end]) {
+      packed = packed << 8 | (next & 0xff);
+    }
+    requireBeforeLimit(end);
+    position = end;
+    return end - start <= Long.BYTES ? packed : OTHER_NAME;
+  }
+
+  @Override
+  String scanValue(int depth, boolean keepText) {
+    requireDepth(depth);
+    return switch (skipIgnoredText(depth)) {
+      case '"' -> scanString(keepText);
+      case '[', '(' -> scanSequence(enterSequence(), depth, keepText);
+      case '{' -> {
+        position++;
+        yield scanUnordered(true, depth, keepText);
+      }
+      case '#' -> scanDispatchForm(depth, keepText);
+      case '\\' -> scanToken(2, keepText);
+      default -> keepText && tryReadInteger() ? Long.toString(integer) : scanToken(0, keepText);
+    };
+  }
+
+  private String scanDispatchForm(int depth, boolean keepText) {
+    int second = bytes[position + 1];
+    if (second == '{') {
+      position += 2;
+      return scanUnordered(false, depth, keepText);
+    }
+    String token = scanToken(1, keepText);
+    if (second == '#' || second == '\'') {
+      return token;
+    }
+    String taggedValue = scanValue(depth + 1, keepText);
+    return keepText ? token + " " + taggedValue : "";
+  }
+
+  /** Also consumes a value that {@code #_} discards. */
+  @Override
+  boolean trySkipComment(int depth) {
+    if (bytes[position] == ';') {
+      while (bytes[position] != '\n' && bytes[position] != '\r') {
+        requireBeforeLimit(position++);
+      }
+      return true;
+    }
+    if (bytes[position] == '#' && bytes[position + 1] == '_') {
+      position += 2;
+      scanValue(depth + 1, false);
+      return true;
+    }
+    return false;
+  }
+
+  /** Skips whitespace and comments, and returns the next byte. */
+  private int skipIgnoredText(int depth) {
+    while (skipSeparators()) {
+      if (!trySkipComment(depth)) {
+        return bytes[position];
+      }
+    }
+    throw SyntaxException.createEndOfChunk();
+  }
+}

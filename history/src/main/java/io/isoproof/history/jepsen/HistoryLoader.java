@@ -1,0 +1,93 @@
+package io.isoproof.history.jepsen;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a history on several threads. Each thread reads a chunk, parses it, passes it through the
+ * {@link Sequencer} once the previous chunk has, and stores it as a block. Only reading and
+ * sequencing are serial. An instance loads one history.
+ */
+final class HistoryLoader {
+  /** Bounds the heap that a thread needs for each byte of its chunk, whatever the input. */
+  private static final int HEAP_BYTES_PER_CHUNK_BYTE = 48;
+
+  private final JepsenOptions options;
+  private final ChunkReader reader;
+  private final BlockStore store;
+  private final int threadCount;
+  private final NameTable names = new NameTable();
+  private final Pairer pairer = new Pairer(names);
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  /** Completes when the last chunk read has been sequenced. Guarded by {@code this}. */
+  private CompletableFuture<Boolean> lastSequenced = CompletableFuture.completedFuture(true);
+
+  /** A chunk's position in the order of sequencing. */
+  private record Ticket(
+      CompletableFuture<Boolean> previousSequenced, CompletableFuture<Boolean> sequenced) {}
+
+  HistoryLoader(InputStream text, JepsenOptions options, int chunkBytes, BlockStore store) {
+    this.options = options;
+    this.reader = new ChunkReader(text, chunkBytes);
+    this.store = store;
+    long affordableCount =
+        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHUNK_BYTE / chunkBytes;
+    this.threadCount = Math.clamp(affordableCount, 1, options.threadCount());
+  }
+
+  JepsenHistory loadHistory() throws IOException {
+    JepsenFormat format = options.format() == null ? reader.detectFormat() : options.format();
+    Sequencer sequencer = new Sequencer(format, names, pairer, options.clockSkew() != null);
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < threadCount; index++) {
+        executor.execute(() -> runWorker(format, sequencer));
+      }
+    }
+    return switch (failure.get()) {
+      case null -> new JepsenHistory(store, names, pairer.getGaps(), options.clockSkew());
+      case IOException exception -> throw exception;
+      case Error error -> throw error;
+      case Throwable exception -> throw (RuntimeException) exception;
+    };
+  }
+
+  private void runWorker(JepsenFormat format, Sequencer sequencer) {
+    Ticket ticket = null;
+    try {
+      Chunk chunk = new Chunk();
+      ChunkParser parser = new ChunkParser(format, chunk);
+      BlockEncoder encoder = new BlockEncoder(options.clockSkew() != null, store);
+      while ((ticket = readChunk(chunk)) != null) {
+        parser.parseChunk();
+        ticket.previousSequenced().join();
+        Chunk sequenced = sequencer.sequenceChunk(chunk);
+        if (sequenced == chunk) {
+          // This thread owns the result, so the next chunk need not wait for the encoding.
+          ticket.sequenced().complete(true);
+        }
+        encoder.storeBlock(sequenced);
+        ticket.sequenced().complete(true);
+      }
+    } catch (IOException | RuntimeException | Error exception) {
+      failure.compareAndSet(null, exception);
+      if (ticket != null) {
+        ticket.sequenced().completeExceptionally(exception);
+      }
+    }
+  }
+
+  private synchronized @Nullable Ticket readChunk(Chunk chunk) throws IOException {
+    if (failure.get() != null || !reader.readChunk(chunk)) {
+      return null;
+    }
+    Ticket ticket = new Ticket(lastSequenced, new CompletableFuture<>());
+    lastSequenced = ticket.sequenced();
+    return ticket;
+  }
+}

@@ -1,0 +1,37 @@
+package io.isoproof.history.jepsen;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read a Jepsen history.
+ *
+ * @param format null to recognize the format from the first operation
+ * @param clockSkew null to take line order as real-time order; otherwise {@code :time} gives that
+ *     order, between operations that are more than this bound apart
+ * @param scratchDirectory where the parsed history is kept while it is open
+ */
+public record JepsenOptions(
+    @Nullable JepsenFormat format,
+    @Nullable Duration clockSkew,
+    int threadCount,
+    Path scratchDirectory) {
+  public JepsenOptions {
+    if (clockSkew != null && clockSkew.isNegative()) {
+      throw new IllegalArgumentException("clockSkew must not be negative, but is " + clockSkew);
+    }
+    if (threadCount <= 0) {
+      throw new IllegalArgumentException("threadCount must be positive, but is " + threadCount);
+    }
+  }
+
+  /** Creates options that use every processor and the temporary directory. */
+  public JepsenOptions(@Nullable JepsenFormat format, @Nullable Duration clockSkew) {
+    this(
+        format,
+        clockSkew,
+        Runtime.getRuntime().availableProcessors(),
+        Path.of(System.getProperty("java.io.tmpdir")));
+  }
+}

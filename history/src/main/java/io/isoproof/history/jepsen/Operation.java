@@ -1,0 +1,126 @@
+package io.isoproof.history.jepsen;
+
+import io.isoproof.history.Outcome;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One invocation or completion of a client. Its {@link Chunk} reuses the instance, and the thread
+ * that owns the chunk owns it.
+ */
+final class Operation {
+  /** The value of {@link #time} or {@link #index} if the operation lacks the field. */
+  static final long ABSENT = Long.MIN_VALUE;
+
+  /** The process of operations that name none. */
+  static final long DEFAULT_PROCESS = -1;
+
+  /** The length in {@link #words} that marks an append, which has one element. */
+  static final long APPEND_MARKER = -1;
+
+  /** Holds each micro-operation as its key, its length and its elements. */
+  final LongArrayList words;
+
+  int wordStart;
+  int wordEnd;
+  int microOperationCount;
+
+  /** Whether {@code :value} is a list of micro-operations. */
+  boolean hasValue;
+
+  /** Whether {@code :f} is {@code :txn} or absent. */
+  boolean hasTransactionFunction;
+
+  /** Null for an invocation. */
+  @Nullable Outcome outcome;
+
+  boolean sweep;
+  long process;
+  long time;
+  long index;
+
+  /** The number of operations before this one: in its chunk at first, and then in the file. */
+  long ordinal;
+
+  /** The line offset in its chunk at first, and then the line number in the file. */
+  long line;
+
+  /** The bounds of {@code :node} and {@code :error} in the chunk's text. */
+  int nodeStart;
+
+  int nodeEnd;
+  int errorStart;
+  int errorEnd;
+
+  /** The invocation of this operation's transaction; itself if it never completes. */
+  @Nullable Operation invocation;
+
+  /** Whether this is an invocation whose process has had no later operation yet. */
+  boolean open;
+
+  Operation(LongArrayList words) {
+    this.words = words;
+  }
+
+  void reset(long newOrdinal, long lineOffset) {
+    wordStart = words.size();
+    wordEnd = wordStart;
+    microOperationCount = 0;
+    hasValue = false;
+    hasTransactionFunction = true;
+    outcome = null;
+    sweep = false;
+    process = DEFAULT_PROCESS;
+    time = ABSENT;
+    index = ABSENT;
+    ordinal = newOrdinal;
+    line = lineOffset;
+    nodeStart = 0;
+    nodeEnd = 0;
+    errorStart = 0;
+    errorEnd = 0;
+    invocation = null;
+    open = false;
+  }
+
+  /** Returns the index in {@link #words} of the micro-operation after the one at {@code word}. */
+  int skipMicroOperation(int word) {
+    return word + 2 + (int) Math.abs(words.getLong(word + 1));
+  }
+
+  /** Returns whether both have the same micro-operations, apart from the results of reads. */
+  boolean hasSameRequests(Operation other) {
+    if (microOperationCount != other.microOperationCount) {
+      return false;
+    }
+    int otherWord = other.wordStart;
+    for (int word = wordStart; word < wordEnd; word = skipMicroOperation(word)) {
+      boolean isAppend =
+          words.getLong(word + 1) == APPEND_MARKER
+              || other.words.getLong(otherWord + 1) == APPEND_MARKER;
+      for (int offset = 0; offset < (isAppend ? 3 : 1); offset++) {
+        if (words.getLong(word + offset) != other.words.getLong(otherWord + offset)) {
+          return false;
+        }
+      }
+      otherWord = other.skipMicroOperation(otherWord);
+    }
+    return true;
+  }
+
+  /** Returns a copy of this invocation that stays valid when the chunk is reused. */
+  Operation copyInvocation() {
+    Operation copy = new Operation(new LongArrayList(wordEnd - wordStart));
+    copy.reset(ordinal, line);
+    copy.words.addElements(0, words.elements(), wordStart, wordEnd - wordStart);
+    copy.wordEnd = copy.words.size();
+    copy.microOperationCount = microOperationCount;
+    copy.hasValue = hasValue;
+    copy.hasTransactionFunction = hasTransactionFunction;
+    copy.sweep = sweep;
+    copy.process = process;
+    copy.time = time;
+    copy.index = index;
+    return copy;
+  }
+}

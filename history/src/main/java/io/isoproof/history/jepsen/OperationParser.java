@@ -1,0 +1,184 @@
+package io.isoproof.history.jepsen;
+
+import static io.isoproof.history.jepsen.Scanner.packName;
+
+import io.isoproof.history.Outcome;
+import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
+
+/** Parses operation maps into a chunk. The thread that owns the chunk owns the parser. */
+final class OperationParser {
+  /** The process of the operations with which an export marks the gaps of its source. */
+  static final String GAP_MARKER_PROCESS = "isoproof";
+
+  private static final long INVOKE = packName("invoke");
+  private static final long OK = packName("ok");
+  private static final long FAIL = packName("fail");
+  private static final long INFO = packName("info");
+  private static final long TXN = packName("txn");
+  private static final long SWEEP = packName("sweep");
+  private static final long NEMESIS = packName("nemesis");
+  private static final long GAP_MARKER = packName(GAP_MARKER_PROCESS);
+
+  private enum Field {
+    TYPE("type"),
+    FUNCTION("f"),
+    VALUE("value"),
+    PROCESS("process"),
+    TIME("time"),
+    INDEX("index"),
+    ERROR("error"),
+    NODE("node"),
+    PHASE("isoproof");
+
+    private static final Field[] ALL = values();
+
+    private final String externalName;
+    private final long packedName;
+
+    Field(String externalName) {
+      this.externalName = externalName;
+      this.packedName = packName(externalName);
+    }
+
+    static @Nullable Field findByName(long packedName) {
+      for (Field field : ALL) {
+        if (field.packedName == packedName) {
+          return field;
+        }
+      }
+      return null;
+    }
+  }
+
+  private final Scanner scanner;
+  private final Chunk chunk;
+  private final ValueParser valueParser;
+  private final EnumSet<Field> seenFields = EnumSet.noneOf(Field.class);
+  private long processName;
+
+  OperationParser(Scanner scanner, Chunk chunk) {
+    this.scanner = scanner;
+    this.chunk = chunk;
+    this.valueParser = new ValueParser(scanner, chunk);
+  }
+
+  /** Parses the next operation, and adds it to the chunk if a client ran it. */
+  void parseOperation() {
+    Operation operation = chunk.getOperation(chunk.operationCount);
+    operation.reset(chunk.ordinalCount, scanner.lineOffset);
+    seenFields.clear();
+    processName = Scanner.OTHER_NAME;
+    if (!scanner.enterMap()) {
+      throw scanner.createMismatch("an operation map");
+    }
+    for (boolean first = true; scanner.hasNextElement('}', first); first = false) {
+      parseEntry(operation);
+    }
+    chunk.ordinalCount++;
+    if (processName == GAP_MARKER) {
+      chunk.gapMarkerLines.add(operation.line);
+    } else if (processName != NEMESIS) {
+      validateClientOperation(operation);
+      chunk.operationCount++;
+    }
+  }
+
+  private void parseEntry(Operation operation) {
+    if (scanner.peekByte() == '{') {
+      throw new SyntaxException(operation.line, "the operation lacks its closing '}'");
+    }
+    Field field = Field.findByName(scanner.readName());
+    scanner.skipKeySeparator();
+    if (field == null) {
+      scanner.skipValue();
+    } else if (seenFields.add(field)) {
+      parseField(field, operation);
+    } else {
+      throw new SyntaxException(
+          scanner.lineOffset, "the operation has the field '" + field.externalName + "' twice");
+    }
+  }
+
+  private void parseField(Field field, Operation operation) {
+    switch (field) {
+      case TYPE -> operation.outcome = parseOutcome();
+      case FUNCTION ->
+          operation.hasTransactionFunction = scanner.tryReadNull() || scanner.readName() == TXN;
+      case VALUE -> valueParser.parseValue(operation);
+      case PROCESS -> operation.process = parseProcess();
+      case TIME -> operation.time = parseOptionalInteger();
+      case INDEX -> operation.index = parseOptionalInteger();
+      case ERROR -> {
+        operation.errorStart = skipDisplayValue();
+        operation.errorEnd = scanner.position;
+      }
+      case NODE -> {
+        operation.nodeStart = skipDisplayValue();
+        operation.nodeEnd = scanner.position;
+      }
+      case PHASE -> operation.sweep = scanner.readName() == SWEEP;
+    }
+  }
+
+  private @Nullable Outcome parseOutcome() {
+    int start = scanner.findValueStart();
+    long name = scanner.readName();
+    if (name == INVOKE) {
+      return null;
+    } else if (name == OK) {
+      return Outcome.OK;
+    } else if (name == FAIL) {
+      return Outcome.FAIL;
+    } else if (name == INFO) {
+      return Outcome.INDETERMINATE;
+    }
+    throw new SyntaxException(
+        scanner.lineOffset, scanner.describeMismatch("the type invoke, ok, fail or info", start));
+  }
+
+  private long parseProcess() {
+    int first = scanner.peekByte();
+    if (first == ':' || first == '"') {
+      int start = scanner.position;
+      int startLine = scanner.lineOffset;
+      processName = scanner.readName();
+      if (processName == NEMESIS || processName == GAP_MARKER) {
+        return Operation.DEFAULT_PROCESS;
+      }
+      scanner.rewind(start, startLine);
+    }
+    return scanner.tryReadNull() ? Operation.DEFAULT_PROCESS : valueParser.parseCode();
+  }
+
+  private long parseOptionalInteger() {
+    if (scanner.tryReadInteger()) {
+      return scanner.integer;
+    }
+    scanner.skipValue();
+    return Operation.ABSENT;
+  }
+
+  /** Skips a value and returns its start offset. For nil, that is its end offset. */
+  private int skipDisplayValue() {
+    int start = scanner.findValueStart();
+    if (scanner.tryReadNull()) {
+      return scanner.position;
+    }
+    scanner.skipValue();
+    return start;
+  }
+
+  private void validateClientOperation(Operation operation) {
+    if (!seenFields.contains(Field.TYPE)) {
+      throw new SyntaxException(operation.line, "the operation lacks the field 'type'");
+    }
+    if (seenFields.contains(Field.VALUE)) {
+      boolean mayHaveAnyValue =
+          !operation.hasTransactionFunction
+              || operation.outcome == Outcome.FAIL
+              || operation.outcome == Outcome.INDETERMINATE;
+      valueParser.validateLastValue(mayHaveAnyValue);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.isoproof.history.jepsen;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Converts between text and string literals, whose escapes EDN and JSON share. */
+final class StringLiterals {
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[btnfr\"/\\\\])");
+
+  private StringLiterals() {}
+
+  static String quoteText(String text) {
+    StringBuilder literal = new StringBuilder(text.length() + 2).append('"');
+    JsonStringEncoder.getInstance().quoteAsString(text, literal);
+    return literal.append('"').toString();
+  }
+
+  /** Decodes the text between a literal's quotes. An unknown escape stays as it is. */
+  static String unescapeText(String content) {
+    if (content.indexOf('\\') < 0) {
+      return content;
+    }
+    return ESCAPE
+        .matcher(content)
+        .replaceAll(match -> Matcher.quoteReplacement(decodeEscape(match.group(1))));
+  }
+
+  private static String decodeEscape(String escape) {
+    return switch (escape.charAt(0)) {
+      case 'u' -> Character.toString(Integer.parseInt(escape.substring(1), 16));
+      case '/' -> "/";
+      default -> ("\\" + escape).translateEscapes();
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package io.isoproof.history.jepsen;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** A reusable buffer of input text. One thread owns an instance at a time. */
+final class TextBuffer {
+  private byte[] bytes = new byte[1];
+  private int length;
+
+  int getLength() {
+    return length;
+  }
+
+  /** Returns the backing array, with a zero byte at index {@link #getLength}. */
+  byte[] getTerminatedBytes() {
+    bytes[length] = 0;
+    return bytes;
+  }
+
+  void truncate(int newLength) {
+    length = newLength;
+  }
+
+  void appendByte(int character) {
+    reserve(1);
+    bytes[length++] = (byte) character;
+  }
+
+  /** Appends the bytes of {@code source} from {@code offset} on. */
+  void appendSuffix(TextBuffer source, int offset) {
+    int count = source.length - offset;
+    reserve(count);
+    System.arraycopy(source.bytes, offset, bytes, length, count);
+    length += count;
+  }
+
+  void removePrefix(int count) {
+    length -= count;
+    System.arraycopy(bytes, count, bytes, 0, length);
+  }
+
+  /**
+   * Appends {@code count} bytes, or all that remain if fewer do, in which case it returns false.
+   */
+  boolean appendFrom(InputStream input, int count) throws IOException {
+    reserve(count + 1);
+    int readCount = input.readNBytes(bytes, length, count);
+    length += readCount;
+    return readCount == count;
+  }
+
+  private void reserve(int count) {
+    bytes = ByteArrays.grow(bytes, length + count + 1, length);
+  }
+}

@@ -1,0 +1,143 @@
+package io.isoproof.history.jepsen;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses an operation's {@code :value} as a list of micro-operations. A later field may show that
+ * the operation is no transaction, so a value of another shape is an error only in {@link
+ * #validateLastValue}. The thread that owns the chunk owns the parser.
+ */
+final class ValueParser {
+  static final int MAX_NAME_BYTES = 64 << 10;
+
+  private static final long APPEND = Scanner.packName("append");
+  private static final long READ = Scanner.packName("r");
+
+  private final Scanner scanner;
+  private final LongArrayList words;
+  private final NameTable names;
+
+  private boolean foundFunction;
+  private @Nullable String mismatchExpectation;
+  private int mismatchOffset;
+  private int mismatchLine;
+
+  ValueParser(Scanner scanner, Chunk chunk) {
+    this.scanner = scanner;
+    this.words = chunk.words;
+    this.names = chunk.names;
+  }
+
+  void parseValue(Operation operation) {
+    foundFunction = false;
+    mismatchExpectation = null;
+    if (scanner.tryReadNull()) {
+      return;
+    }
+    int start = scanner.position;
+    int startLine = scanner.lineOffset;
+    operation.hasValue = parseMicroOperations(operation);
+    if (operation.hasValue) {
+      operation.wordEnd = words.size();
+    } else {
+      operation.microOperationCount = 0;
+      scanner.rewind(start, startLine);
+      scanner.skipValue();
+    }
+  }
+
+  /**
+   * Throws if the last value was neither nil nor a list of micro-operations. With {@code
+   * mayHaveAnyValue}, it throws only if the value began like such a list.
+   */
+  void validateLastValue(boolean mayHaveAnyValue) {
+    if (mismatchExpectation != null && (foundFunction || !mayHaveAnyValue)) {
+      throw new SyntaxException(
+          mismatchLine, scanner.describeMismatch(mismatchExpectation, mismatchOffset));
+    }
+  }
+
+  /** Parses a key, an element or a process into its 64-bit code. */
+  long parseCode() {
+    if (!scanner.tryReadInteger()) {
+      return parseName();
+    }
+    long value = scanner.integer;
+    return NameTable.isNameCode(value) ? names.internName(Long.toString(value)) : value;
+  }
+
+  private long parseName() {
+    int start = scanner.position;
+    int startLine = scanner.lineOffset;
+    scanner.skipValue();
+    if (scanner.position - start > MAX_NAME_BYTES) {
+      throw new SyntaxException(
+          startLine, "a key or element exceeds the limit of " + MAX_NAME_BYTES + " bytes");
+    }
+    scanner.rewind(start, startLine);
+    return names.internName(scanner.readCanonicalText());
+  }
+
+  private boolean parseMicroOperations(Operation operation) {
+    int closer = scanner.enterSequence();
+    if (closer == Scanner.NO_SEQUENCE) {
+      return recordMismatch("a list of micro-operations as the value", scanner.position);
+    }
+    for (boolean first = true; scanner.hasNextElement(closer, first); first = false) {
+      int start = scanner.findValueStart();
+      if (!parseMicroOperation()) {
+        return recordMismatch(
+            "a list-append micro-operation, [append KEY ELEMENT] or [r KEY LIST]", start);
+      }
+      operation.microOperationCount++;
+    }
+    return true;
+  }
+
+  private boolean parseMicroOperation() {
+    int closer = scanner.enterSequence();
+    if (closer == Scanner.NO_SEQUENCE || !scanner.hasNextElement(closer, true)) {
+      return false;
+    }
+    long function = scanner.readName();
+    if (function != APPEND && function != READ) {
+      return false;
+    }
+    foundFunction = true;
+    if (!scanner.hasNextElement(closer, false)) {
+      return false;
+    }
+    words.add(parseCode());
+    words.add(function == APPEND ? Operation.APPEND_MARKER : 0);
+    if (!scanner.hasNextElement(closer, false)) {
+      return function == READ;
+    }
+    if (function == APPEND) {
+      words.add(parseCode());
+    } else if (!scanner.tryReadNull() && !parseReadResult()) {
+      return false;
+    }
+    return !scanner.hasNextElement(closer, false);
+  }
+
+  private boolean parseReadResult() {
+    int closer = scanner.enterSequence();
+    if (closer == Scanner.NO_SEQUENCE) {
+      return false;
+    }
+    int start = words.size();
+    for (boolean first = true; scanner.hasNextElement(closer, first); first = false) {
+      words.add(parseCode());
+    }
+    words.set(start - 1, words.size() - start);
+    return true;
+  }
+
+  private boolean recordMismatch(String expected, int offset) {
+    mismatchExpectation = expected;
+    mismatchOffset = offset;
+    mismatchLine = scanner.lineOffset;
+    return false;
+  }
+}

@@ -1,0 +1,44 @@
+package io.isoproof.report;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Verdict;
+import io.isoproof.coordinator.log.RunLog;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Everything that the output formats state about one history.
+ *
+ * @param historyPath the run directory or file, as the user can pass it to a command
+ * @param result the checker's result; a valid one becomes unknown if the run tested too little
+ * @param runLog empty for a history that no run recorded
+ */
+public record CheckReport(String historyPath, CheckResult result, RunLog runLog) {
+  public CheckReport {
+    List<String> unknownReasons = runLog.findUnknownReasons();
+    if (result.verdict() == Verdict.VALID && !unknownReasons.isEmpty()) {
+      result = result.withUnknownVerdict(String.join(" ", unknownReasons));
+    }
+  }
+
+  public boolean isRun() {
+    return runLog.findRunStart().isPresent();
+  }
+
+  /** Returns the proofs of the anomalies that the checked models forbid. */
+  public List<ProofFile> listProofFiles() {
+    return ProofFile.assignPaths(ProofFile.DIRECTORY, result.proofs());
+  }
+
+  /** Returns the proofs of the anomalies that only other models forbid. */
+  public List<ProofFile> listPermittedProofFiles() {
+    return ProofFile.assignPaths(ProofFile.PERMITTED_DIRECTORY, result.permittedProofs());
+  }
+
+  /** Returns the first of the forbidden anomalies that have the fewest transactions. */
+  public Optional<ProofFile> findShortestProof() {
+    return listProofFiles().stream()
+        .min(Comparator.comparingInt(file -> file.proof().transactions().size()));
+  }
+}

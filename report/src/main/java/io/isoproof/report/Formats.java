@@ -1,0 +1,50 @@
+package io.isoproof.report;
+
+import io.isoproof.checker.Verdict;
+import io.isoproof.coordinator.log.FaultRecord;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Text conversions that several output formats share. */
+public final class Formats {
+  private static final Pattern SHELL_WORD = Pattern.compile("[\\w@%+=:,./-]+");
+  private static final Pattern UNPRINTABLE =
+      Pattern.compile("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}&&[^\\n]]");
+
+  private Formats() {}
+
+  public static String formatVerdict(Verdict verdict) {
+    return verdict.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static String formatCount(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
+
+  public static String joinNames(Collection<?> values) {
+    return values.stream().map(Object::toString).collect(Collectors.joining(", "));
+  }
+
+  /** Returns {@code argument} as one word of a POSIX shell command. */
+  public static String quoteShellArgument(String argument) {
+    return SHELL_WORD.matcher(argument).matches()
+        ? argument
+        : "'" + argument.replace("'", "'\\''") + "'";
+  }
+
+  /** Replaces the characters that would control a terminal or that XML forbids. */
+  static String replaceUnprintable(String text) {
+    return UNPRINTABLE.matcher(text).replaceAll("\uFFFD");
+  }
+
+  static String describeStuckFault(FaultRecord fault) {
+    return "Fault %d, %s, is stuck: %s. To undo it, run: %s"
+        .formatted(
+            fault.id(),
+            fault.specification().formatDescription(),
+            fault.detail(),
+            fault.undoCommand());
+  }
+}

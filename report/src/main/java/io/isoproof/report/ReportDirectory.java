@@ -1,0 +1,48 @@
+package io.isoproof.report;
+
+import io.isoproof.proof.json.ProofJson;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes a report in every format to an output directory, replacing an earlier report there. */
+public final class ReportDirectory {
+  private ReportDirectory() {}
+
+  /** Writes results.json last, so its presence shows that the other files are complete. */
+  public static void writeReport(CheckReport report, Path directory) throws IOException {
+    Files.createDirectories(directory.resolve(ProofFile.DIRECTORY));
+    Files.deleteIfExists(directory.resolve(ResultsJson.FILE_NAME));
+    deleteProofs(directory.resolve(ProofFile.DIRECTORY));
+    deleteProofs(directory.resolve(ProofFile.PERMITTED_DIRECTORY));
+    writeProofs(report.listProofFiles(), directory);
+    writeProofs(report.listPermittedProofFiles(), directory);
+    TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
+    TextFiles.replaceFile(
+        directory.resolve(ResultsJson.FILE_NAME), ResultsJson.formatReport(report));
+  }
+
+  private static void writeProofs(List<ProofFile> files, Path directory) throws IOException {
+    for (ProofFile file : files) {
+      Path path = directory.resolve(file.path());
+      Files.createDirectories(path.getParent());
+      ProofJson.writeProof(file.proof(), path);
+    }
+  }
+
+  /** Deletes the proofs of an earlier report, and no other file. */
+  private static void deleteProofs(Path proofDirectory) throws IOException {
+    if (!Files.isDirectory(proofDirectory)) {
+      return;
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(proofDirectory)) {
+      for (Path file : files) {
+        if (ProofFile.isGeneratedName(file.getFileName().toString())) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

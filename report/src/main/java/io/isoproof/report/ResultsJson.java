@@ -1,0 +1,77 @@
+package io.isoproof.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Verdict;
+import io.isoproof.coordinator.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.proof.json.ProofJson;
+import java.util.Collection;
+
+/** Formats a report as one JSON object that has elle-cli's fields first. */
+public final class ResultsJson {
+  public static final String FILE_NAME = "results.json";
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE).build();
+
+  private ResultsJson() {}
+
+  public static String formatReport(CheckReport report) {
+    CheckResult result = report.result();
+    ObjectNode root = MAPPER.createObjectNode();
+    root.set("valid?", encodeVerdict(result.verdict()));
+    root.set("anomaly-types", encodeSortedNames(result.proofs().keySet()));
+    ObjectNode anomalies = root.putObject("anomalies");
+    for (ProofFile file : report.listProofFiles()) {
+      anomalies
+          .withArrayProperty(file.proof().type().toString())
+          .add(ProofJson.toJsonTree(file.proof()));
+    }
+    root.set("not", encodeSortedNames(result.violatedModels().not()));
+    root.set("also-not", encodeSortedNames(result.violatedModels().alsoNot()));
+    root.put("reason", result.reason());
+    root.put("history", report.historyPath());
+    root.set("consistency-models", encodeSortedNames(result.models()));
+    ObjectNode verdicts = root.putObject("model-verdicts");
+    result
+        .modelVerdicts()
+        .forEach((model, verdict) -> verdicts.set(model.toString(), encodeVerdict(verdict)));
+    root.set("permitted-anomaly-types", encodeSortedNames(result.permittedProofs().keySet()));
+    root.set("gaps", MAPPER.valueToTree(result.gaps()));
+    root.set("statistics", MAPPER.valueToTree(result.statistics()));
+    report.runLog().findRunStart().ifPresent(start -> addRun(root, start, report.runLog()));
+    return root.toPrettyString() + "\n";
+  }
+
+  private static void addRun(ObjectNode root, CoordinatorStarted start, RunLog runLog) {
+    root.putObject("run")
+        .put("id", start.runId())
+        .put("name", start.configuration().name())
+        .put("database", start.configuration().database().plugin())
+        .put("seed", start.configuration().seed())
+        .put("start-time-millis", start.timeMillis())
+        .put("coordinator-count", runLog.getCoordinatorStarts().size());
+    root.set("faults", MAPPER.valueToTree(runLog.getFaults()));
+    root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
+    root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
+  }
+
+  private static JsonNode encodeVerdict(Verdict verdict) {
+    return verdict == Verdict.UNKNOWN
+        ? TextNode.valueOf("unknown")
+        : BooleanNode.valueOf(verdict == Verdict.VALID);
+  }
+
+  private static ArrayNode encodeSortedNames(Collection<?> values) {
+    ArrayNode names = MAPPER.createArrayNode();
+    values.stream().map(Object::toString).sorted().forEach(names::add);
+    return names;
+  }
+}

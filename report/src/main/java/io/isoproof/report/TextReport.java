@@ -1,0 +1,86 @@
+package io.isoproof.report;
+
+import static io.isoproof.report.Formats.formatCount;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.CheckStatistics;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.history.Gap;
+import io.isoproof.proof.explain.ProofExplainer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the verdict and the shortest anomaly for a terminal. One thread owns an instance. */
+public final class TextReport {
+  private static final int MAX_LISTED_GAPS = 10;
+
+  private final List<String> lines = new ArrayList<>();
+
+  private TextReport() {}
+
+  /** Returns the text, which names the files in {@code outputDirectory} unless that is null. */
+  public static String formatReport(CheckReport report, @Nullable Path outputDirectory) {
+    TextReport text = new TextReport();
+    text.addVerdict(report);
+    text.addGaps(report.result().gaps());
+    if (report.isRun()) {
+      text.addFaults(report.runLog());
+    }
+    report.findShortestProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
+    if (outputDirectory != null) {
+      text.lines.add("Results: " + outputDirectory);
+    }
+    return Formats.replaceUnprintable(String.join("\n", text.lines)) + "\n";
+  }
+
+  private void addVerdict(CheckReport report) {
+    CheckResult result = report.result();
+    CheckStatistics statistics = result.statistics();
+    lines.add(report.historyPath() + ": " + Formats.formatVerdict(result.verdict()));
+    lines.add("  " + result.reason());
+    lines.add(
+        "  Transactions: %s (%s ok, %s failed, %s indeterminate)"
+            .formatted(
+                formatCount(statistics.transactionCount()),
+                formatCount(statistics.okCount()),
+                formatCount(statistics.failCount()),
+                formatCount(statistics.indeterminateCount())));
+    if (!result.violatedModels().not().isEmpty()) {
+      lines.add("  Weakest models violated: " + Formats.joinNames(result.violatedModels().not()));
+    }
+  }
+
+  private void addGaps(List<Gap> gaps) {
+    gaps.stream().limit(MAX_LISTED_GAPS).forEach(gap -> lines.add("  Gap: " + gap.description()));
+    if (gaps.size() > MAX_LISTED_GAPS) {
+      lines.add("  The JSON output lists " + (gaps.size() - MAX_LISTED_GAPS) + " more gaps.");
+    }
+  }
+
+  private void addFaults(RunLog runLog) {
+    List<FaultRecord> faults = runLog.getFaults();
+    List<FaultRecord> stuckFaults = runLog.getStuckFaults();
+    lines.add(
+        "  Faults: %d (%d healed, %d stuck, %d without effect)"
+            .formatted(
+                faults.size(),
+                faults.size() - stuckFaults.size(),
+                stuckFaults.size(),
+                faults.stream().filter(fault -> !fault.effective()).count()));
+    stuckFaults.forEach(fault -> lines.add("  " + Formats.describeStuckFault(fault)));
+    if (!runLog.getProcessExits().isEmpty()) {
+      lines.add("  Unplanned process exits: " + runLog.getProcessExits().size());
+    }
+  }
+
+  private void addAnomaly(CheckReport report, ProofFile file, @Nullable Path outputDirectory) {
+    lines.add("");
+    lines.add(ProofExplainer.explainProof(file.proof()).toPlainText());
+    if (outputDirectory != null) {
+      lines.add("Verify: " + file.formatVerifyCommand(outputDirectory, report.historyPath()));
+    }
+  }
+}
