@@ -1,0 +1,48 @@
+package io.isoproof.databases.reference;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
+import io.isoproof.databases.reference.client.ReferenceDatabase;
+import io.isoproof.databases.reference.protocol.Port;
+import io.isoproof.databases.reference.server.ReferenceLauncher;
+import io.isoproof.databases.reference.server.StoreOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Connects the harness to the reference store. */
+public final class ReferencePlugin implements DatabasePlugin {
+  @Override
+  public String getName() {
+    return "reference";
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return StoreOptions.DEFINITIONS;
+  }
+
+  @Override
+  public String getDefaultConsistencyModel(Map<String, String> options) {
+    return "strong-snapshot-isolation";
+  }
+
+  @Override
+  public int getPortCount() {
+    return Port.values().length;
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    var _ = StoreOptions.parseOptions(cluster.options());
+    return new ReferenceDatabase(cluster);
+  }
+
+  @Override
+  public Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    return Optional.of(new ReferenceLauncher(cluster));
+  }
+}

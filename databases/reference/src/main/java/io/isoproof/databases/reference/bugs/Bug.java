@@ -1,0 +1,48 @@
+package io.isoproof.databases.reference.bugs;
+
+import io.isoproof.databases.reference.storage.DocumentStore;
+import io.isoproof.databases.reference.transaction.TransactionExecutor;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The values of the plugin option {@code bug}. */
+public enum Bug {
+  NONE,
+  LOST_UPDATE,
+  READ_SKEW,
+  LONG_FORK,
+  DIRTY_READ,
+  STALE_READ,
+  LOST_WRITE;
+
+  public static Bug parseOptionValue(String value) {
+    return Arrays.stream(values())
+        .filter(bug -> bug.getOptionValue().equalsIgnoreCase(value))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "database option 'bug' has an unknown value: '" + value + "'"));
+  }
+
+  public String getOptionValue() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /**
+   * Returns an executor with this defect, which each transaction triggers with {@code probability}.
+   */
+  public TransactionExecutor createExecutor(
+      DocumentStore documents, double probability, Duration staleness) {
+    return switch (this) {
+      case NONE -> new TransactionExecutor(documents);
+      case LOST_UPDATE -> new LostUpdateExecutor(documents, probability);
+      case READ_SKEW -> new ReadSkewExecutor(documents, probability, staleness);
+      case LONG_FORK -> new LongForkExecutor(documents, probability);
+      case DIRTY_READ -> new DirtyReadExecutor(documents, probability);
+      case STALE_READ -> new StaleReadExecutor(documents, probability, staleness);
+      case LOST_WRITE -> new LostWriteExecutor(documents, probability);
+    };
+  }
+}

@@ -1,0 +1,103 @@
+package io.isoproof.databases.reference.client;
+
+import io.isoproof.api.Node;
+import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.Port;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One TCP connection to a node. Its methods are thread-safe; its state is owned by the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class NodeConnection {
+  /** A reply, whose {@code body} is valid only during the callbacks of its future. */
+  record Reply(byte result, ByteBuf body) {}
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  private final Node node;
+  private final ChannelFuture connectAttempt;
+  private final Map<Long, CompletableFuture<Reply>> pendingReplies = new HashMap<>();
+  private long lastRequestId;
+
+  /** Starts to connect. Requests wait for the connection. */
+  NodeConnection(Node node, EventLoopGroup eventLoop) {
+    this.node = node;
+    connectAttempt =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(Frames.createInitializer(Frames.MAX_REPLY_LENGTH, ReplyHandler::new))
+            .connect(Port.CLIENT.getAddress(node));
+  }
+
+  Node getNode() {
+    return node;
+  }
+
+  boolean isOpen() {
+    return connectAttempt.channel().isOpen();
+  }
+
+  /**
+   * Sends a request, and applies {@code decoder} to its reply on the event loop. The future fails
+   * if the connection closes.
+   */
+  <T> CompletableFuture<T> sendRequest(byte type, ByteBuf body, Function<Reply, T> decoder) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    CompletableFuture<T> decodedReply = reply.thenApply(decoder);
+    connectAttempt.addListener(
+        _ -> {
+          Channel channel = connectAttempt.channel();
+          if (channel.isActive()) {
+            pendingReplies.put(++lastRequestId, reply);
+            channel.writeAndFlush(
+                Frames.createFrame(channel, lastRequestId, type).writeBytes(body));
+          } else {
+            reply.completeExceptionally(new StoreException(ErrorCode.CONNECTION_LOST));
+          }
+        });
+    return decodedReply;
+  }
+
+  void close() {
+    connectAttempt.channel().close();
+  }
+
+  private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      Objects.requireNonNull(
+              pendingReplies.remove(frame.readLong()), "The reply has an unknown request ID")
+          .complete(new Reply(frame.readByte(), frame));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      pendingReplies
+          .values()
+          .forEach(
+              reply -> reply.completeExceptionally(new StoreException(ErrorCode.CONNECTION_LOST)));
+      pendingReplies.clear();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.isoproof.databases.reference.client;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
+import io.isoproof.databases.reference.protocol.Frames;
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One process's connections to the reference store, shared by all its workers. Thread-safe. */
+public final class ReferenceDatabase implements Database {
+  private static final long PRIMARY_TIMEOUT_MILLIS = 500;
+
+  private final List<Node> nodes;
+  private final EventLoopGroup eventLoop = Frames.createEventLoop("reference-client");
+  private final LeaderLocator locator;
+  private final TransactionSender sender;
+
+  public ReferenceDatabase(Cluster cluster) {
+    nodes = cluster.nodes();
+    locator = new LeaderLocator(cluster, eventLoop);
+    sender = new TransactionSender(locator);
+  }
+
+  /** Every transaction goes to the leader, whichever {@code node} the worker was assigned. */
+  @Override
+  public Client openClient(Node node, Duration timeout) {
+    return new ReferenceClient(sender, timeout);
+  }
+
+  @Override
+  public boolean isReady(Node node) {
+    return locator.requestLeaderTerm(node).handle((_, error) -> error == null).join();
+  }
+
+  /** Waits for the first election, by committing an empty transaction. */
+  @Override
+  public void setUp() throws StoreException, InterruptedException {
+    new ReferenceClient(sender, Duration.ofSeconds(10))
+        .executeTransaction(new Transaction(List.of(), nodes.getFirst()));
+  }
+
+  @Override
+  public List<Node> findPrimaries() {
+    List<CompletableFuture<Boolean>> replies = nodes.stream().map(this::checkLeadership).toList();
+    return nodes.stream().filter(node -> replies.get(node.index()).join()).toList();
+  }
+
+  private CompletableFuture<Boolean> checkLeadership(Node node) {
+    return locator
+        .requestLeaderTerm(node)
+        .handle((term, error) -> error == null && term != Frames.NO_TERM)
+        .completeOnTimeout(false, PRIMARY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

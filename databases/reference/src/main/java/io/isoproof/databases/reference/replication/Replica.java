@@ -1,0 +1,110 @@
+package io.isoproof.databases.reference.replication;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.storage.CheckpointStore;
+import io.isoproof.databases.reference.transaction.CommitBatch;
+import io.isoproof.databases.reference.transaction.TransactionEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/** This node's member of the Raft group. It runs until the process exits. Thread-safe. */
+public final class Replica {
+  private final TransactionEngine engine;
+  private final StoreStateMachine stateMachine;
+  private final RaftServer server;
+  private final RaftGroupId groupId;
+  private final DivisionInfo raftState;
+  private final ClientId clientId = ClientId.randomId();
+
+  /**
+   * Recovers the log in {@code directory}, joins the group and starts to replicate the engine's
+   * batches.
+   */
+  public Replica(
+      Cluster cluster,
+      Node node,
+      Path directory,
+      int retainedEntryCount,
+      TransactionEngine engine,
+      CheckpointStore checkpoints)
+      throws IOException {
+    this.engine = engine;
+    CheckpointTransfer transfer = new CheckpointTransfer(checkpoints, cluster.nodes());
+    transfer.startServer(node);
+    stateMachine = new StoreStateMachine(engine, checkpoints, transfer);
+    RaftGroup group = RaftSettings.createGroup(cluster);
+    groupId = group.getGroupId();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftSettings.getPeerId(node))
+            .setGroup(group)
+            .setProperties(RaftSettings.createProperties(node, directory, retainedEntryCount))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .build();
+    server.start();
+    raftState = server.getDivision(groupId).getInfo();
+    Thread.ofPlatform().daemon().name("batch-submitter").start(this::submitBatches);
+  }
+
+  /** Returns the term in which this node believes that it leads, or {@link Frames#NO_TERM}. */
+  public long getLeaderTerm() {
+    long term = stateMachine.getLastLeaderTerm();
+    return raftState.isLeaderReady() && raftState.getCurrentTerm() == term ? term : Frames.NO_TERM;
+  }
+
+  /** Blocks until replication has stopped because of an error. */
+  public void awaitFailure() {
+    stateMachine.awaitFailure();
+  }
+
+  private void submitBatches() {
+    try {
+      while (true) {
+        CommitBatch batch = engine.takeBatch();
+        long nextBatchTime = System.nanoTime() + engine.getBatchInterval().toNanos();
+        submitBatch(batch);
+        LockSupport.parkNanos(nextBatchTime - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void submitBatch(CommitBatch batch) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(groupId)
+            .setCallId(batch.getId())
+            .setMessage(Message.valueOf(ByteString.copyFrom(batch.getEntry())))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      var _ =
+          server
+              .submitClientRequestAsync(request)
+              .whenComplete(
+                  (reply, error) -> {
+                    if (error != null || !reply.isSuccess()) {
+                      engine.abandonBatch(batch);
+                    }
+                  });
+    } catch (IOException e) {
+      engine.abandonBatch(batch);
+    }
+  }
+}

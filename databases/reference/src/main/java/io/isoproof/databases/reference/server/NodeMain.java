@@ -1,0 +1,65 @@
+package io.isoproof.databases.reference.server;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.Port;
+import io.isoproof.databases.reference.replication.Replica;
+import io.isoproof.databases.reference.storage.CheckpointStore;
+import io.isoproof.databases.reference.storage.DocumentStore;
+import io.isoproof.databases.reference.transaction.TransactionEngine;
+import io.isoproof.databases.reference.transaction.TransactionExecutor;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The entry point of a node. There is no shutdown procedure: every start is a crash recovery. */
+public final class NodeMain {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) {
+    try {
+      startNode(NodeArguments.parseArguments(List.of(arguments))).awaitFailure();
+      LOGGER.error("Replication has stopped");
+    } catch (Exception e) {
+      LOGGER.error("The node failed", e);
+    }
+    System.exit(1);
+  }
+
+  private static Replica startNode(NodeArguments arguments) throws IOException {
+    Cluster cluster = arguments.cluster();
+    StoreOptions options = StoreOptions.parseOptions(cluster.options());
+    CheckpointStore checkpoints = new CheckpointStore(arguments.directory().resolve("checkpoint"));
+    LOGGER.info("Starting from the checkpoint at {} with {}", checkpoints.getPosition(), options);
+    DocumentStore documents = new DocumentStore(checkpoints);
+    TransactionExecutor executor =
+        options.bug().createExecutor(documents, options.bugProbability(), options.staleness());
+    TransactionEngine engine = new TransactionEngine(documents, executor);
+    Replica replica =
+        new Replica(
+            cluster,
+            arguments.node(),
+            arguments.directory().resolve("raft"),
+            options.retainedEntryCount(),
+            engine,
+            checkpoints);
+    new ServerBootstrap()
+        .group(Frames.createEventLoop("client-port"))
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(
+            Frames.createInitializer(
+                Frames.MAX_REQUEST_LENGTH,
+                () -> new RequestHandler(cluster.runId(), engine, replica)))
+        .bind(Port.CLIENT.getAddress(arguments.node()))
+        .syncUninterruptibly();
+    LOGGER.info("Listening on {}", arguments.node().formatAddress());
+    return replica;
+  }
+}

@@ -1,0 +1,54 @@
+package io.isoproof.databases.reference.server;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.api.NodeLauncher;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Starts each node in a JVM of its own, with this process's Java runtime and class path. */
+public final class ReferenceLauncher implements NodeLauncher {
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-Xms128m",
+          "-Xmx512m",
+          "-XX:+UseG1GC",
+          "-XX:ParallelGCThreads=2",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:CICompilerCount=2",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dorg.slf4j.simpleLogger.showDateTime=true",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+          "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn");
+
+  private final Cluster cluster;
+
+  public ReferenceLauncher(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public NodeCommand prepareStart(Node node, Path directory, boolean firstStart) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JVM_OPTIONS);
+    Collections.addAll(command, "-cp", getAbsoluteClassPath(), NodeMain.class.getName());
+    command.addAll(new NodeArguments(directory.toAbsolutePath(), cluster, node).formatArguments());
+    return new NodeCommand.Foreground(command);
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

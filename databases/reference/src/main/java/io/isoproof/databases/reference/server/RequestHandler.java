@@ -1,0 +1,77 @@
+package io.isoproof.databases.reference.server;
+
+import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.replication.Replica;
+import io.isoproof.databases.reference.transaction.TransactionEngine;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves one client connection. Owned by the client port's event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
+
+  private final String runId;
+  private final TransactionEngine engine;
+  private final Replica replica;
+
+  RequestHandler(String runId, TransactionEngine engine, Replica replica) {
+    this.runId = runId;
+    this.engine = engine;
+    this.replica = replica;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+    long requestId = request.readLong();
+    byte type = request.readByte();
+    switch (type) {
+      case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
+      case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
+      default -> throw new IllegalArgumentException("Unknown request type " + type);
+    }
+  }
+
+  private void reportStatus(Channel channel, long requestId, ByteBuf request) {
+    if (!runId.equals(request.toString(StandardCharsets.UTF_8))) {
+      throw new IllegalArgumentException("The client does not belong to run " + runId);
+    }
+    channel.writeAndFlush(
+        Frames.createFrame(channel, requestId, Frames.OK).writeLong(replica.getLeaderTerm()));
+  }
+
+  private void executeTransactions(Channel channel, long requestId, ByteBuf request) {
+    long leaderTerm = replica.getLeaderTerm();
+    if (leaderTerm == Frames.NO_TERM) {
+      channel.writeAndFlush(Frames.createFrame(channel, requestId, Frames.NOT_LEADER));
+      return;
+    }
+    ByteBuf reply = Frames.createFrame(channel, requestId, Frames.OK);
+    try {
+      engine
+          .executeTransactions(leaderTerm, request, reply)
+          .whenComplete(
+              (_, error) -> {
+                if (error != null) {
+                  reply.clear().writeLong(requestId).writeByte(Frames.COMMIT_UNKNOWN);
+                }
+                channel.writeAndFlush(reply);
+              });
+    } catch (RuntimeException e) {
+      reply.release();
+      throw e;
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.warn(
+        "Closing the connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+    context.close();
+  }
+}

@@ -1,0 +1,69 @@
+package io.isoproof.databases.reference.server;
+
+import io.isoproof.api.PluginOption;
+import io.isoproof.databases.reference.bugs.Bug;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The parsed plugin options. {@link #DEFINITIONS} describes them. */
+public record StoreOptions(
+    Bug bug, double bugProbability, Duration staleness, int retainedEntryCount) {
+  private static final PluginOption BUG =
+      PluginOption.ofChoice(
+          "bug",
+          "The deliberate defect to switch on",
+          Arrays.stream(Bug.values()).map(Bug::getOptionValue).toArray(String[]::new));
+  private static final PluginOption BUG_PROBABILITY =
+      PluginOption.ofText(
+          "bug-probability", "The probability that a transaction triggers the bug", "1");
+  private static final PluginOption STALENESS =
+      PluginOption.ofText(
+          "staleness-ms",
+          "The age of the snapshots of stale-read and read-skew, in milliseconds",
+          "50");
+  private static final PluginOption RETAINED_ENTRIES =
+      PluginOption.ofText(
+          "retained-log-entries",
+          "The number of log entries that a node keeps for lagging nodes",
+          "131072");
+
+  public static final List<PluginOption> DEFINITIONS =
+      List.of(BUG, BUG_PROBABILITY, STALENESS, RETAINED_ENTRIES);
+
+  /**
+   * Parses {@code options}, with defaults for those that are absent.
+   *
+   * @throws IllegalArgumentException if a value is invalid
+   */
+  public static StoreOptions parseOptions(Map<String, String> options) {
+    return new StoreOptions(
+        Bug.parseOptionValue(getText(options, BUG)),
+        parseNumber(options, BUG_PROBABILITY, 0, 1),
+        Duration.ofNanos(Math.round(1e6 * parseNumber(options, STALENESS, 1, 2_000))),
+        (int) parseNumber(options, RETAINED_ENTRIES, 100, 1_000_000));
+  }
+
+  private static String getText(Map<String, String> options, PluginOption option) {
+    return options.getOrDefault(option.name(), Objects.requireNonNull(option.defaultValue()));
+  }
+
+  private static double parseNumber(
+      Map<String, String> options, PluginOption option, int minimum, int maximum) {
+    String text = getText(options, option);
+    String message =
+        "database option '%s' must be a number from %d to %d: '%s'"
+            .formatted(option.name(), minimum, maximum, text);
+    try {
+      double value = Double.parseDouble(text);
+      if (value >= minimum && value <= maximum) {
+        return value;
+      }
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(message, e);
+    }
+    throw new IllegalArgumentException(message);
+  }
+}

@@ -1,0 +1,176 @@
+package io.isoproof.databases.reference.storage;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Every document as of one log position, in RocksDB. A record's value is the index of the
+ * checkpoint that wrote it, then the encoded elements. One more record holds the position, and
+ * changes atomically with the documents.
+ *
+ * <p>Any thread may read. Only the checkpoint thread writes.
+ */
+public final class CheckpointStore implements AutoCloseable {
+  /** Shorter than a document's key, so the two cannot collide. */
+  private static final byte[] POSITION_KEY = {0};
+
+  private static final byte[] END_OF_RECORDS = {};
+
+  private final Path importFile;
+  private final Options options;
+  private final RocksDB database;
+  private volatile LogPosition position;
+
+  /** Opens or creates the store in {@code directory}. */
+  public CheckpointStore(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    // By default each start extracts the library to a new temporary file, which a crash leaks.
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    importFile = directory.resolve("import.sst");
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setTargetFileSizeBase(8 << 20);
+    try {
+      database = RocksDB.open(options, directory.resolve("rocksdb").toString());
+      position = readPosition();
+    } catch (RocksDBException e) {
+      options.close();
+      throw new IOException("Cannot open the checkpoint in " + directory, e);
+    }
+  }
+
+  /** Returns the position of the last durable checkpoint. */
+  public LogPosition getPosition() {
+    return position;
+  }
+
+  ByteBuffer readElements(long key) {
+    try {
+      byte[] value = database.get(encodeLong(key));
+      return value == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(value).position(Long.BYTES);
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(new IOException("Cannot read key " + key, e));
+    }
+  }
+
+  /** Makes {@code checkpoint} durable, atomically. */
+  public void writeCheckpoint(Checkpoint checkpoint) throws IOException {
+    long logIndex = checkpoint.position().index();
+    try (WriteBatch batch = new WriteBatch();
+        WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+        FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      for (Map.Entry<Long, ByteBuffer> document : checkpoint.documents()) {
+        batch.put(encodeLong(document.getKey()), encodeValue(logIndex, document.getValue()));
+      }
+      batch.put(
+          POSITION_KEY,
+          encodeValue(logIndex, ByteBuffer.wrap(encodeLong(checkpoint.position().term()))));
+      database.write(writeOptions, batch);
+      database.flush(flushOptions);
+      position = checkpoint.position();
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot write the checkpoint at log index " + logIndex, e);
+    }
+  }
+
+  /** Writes a consistent copy of the records that checkpoints after {@code baseIndex} wrote. */
+  public void exportChanges(long baseIndex, DataOutputStream output) throws IOException {
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+        RocksIterator records = database.newIterator(readOptions)) {
+      for (records.seekToFirst(); records.isValid(); records.next()) {
+        byte[] value = records.value();
+        if (ByteBuffer.wrap(value).getLong() > baseIndex) {
+          writeBytes(output, records.key());
+          writeBytes(output, value);
+        }
+      }
+      records.status();
+      writeBytes(output, END_OF_RECORDS);
+      output.flush();
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot export the changes after log index " + baseIndex, e);
+    }
+  }
+
+  /** Adds, atomically and durably, what another node exported for this store's position. */
+  public void importChanges(DataInputStream input) throws IOException {
+    try (EnvOptions environment = new EnvOptions();
+        SstFileWriter writer = new SstFileWriter(environment, options);
+        IngestExternalFileOptions ingestOptions =
+            new IngestExternalFileOptions().setMoveFiles(true)) {
+      // After a crash, the file can be a hard link to a live table, which must not be truncated.
+      Files.deleteIfExists(importFile);
+      writer.open(importFile.toString());
+      for (byte[] key = readBytes(input); key.length > 0; key = readBytes(input)) {
+        writer.put(key, readBytes(input));
+      }
+      writer.finish();
+      database.ingestExternalFile(List.of(importFile.toString()), ingestOptions);
+      position = readPosition();
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot import the changes after log index " + position.index(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    options.close();
+  }
+
+  private LogPosition readPosition() throws RocksDBException {
+    byte[] value = database.get(POSITION_KEY);
+    if (value == null) {
+      return LogPosition.INITIAL;
+    }
+    ByteBuffer fields = ByteBuffer.wrap(value);
+    return new LogPosition(fields.getLong(Long.BYTES), fields.getLong(0));
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+  }
+
+  private static byte[] encodeValue(long logIndex, ByteBuffer content) {
+    return ByteBuffer.allocate(Long.BYTES + content.remaining())
+        .putLong(logIndex)
+        .put(content.duplicate())
+        .array();
+  }
+
+  private static void writeBytes(DataOutputStream output, byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static byte[] readBytes(DataInputStream input) throws IOException {
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,82 @@
+package io.isoproof.databases.reference.storage;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The committed state of a node. Recently modified documents are in memory with their versions; all
+ * others are read from the last checkpoint. Guarded by the transaction engine's monitor.
+ */
+public final class DocumentStore {
+  private final CheckpointStore checkpoints;
+  private final Long2ObjectMap<Document> recentDocuments = new Long2ObjectOpenHashMap<>();
+  private LogPosition appliedPosition;
+
+  public DocumentStore(CheckpointStore checkpoints) {
+    this.checkpoints = checkpoints;
+    appliedPosition = checkpoints.getPosition();
+  }
+
+  public LogPosition getAppliedPosition() {
+    return appliedPosition;
+  }
+
+  public void setAppliedPosition(LogPosition position) {
+    appliedPosition = position;
+  }
+
+  /**
+   * Returns the encoded elements of {@code key} that were committed up to {@code snapshotIndex}.
+   */
+  public ByteBuffer readVersion(long key, long snapshotIndex) {
+    Document document = recentDocuments.get(key);
+    return document == null ? checkpoints.readElements(key) : document.getVersion(snapshotIndex);
+  }
+
+  /**
+   * Returns whether {@code key} has a version in memory that is newer than {@code snapshotIndex}.
+   */
+  public boolean isModifiedAfter(long key, long snapshotIndex) {
+    Document document = recentDocuments.get(key);
+    return document != null && document.isModifiedAfter(snapshotIndex);
+  }
+
+  /** Appends {@code value} to {@code key}, in the version of the applied position. */
+  public void appendElement(long key, long value) {
+    Document document = recentDocuments.get(key);
+    if (document == null) {
+      document = new Document(checkpoints.readElements(key));
+      recentDocuments.put(key, document);
+    }
+    document.appendElement(value, appliedPosition.index());
+  }
+
+  /**
+   * Evicts the documents that the last checkpoint covers, and returns the others without copying
+   * their elements.
+   */
+  public Checkpoint prepareCheckpoint() {
+    long checkpointIndex = checkpoints.getPosition().index();
+    List<Map.Entry<Long, ByteBuffer>> modified = new ArrayList<>(recentDocuments.size());
+    for (var entries = recentDocuments.long2ObjectEntrySet().iterator(); entries.hasNext(); ) {
+      Long2ObjectMap.Entry<Document> entry = entries.next();
+      if (entry.getValue().isModifiedAfter(checkpointIndex)) {
+        modified.add(
+            Map.entry(entry.getLongKey(), entry.getValue().getVersion(appliedPosition.index())));
+      } else {
+        entries.remove();
+      }
+    }
+    return new Checkpoint(appliedPosition, modified);
+  }
+
+  /** Discards everything that the last checkpoint does not contain. */
+  public void resetToCheckpoint() {
+    recentDocuments.clear();
+    appliedPosition = checkpoints.getPosition();
+  }
+}

@@ -1,0 +1,154 @@
+package io.isoproof.databases.reference.transaction;
+
+import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.Varints;
+import io.isoproof.databases.reference.storage.Checkpoint;
+import io.isoproof.databases.reference.storage.DocumentStore;
+import io.isoproof.databases.reference.storage.LogPosition;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Groups executed transactions into log entries, and applies committed entries.
+ *
+ * <p>An entry takes effect only if its Raft term is the term of the state that its transactions
+ * read. That one rule makes snapshots current without a clock: the entry was created after the
+ * reads, and precedes every entry of a later leader, so no later leader had committed anything at
+ * the time of the reads. Read-only transactions therefore wait for an entry too.
+ *
+ * <p>Thread-safe. The client event loop, the batch submitter and the Ratis apply thread share this
+ * object's monitor.
+ */
+public final class TransactionEngine {
+  private static final int MAX_REPLICATING_BATCHES = 4;
+
+  private final DocumentStore documents;
+  private final TransactionExecutor executor;
+  private final Deque<CommitBatch> openBatches = new ArrayDeque<>();
+  private final Map<Long, CommitBatch> replicatingBatches = new HashMap<>();
+  private long lastBatchId;
+
+  public TransactionEngine(DocumentStore documents, TransactionExecutor executor) {
+    this.documents = documents;
+    this.executor = executor;
+  }
+
+  /**
+   * Executes the transactions in {@code input} and writes their results to {@code output}. The
+   * results are valid once the returned future completes. If it fails, the outcomes are unknown.
+   *
+   * @param leaderTerm a term in which this node was elected
+   */
+  public CompletableFuture<Void> executeTransactions(
+      long leaderTerm, ByteBuf input, ByteBuf output) {
+    List<TransactionRequest> transactions = new ArrayList<>();
+    while (input.isReadable()) {
+      transactions.add(new TransactionRequest(TransactionCodec.readOperations(input)));
+    }
+    synchronized (this) {
+      if (leaderTerm != documents.getAppliedPosition().term()) {
+        return CompletableFuture.failedFuture(
+            new IOException("Term " + leaderTerm + " is not the applied term"));
+      }
+      CommitBatch batch = getOpenBatch();
+      for (TransactionRequest transaction : transactions) {
+        if (executor.executeTransaction(transaction, output)) {
+          batch.addTransaction(transaction);
+        }
+      }
+      return executor.scheduleReply(transactions, batch.getCommit());
+    }
+  }
+
+  /** Blocks until a batch can be replicated, and closes it to further transactions. */
+  public synchronized CommitBatch takeBatch() throws InterruptedException {
+    while (openBatches.isEmpty() || replicatingBatches.size() >= MAX_REPLICATING_BATCHES) {
+      wait();
+    }
+    CommitBatch batch = openBatches.removeFirst();
+    replicatingBatches.put(batch.getId(), batch);
+    return batch;
+  }
+
+  /** Returns the minimum time between two calls of {@link #takeBatch}. */
+  public Duration getBatchInterval() {
+    return executor.getBatchInterval();
+  }
+
+  /**
+   * Abandons a batch that the log rejected, or whose leader stepped down. Releasing its keys is
+   * safe, because either the batch is not in the log or no later batch of its term can be.
+   */
+  public synchronized void abandonBatch(CommitBatch batch) {
+    releaseBatch(batch);
+    batch
+        .getCommit()
+        .completeExceptionally(
+            new IOException("The outcome of batch " + batch.getId() + " is unknown"));
+  }
+
+  /** Applies the committed {@code entry}, which a {@link CommitBatch} of any node produced. */
+  public synchronized void applyEntry(LogPosition position, ByteBuffer entry) {
+    advancePosition(position);
+    ByteBuf input = Unpooled.wrappedBuffer(entry);
+    if (Varints.readLong(input) != position.term()) {
+      return;
+    }
+    // A term has one leader, so a batch of this term with the same ID is the same batch.
+    CommitBatch batch = replicatingBatches.get(Varints.readLong(input));
+    while (input.isReadable()) {
+      documents.appendElement(Varints.readLong(input), Varints.readLong(input));
+    }
+    if (batch != null) {
+      releaseBatch(batch);
+      batch.getCommit().complete(null);
+    }
+  }
+
+  /** Records that the log is applied up to {@code position}. */
+  public synchronized void advancePosition(LogPosition position) {
+    if (position.term() != documents.getAppliedPosition().term()) {
+      abandonAllBatches();
+    }
+    documents.setAppliedPosition(position);
+  }
+
+  public synchronized Checkpoint prepareCheckpoint() {
+    return documents.prepareCheckpoint();
+  }
+
+  public synchronized void resetToCheckpoint() {
+    abandonAllBatches();
+    documents.resetToCheckpoint();
+  }
+
+  private CommitBatch getOpenBatch() {
+    if (openBatches.isEmpty() || openBatches.getLast().isFull()) {
+      openBatches.addLast(new CommitBatch(documents.getAppliedPosition().term(), ++lastBatchId));
+      notifyAll();
+    }
+    return openBatches.getLast();
+  }
+
+  private void abandonAllBatches() {
+    List.copyOf(replicatingBatches.values()).forEach(this::abandonBatch);
+    openBatches.forEach(this::abandonBatch);
+    openBatches.clear();
+  }
+
+  private void releaseBatch(CommitBatch batch) {
+    replicatingBatches.remove(batch.getId());
+    batch.getTransactions().forEach(executor::releaseKeys);
+    notifyAll();
+  }
+}

@@ -1,0 +1,99 @@
+package io.isoproof.databases.reference.transaction;
+
+import io.isoproof.api.MicroOperation;
+import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.storage.DocumentStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes transactions on the leader under snapshot isolation. A transaction's snapshot is the
+ * applied state, so the concurrent transactions that precede it are exactly those still being
+ * replicated. It aborts if one of them writes a key that it writes: the first committer wins.
+ *
+ * <p>The protected methods are the steps that deliberate defects override. Guarded by the {@link
+ * TransactionEngine}'s monitor.
+ */
+public class TransactionExecutor {
+  protected final DocumentStore documents;
+  private final Long2ObjectMap<TransactionRequest> pendingWriters = new Long2ObjectOpenHashMap<>();
+  private final ByteBuf listBuffer = Unpooled.buffer();
+
+  public TransactionExecutor(DocumentStore documents) {
+    this.documents = documents;
+  }
+
+  /** Writes the result to {@code output}, and returns whether the transaction may commit. */
+  protected boolean executeTransaction(TransactionRequest transaction, ByteBuf output) {
+    for (MicroOperation.Append append : transaction.getAppends()) {
+      if (hasConflict(transaction, append.key())) {
+        TransactionCodec.writeOutcome(output, false);
+        return false;
+      }
+    }
+    TransactionCodec.writeOutcome(output, true);
+    executeReads(transaction, output);
+    for (MicroOperation.Append append : transaction.getAppends()) {
+      pendingWriters.put(append.key(), transaction);
+    }
+    return true;
+  }
+
+  private void executeReads(TransactionRequest transaction, ByteBuf output) {
+    long snapshotIndex = selectSnapshot(transaction);
+    int appendCount = 0;
+    for (MicroOperation operation : transaction.getOperations()) {
+      if (operation instanceof MicroOperation.Append) {
+        appendCount++;
+      } else {
+        readList(transaction, operation.key(), snapshotIndex, listBuffer.clear());
+        transaction.writeAppendedValues(operation.key(), appendCount, listBuffer);
+        TransactionCodec.writeList(output, listBuffer);
+      }
+    }
+  }
+
+  /** Returns whether the write of {@code transaction} to {@code key} must abort it. */
+  protected boolean hasConflict(TransactionRequest transaction, long key) {
+    return pendingWriters.containsKey(key);
+  }
+
+  /** Returns the log index at which {@code transaction} reads. */
+  protected long selectSnapshot(TransactionRequest transaction) {
+    return documents.getAppliedPosition().index();
+  }
+
+  /** Writes the elements of {@code key} that {@code reader} sees, without its own appends. */
+  protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
+    output.writeBytes(documents.readVersion(key, snapshotIndex));
+  }
+
+  /** Returns the future after which the client gets the results of {@code transactions}. */
+  protected CompletableFuture<Void> scheduleReply(
+      List<TransactionRequest> transactions, CompletableFuture<Void> commit) {
+    return commit;
+  }
+
+  /** Returns the minimum time between two log entries. Each entry costs every node an fsync. */
+  protected Duration getBatchInterval() {
+    return Duration.ofMillis(1);
+  }
+
+  /** Returns the transaction whose write to {@code key} is being replicated, if any. */
+  protected final @Nullable TransactionRequest getPendingWriter(long key) {
+    return pendingWriters.get(key);
+  }
+
+  /** Ends the pending writes of {@code transaction}, which was applied or abandoned. */
+  protected void releaseKeys(TransactionRequest transaction) {
+    for (MicroOperation.Append append : transaction.getAppends()) {
+      pendingWriters.remove(append.key(), transaction);
+    }
+  }
+}

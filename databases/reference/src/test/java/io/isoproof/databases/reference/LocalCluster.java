@@ -1,0 +1,114 @@
+package io.isoproof.databases.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+
+/**
+ * Node processes on loopback, started through the plugin's launcher. Owned by the test's thread.
+ */
+final class LocalCluster implements AutoCloseable {
+  private final DatabasePlugin plugin = new ReferencePlugin();
+  private final Path directory;
+  private final Cluster cluster;
+  private final Database database;
+  private final Map<Node, Process> processes = new HashMap<>();
+
+  LocalCluster(Path directory, int nodeCount, Map<String, String> options) {
+    this.directory = directory;
+    // A random loopback subnet keeps concurrent builds apart.
+    SplittableRandom random = new SplittableRandom();
+    String subnet = "127.%d.%d.".formatted(random.nextInt(1, 255), random.nextInt(256));
+    List<Node> nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new Node(index, "n" + (index + 1), subnet + (index + 1), 17_400))
+            .toList();
+    cluster = new Cluster("test", nodes, options);
+    database = plugin.openDatabase(cluster);
+  }
+
+  List<Node> getNodes() {
+    return cluster.nodes();
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  Path getDirectory(Node node) {
+    return directory.resolve(node.name());
+  }
+
+  Path getLogFile(Node node) {
+    return directory.resolve(node.name() + ".log");
+  }
+
+  void startNodes(List<Node> nodes) throws Exception {
+    for (Node node : nodes) {
+      var command =
+          (NodeCommand.Foreground)
+              plugin
+                  .createLauncher(cluster)
+                  .orElseThrow()
+                  .prepareStart(node, getDirectory(node), !processes.containsKey(node));
+      processes.put(
+          node,
+          new ProcessBuilder(command.arguments())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()))
+              .start());
+    }
+    for (Node node : nodes) {
+      waitUntil(() -> !processes.get(node).isAlive() || database.isReady(node));
+      assertThat(processes.get(node).isAlive())
+          .as("%s", Files.readString(getLogFile(node)))
+          .isTrue();
+    }
+  }
+
+  void killNodes(Collection<Node> nodes) {
+    nodes.forEach(node -> processes.get(node).destroyForcibly());
+    nodes.forEach(node -> processes.get(node).onExit().join());
+  }
+
+  void sendSignal(Node node, String signal) throws Exception {
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + processes.get(node).pid())
+                .start()
+                .waitFor())
+        .isZero();
+  }
+
+  Node awaitLeader() throws Exception {
+    List<Node> primaries = new ArrayList<>();
+    waitUntil(() -> primaries.addAll(database.findPrimaries()));
+    return primaries.getFirst();
+  }
+
+  /** Polls {@code condition} until it holds or the test's timeout interrupts the thread. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() {
+    killNodes(processes.keySet());
+    database.close();
+  }
+}
