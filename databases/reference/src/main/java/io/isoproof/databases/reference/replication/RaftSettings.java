@@ -91,6 +91,8 @@ final class RaftSettings {
   private static void configureRetention(RaftProperties properties, int retainedEntryCount) {
     int checkpointInterval = Math.min(4096, retainedEntryCount);
     SizeInBytes segmentSize = SizeInBytes.valueOf(Math.min(8 << 20, 64L * retainedEntryCount));
+    // The leader only notifies a lagging node, which then fetches the changed documents.
+    RaftServerConfigKeys.Log.Appender.setInstallSnapshotEnabled(properties, false);
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, checkpointInterval);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);
