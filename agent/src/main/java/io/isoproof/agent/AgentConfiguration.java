@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param databaseOptions values of plugin options of scope LOCAL, by plugin name
  * @param javaOptions JVM options of the recorder, worker and checker processes
  * @param nodeUser the user of nodes that refuse to run as root, if the agent is root
+ * @param firewall whether the agent may add an nftables table to the machine for each run
  * @param firstGroupId the first of the otherwise unused group IDs that identify packet senders
  * @param retainedRunCount how many earlier runs to keep when a run starts, or null to keep all
  * @param abandonTimeoutSeconds how long a run continues without any coordinator
@@ -44,6 +45,7 @@ public record AgentConfiguration(
     Map<String, Map<String, String>> databaseOptions,
     Map<Role, List<String>> javaOptions,
     String nodeUser,
+    boolean firewall,
     int firstGroupId,
     @Nullable Integer retainedRunCount,
     int abandonTimeoutSeconds,
@@ -64,7 +66,8 @@ public record AgentConfiguration(
       database-options: {}
       java-options: {}
       node-user: nobody
-      first-group-id: 60600
+      firewall: false
+      first-group-id: 1900000000
       abandon-timeout-seconds: 600
       """;
 
@@ -132,7 +135,11 @@ public record AgentConfiguration(
     YAML.writeValue(file.toFile(), this);
   }
 
-  /** Returns the directory of the agent's lock and of its record of the active run. */
+  @Nullable Path resolveCredentials() {
+    return credentials == null ? null : Path.of(credentials);
+  }
+
+  /** Returns the directory of the agent's lock file. */
   public Path resolveStateDirectory() {
     return new RunDirectory(Path.of(directory)).resolveAgentState(name);
   }

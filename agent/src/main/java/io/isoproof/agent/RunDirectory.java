@@ -5,6 +5,7 @@ import java.nio.file.Path;
 /** The layout of one run's files on one machine. */
 public record RunDirectory(Path root) {
   static final String AGENTS = "agents";
+  static final String NODES = "nodes";
 
   /** Rejects a {@code value} that is unsafe as a file name. */
   public static void checkName(String parameter, String value) {
@@ -19,7 +20,7 @@ public record RunDirectory(Path root) {
   }
 
   public Path resolveNode(String name) {
-    return root.resolve("nodes", name);
+    return root.resolve(NODES, name);
   }
 
   public Path resolveRecorder(String name) {

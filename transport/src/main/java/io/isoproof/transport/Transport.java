@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * them only loopback addresses are allowed. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
+  /**
+   * Names the source address of this process's loopback connections. An agent sets it, so that a
+   * fault can select the packets of one process.
+   */
+  public static final String LOOPBACK_SOURCE_VARIABLE = "ISOPROOF_LOOPBACK_SOURCE";
+
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   private final EventLoopGroup eventLoops;
@@ -96,7 +102,7 @@ public final class Transport implements AutoCloseable {
         .handler(
             createInitializer(
                 channel -> configureChannel(channel, Side.CLIENT, protocol, handler, handshake)))
-        .connect(address)
+        .connect(address, selectSourceAddress(address))
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
@@ -106,7 +112,8 @@ public final class Transport implements AutoCloseable {
     return handshake;
   }
 
-  private void checkAddress(InetSocketAddress address) throws IOException {
+  /** Fails if {@code address} is unresolved, or needs credentials that this transport lacks. */
+  public void checkAddress(InetSocketAddress address) throws IOException {
     if (address.isUnresolved()) {
       throw new UnknownHostException("Cannot resolve host " + address.getHostString());
     }
@@ -117,6 +124,13 @@ public final class Transport implements AutoCloseable {
               + " is not loopback, so it requires mutual TLS. Generate credentials with"
               + " 'isoproof credentials DIRECTORY' and pass them with --credentials");
     }
+  }
+
+  private static @Nullable InetSocketAddress selectSourceAddress(InetSocketAddress target) {
+    String source = System.getenv(LOOPBACK_SOURCE_VARIABLE);
+    return source != null && target.getAddress().isLoopbackAddress()
+        ? new InetSocketAddress(source, 0)
+        : null;
   }
 
   private void configureChannel(

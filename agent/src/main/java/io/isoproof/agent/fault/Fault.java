@@ -32,7 +32,7 @@ public sealed interface Fault {
 
   /**
    * Kills each process tree with SIGKILL. Healing starts it again, except for a worker process,
-   * which the coordinator must start with a new stream ID.
+   * which the coordinator must start with a new stream ID. An agent's name kills that agent.
    */
   record Crash(List<String> processNames) implements ProcessFault {}
 

@@ -14,11 +14,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs system programs to completion. */
 public final class Commands {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DATABASE_COMMAND_TIMEOUT = Duration.ofMinutes(5);
 
   private Commands() {}
 
@@ -49,34 +51,30 @@ public final class Commands {
   }
 
   public static String runCommand(List<String> command, String input) throws IOException {
-    return runCommand(new ProcessBuilder(command), input, DEFAULT_TIMEOUT);
+    return runCommand(new ProcessBuilder(command), input);
   }
 
   /** Runs {@code builder}. Errors omit the arguments, because those may contain secrets. */
-  public static String runCommand(ProcessBuilder builder, String input, Duration timeout)
-      throws IOException {
+  public static String runCommand(ProcessBuilder builder, String input) throws IOException {
     String program = builder.command().getFirst();
     Process process = builder.redirectErrorStream(true).start();
     FutureTask<String> exchange = new FutureTask<>(() -> exchangeText(process, input));
     Thread.ofPlatform().daemon().start(exchange);
     try {
-      String output = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      String output = exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       if (process.exitValue() != 0) {
         throw new IOException(program + " exited with code " + process.exitValue() + ": " + output);
       }
       return output;
     } catch (TimeoutException e) {
-      throw new IOException(program + " did not finish within " + timeout.toSeconds() + " s", e);
+      throw new IOException(program + " did not finish within " + TIMEOUT.toSeconds() + " s", e);
     } catch (ExecutionException e) {
       throw new IOException("Cannot read the output of " + program, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while waiting for " + program);
     } finally {
-      if (process.isAlive()) {
-        process.descendants().forEach(ProcessHandle::destroyForcibly);
-      }
-      process.destroyForcibly();
+      destroyProcess(process);
     }
   }
 
@@ -90,5 +88,44 @@ public final class Commands {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     process.waitFor();
     return output;
+  }
+
+  /** Runs a database's command with its output in {@code logFile}, which a daemon may inherit. */
+  public static void runWithLog(List<String> command, Path directory, Path logFile)
+      throws IOException {
+    Process process =
+        new ProcessBuilder(concatenate(List.of("setsid"), command))
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
+    try {
+      process.getOutputStream().close();
+      if (!Polling.waitUntil(DATABASE_COMMAND_TIMEOUT, () -> !process.isAlive())) {
+        throw new IOException(
+            "A node command did not finish within %d s: see %s"
+                .formatted(DATABASE_COMMAND_TIMEOUT.toSeconds(), logFile));
+      }
+      if (process.exitValue() != 0) {
+        throw new IOException(
+            "A node command exited with code " + process.exitValue() + ": see " + logFile);
+      }
+    } finally {
+      destroyProcess(process);
+    }
+  }
+
+  private static void destroyProcess(Process process) {
+    if (process.isAlive()) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+    }
+    process.destroyForcibly();
+  }
+
+  /** Returns {@code arguments} as text that a POSIX shell splits into the same arguments. */
+  public static String quoteArguments(List<String> arguments) {
+    return arguments.stream()
+        .map(text -> text.matches("[\\w./:=,+-]+") ? text : "'" + text.replace("'", "'\\''") + "'")
+        .collect(Collectors.joining(" "));
   }
 }

@@ -61,6 +61,15 @@ public sealed interface AgentRequest<R> extends Request<R> {
   sealed interface StartProcess extends RunRequest<ProcessStatus> {
     /** Returns the process's name, which is unique in the run across all roles. */
     String name();
+
+    default Role role() {
+      return switch (this) {
+        case StartNode _ -> Role.NODE;
+        case StartRecorder _ -> Role.RECORDER;
+        case StartWorker _ -> Role.WORKER;
+        case StartChecker _ -> Role.CHECKER;
+      };
+    }
   }
 
   /** Starts the cluster's node {@code name} in {@code nodes/NAME}, and initializes it once. */

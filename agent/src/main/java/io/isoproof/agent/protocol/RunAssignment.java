@@ -1,6 +1,9 @@
 package io.isoproof.agent.protocol;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
 
 /**
@@ -18,5 +21,17 @@ public record RunAssignment(
     boolean clockOffsetsEnabled) {
   public String runId() {
     return cluster.runId();
+  }
+
+  public Node getNode(String name) throws IOException {
+    return cluster.nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IOException("Run " + runId() + " has no node named " + name));
+  }
+
+  /** Returns the numeric IP address of node {@code name}. */
+  public String resolveNodeHost(String name) throws IOException {
+    return InetAddress.getAllByName(getNode(name).host())[0].getHostAddress();
   }
 }

@@ -1,0 +1,158 @@
+package io.isoproof.agent;
+
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.CoordinatorRequest.Register;
+import io.isoproof.transport.Addresses;
+import io.isoproof.transport.Connection;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running agent. It stays connected to every configured coordinator address. Thread-safe. */
+public final class Agent implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Agent.class);
+  private static final long TICK_MILLIS = 100;
+  private static final long MIN_RETRY_MILLIS = 50;
+  private static final long MAX_RETRY_MILLIS = 1000;
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(60);
+
+  private final FileChannel lock;
+  private final Transport transport;
+  private final RequestHandler handler;
+  private final ScheduledExecutorService timers =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("agent-timer").factory());
+  private volatile boolean closed;
+
+  private Agent(FileChannel lock, Transport transport, RequestHandler handler) {
+    this.lock = lock;
+    this.transport = transport;
+    this.handler = handler;
+  }
+
+  /** Runs an agent until the JVM is terminated or, in a local run, until its owner exits. */
+  public static void runUntilTerminated(AgentConfiguration configuration)
+      throws IOException, InterruptedException {
+    Long ownerPid = configuration.ownerPid();
+    Optional<ProcessEntry> owner = Optional.ofNullable(ownerPid).flatMap(ProcessEntry::find);
+    Agent agent = start(configuration);
+    Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
+    while (ownerPid == null || owner.filter(ProcessEntry::isAlive).isPresent()) {
+      Thread.sleep(TICK_MILLIS);
+    }
+    LOGGER.warn("The run's process {} has exited", ownerPid);
+  }
+
+  /** Recovers the run of an earlier incarnation, heals its faults, and starts dialing. */
+  public static Agent start(AgentConfiguration configuration) throws IOException {
+    Machine machine = Machine.inspect(configuration);
+    String firewallProblem = machine.missingCapabilities().get(Capability.PARTITION);
+    if (configuration.firewall() && firewallProblem != null) {
+      throw new IOException("--firewall needs root and nftables: " + firewallProblem);
+    }
+    Transport transport = openTransport(configuration);
+    Agent agent =
+        new Agent(AgentCleanup.lockAgent(configuration), transport, new RequestHandler(machine));
+    agent.handler.recoverRun();
+    agent.scheduleTask(ActiveRun::expireLeases);
+    agent.scheduleTask(ActiveRun::superviseRun);
+    for (String address : configuration.coordinators()) {
+      Thread.startVirtualThread(() -> agent.maintainConnection(address));
+    }
+    return agent;
+  }
+
+  /** Loads the credentials, and rejects coordinator addresses that can never work. */
+  static Transport openTransport(AgentConfiguration configuration) throws IOException {
+    if (configuration.coordinators().isEmpty()) {
+      throw new IOException("No coordinator address is set: pass --coordinator HOST:PORT");
+    }
+    Transport transport = new Transport(1, configuration.resolveCredentials());
+    try {
+      for (String text : configuration.coordinators()) {
+        InetSocketAddress address = Addresses.parse(text);
+        if (!address.isUnresolved()) {
+          transport.checkAddress(address);
+        }
+      }
+      return transport;
+    } catch (IOException | IllegalArgumentException e) {
+      transport.close();
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private void scheduleTask(Consumer<ActiveRun> task) {
+    Runnable guardedTask =
+        () -> {
+          try {
+            handler.findActiveRun().ifPresent(task);
+          } catch (RuntimeException e) {
+            LOGGER.error("A periodic task failed", e);
+          }
+        };
+    var _ = timers.scheduleWithFixedDelay(guardedTask, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void maintainConnection(String address) {
+    String lastError = "";
+    long retryMillis = MIN_RETRY_MILLIS;
+    try {
+      while (!closed) {
+        try {
+          serveConnection(address);
+          lastError = "";
+          retryMillis = MIN_RETRY_MILLIS;
+        } catch (IOException | ExecutionException | RuntimeException e) {
+          String error = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+          if (!error.equals(lastError)) {
+            LOGGER.info("Waiting for coordinator {}: {}", address, error);
+          }
+          lastError = error;
+          retryMillis = Math.min(MAX_RETRY_MILLIS, retryMillis * 5 / 4);
+        }
+        Thread.sleep(retryMillis);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void serveConnection(String address)
+      throws IOException, ExecutionException, InterruptedException {
+    try (Connection connection =
+        transport.connect(Addresses.parse(address), AgentProtocols.AGENT, handler).get()) {
+      connection.call(new Register(handler.describeAgent(connection)), REGISTRATION_TIMEOUT);
+      LOGGER.info("Connected to coordinator {}", address);
+      connection.awaitClose();
+    }
+  }
+
+  /** Heals all faults, stops all processes of the active run, and disconnects. Files are kept. */
+  @Override
+  public void close() {
+    closed = true;
+    timers.shutdown();
+    handler.close();
+    transport.close();
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

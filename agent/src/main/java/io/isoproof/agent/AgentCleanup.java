@@ -1,0 +1,89 @@
+package io.isoproof.agent;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.os.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Removes what earlier runs left on this machine. */
+public final class AgentCleanup {
+  private AgentCleanup() {}
+
+  /**
+   * Heals the faults and stops the processes that dead agents left, and returns the statuses of
+   * those faults. No file of a run is deleted.
+   *
+   * @param directory a local run's directory, or an agent's directory
+   * @throws IOException if an agent that serves a run in {@code directory} is running
+   */
+  public static List<FaultStatus> cleanUp(Path directory) throws IOException {
+    List<FaultStatus> statuses = new ArrayList<>();
+    for (SavedRun saved : SavedRun.findAll(directory)) {
+      try (var _ = lockAgent(saved.configuration())) {
+        statuses.addAll(cleanUpRun(saved));
+      }
+    }
+    return statuses;
+  }
+
+  private static List<FaultStatus> cleanUpRun(SavedRun saved) throws IOException {
+    UndoLog log = new FileUndoLog(saved.resolveStateDirectory());
+    int previousEntryCount = log.readEntries().size();
+    Map<Long, FaultStatus> statuses = new TreeMap<>();
+    ActiveRun.cleanUp(saved).forEach(status -> statuses.put(status.faultId(), status));
+    for (UndoLog.Entry entry : log.readEntries().stream().skip(previousEntryCount).toList()) {
+      if (entry instanceof UndoLog.Resolution(FaultStatus status)) {
+        statuses.put(status.faultId(), status);
+      }
+    }
+    return List.copyOf(statuses.values());
+  }
+
+  /** Takes the lock that allows one agent for each name and directory, until it is closed. */
+  static FileChannel lockAgent(AgentConfiguration configuration) throws IOException {
+    Path file = Files.createDirectories(configuration.resolveStateDirectory()).resolve("lock");
+    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException(
+          "Agent " + configuration.name() + " is already running in " + configuration.directory());
+    }
+    return channel;
+  }
+
+  /** Deletes this agent's oldest finished runs beyond {@code retained-run-count}, if it is set. */
+  static void applyRetention(AgentConfiguration configuration, String currentRunId)
+      throws IOException {
+    Integer retainedRunCount = configuration.retainedRunCount();
+    if (retainedRunCount == null) {
+      return;
+    }
+    List<RunDirectory> finishedRuns = new ArrayList<>();
+    for (Path root : DurableFiles.listDirectory(Path.of(configuration.directory()))) {
+      List<Path> stateDirectories = DurableFiles.listDirectory(root.resolve(RunDirectory.AGENTS));
+      RunDirectory run = new RunDirectory(root);
+      if (stateDirectories.contains(run.resolveAgentState(configuration.name()))
+          && stateDirectories.stream().noneMatch(SavedRun::existsIn)) {
+        finishedRuns.add(run);
+      }
+    }
+    finishedRuns.remove(configuration.resolveRunDirectory(currentRunId));
+    finishedRuns.sort(
+        Comparator.comparingLong(
+            run -> run.resolveAgentState(configuration.name()).toFile().lastModified()));
+    for (RunDirectory run : finishedRuns.reversed().stream().skip(retainedRunCount).toList()) {
+      DurableFiles.deleteRecursively(run.root());
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.isoproof.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An undo log in JSON Lines. Each entry starts with a line break, so a torn write never damages the
+ * next entry. A torn entry was never acted on, and is skipped. Its state machine serializes calls.
+ */
+final class FileUndoLog implements UndoLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileUndoLog.class);
+
+  private final Path directory;
+  private final Path file;
+
+  FileUndoLog(Path directory) {
+    this.directory = directory;
+    this.file = directory.resolve("undo.jsonl");
+  }
+
+  @Override
+  public List<Entry> readEntries() throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+    for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
+      try {
+        entries.add(Json.MAPPER.readValue(line, Entry.class));
+      } catch (JsonProcessingException e) {
+        LOGGER.warn("Skipping a torn entry in {}: {}", file, e.getOriginalMessage());
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public void appendEntry(Entry entry) throws IOException {
+    Files.writeString(file, "\n" + Json.MAPPER.writeValueAsString(entry), CREATE, APPEND, DSYNC);
+    DurableFiles.syncPath(directory);
+  }
+}

@@ -1,0 +1,54 @@
+package io.isoproof.agent;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.process.ClockOffsets;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.RunAssignment;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The facts about an agent's machine that do not change while the agent runs. */
+public record Machine(
+    AgentConfiguration configuration,
+    boolean nodeNamespaces,
+    Map<Capability, String> missingCapabilities) {
+  /** The version of Isoproof that this process runs. */
+  public static final String VERSION =
+      Objects.requireNonNullElse(
+          Machine.class.getPackage().getImplementationVersion(), "development");
+
+  static Machine inspect(AgentConfiguration configuration) throws IOException {
+    Map<Capability, String> missing = new TreeMap<>(Network.findMissingCapabilities(configuration));
+    try {
+      ClockOffsets.findLibrary();
+    } catch (IOException e) {
+      missing.put(Capability.CLOCK_OFFSET, String.valueOf(e.getMessage()));
+    }
+    return new Machine(configuration, Network.usesNodeNamespaces(configuration), missing);
+  }
+
+  AgentDescription createDescription(
+      String defaultHost, @Nullable RunAssignment activeRun, long epoch) {
+    return new AgentDescription(
+        configuration.name(),
+        VERSION,
+        Objects.requireNonNullElse(configuration.host(), defaultHost),
+        configuration.firstPort(),
+        nodeNamespaces,
+        configuration.roles(),
+        Runtime.getRuntime().availableProcessors(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        new File(configuration.directory()).getUsableSpace(),
+        missingCapabilities,
+        configuration.directory(),
+        activeRun,
+        epoch);
+  }
+}

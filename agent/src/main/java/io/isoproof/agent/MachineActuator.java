@@ -1,0 +1,60 @@
+package io.isoproof.agent;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Fault.NetworkFault;
+import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.agent.fault.FaultActuator;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.process.ProcessFaults;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes each fault to this machine's processes or network, and logs the result. */
+record MachineActuator(ProcessFaults processFaults, Network network) implements FaultActuator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MachineActuator.class);
+
+  @Override
+  public String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException {
+    return runStep(
+        "Applying " + fault.getClass().getSimpleName() + " " + faultId,
+        () ->
+            switch (fault) {
+              case ProcessFault processFault -> processFaults.applyFault(faultId, processFault);
+              case NetworkFault networkFault ->
+                  network.applyFault(faultId, networkFault, leaseMillis);
+            });
+  }
+
+  @Override
+  public String undoFault(long faultId, Fault fault) throws IOException {
+    return runStep(
+        "Undoing " + fault.getClass().getSimpleName() + " " + faultId,
+        () ->
+            switch (fault) {
+              case ProcessFault processFault -> processFaults.undoFault(faultId, processFault);
+              case NetworkFault _ -> network.undoFault(faultId);
+            });
+  }
+
+  @Override
+  public String formatUndoCommand(long faultId, Fault fault) {
+    return switch (fault) {
+      case ProcessFault processFault -> processFaults.formatUndoCommand(processFault);
+      case NetworkFault _ -> network.formatUndoCommand(faultId);
+    };
+  }
+
+  /** Reports every failure, a plugin's unchecked exception included, as an IOException. */
+  private static String runStep(String description, Callable<String> step) throws IOException {
+    try {
+      String evidence = step.call();
+      LOGGER.info("{} succeeded: {}", description, evidence);
+      return evidence;
+    } catch (Exception e) {
+      LOGGER.warn("{} failed: {}", description, e.toString());
+      throw e instanceof IOException failure ? failure : new IOException(e);
+    }
+  }
+}

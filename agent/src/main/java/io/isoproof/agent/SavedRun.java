@@ -1,0 +1,53 @@
+package io.isoproof.agent;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.protocol.RunAssignment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The file that exists as long as a run may have processes or faults on this machine.
+ *
+ * @param run the assignment without secret options
+ * @param ended whether the run has ended, but left nodes running or faults stuck
+ */
+record SavedRun(
+    AgentConfiguration configuration, RunAssignment run, boolean usesSecrets, boolean ended) {
+  private static final String FILE_NAME = "run.json";
+
+  /** Returns the saved runs of all agents in a run directory or an agent's directory. */
+  static List<SavedRun> findAll(Path directory) throws IOException {
+    List<Path> runDirectories = new ArrayList<>(DurableFiles.listDirectory(directory));
+    runDirectories.add(directory);
+    List<SavedRun> runs = new ArrayList<>();
+    for (Path runDirectory : runDirectories) {
+      for (Path stateDirectory :
+          DurableFiles.listDirectory(runDirectory.resolve(RunDirectory.AGENTS))) {
+        if (existsIn(stateDirectory)) {
+          runs.add(DurableFiles.readJson(stateDirectory.resolve(FILE_NAME), SavedRun.class));
+        }
+      }
+    }
+    return runs;
+  }
+
+  static boolean existsIn(Path stateDirectory) {
+    return Files.exists(stateDirectory.resolve(FILE_NAME));
+  }
+
+  Path resolveStateDirectory() {
+    return configuration.resolveRunDirectory(run.runId()).resolveAgentState(configuration.name());
+  }
+
+  void writeFile() throws IOException {
+    DurableFiles.writeJson(resolveStateDirectory().resolve(FILE_NAME), this);
+  }
+
+  void deleteFile() throws IOException {
+    Files.deleteIfExists(resolveStateDirectory().resolve(FILE_NAME));
+    DurableFiles.syncPath(resolveStateDirectory());
+  }
+}

@@ -1,0 +1,198 @@
+package io.isoproof.agent.network;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Fault.NetworkFault;
+import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Node;
+import io.isoproof.transport.Addresses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Applies network faults through a packet filter, and confirms them with TCP probes. Faults are
+ * applied and undone one at a time, so that one does not disturb the probes of another.
+ */
+final class FilteredNetwork implements Network {
+  /** A connection from a local sender. */
+  private record Route(String sender, String targetName, InetSocketAddress target) {}
+
+  /** A fault's rules on this machine, and one route that they affect. */
+  private record Plan(List<DropRule> rules, Route route, List<Link> links) {}
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+
+  private final RunAssignment run;
+  private final Topology topology;
+  private final PacketFilter filter;
+  private final Map<Long, Plan> activePlans = new HashMap<>();
+
+  FilteredNetwork(RunAssignment run, Topology topology, PacketFilter filter) {
+    this.run = run;
+    this.topology = topology;
+    this.filter = filter;
+  }
+
+  @Override
+  public List<String> prepareNode(Node node) throws IOException {
+    return topology.prepareNode(node);
+  }
+
+  @Override
+  public List<String> prepareWorker(String name) throws IOException {
+    return topology.prepareWorker(name);
+  }
+
+  @Override
+  public void registerService(Node node, long pid) throws IOException {
+    topology.registerService(node, pid);
+  }
+
+  @Override
+  public synchronized String applyFault(long faultId, NetworkFault fault, long leaseMillis)
+      throws IOException {
+    Plan plan =
+        switch (fault) {
+          case Fault.Partition partition -> planLinks(partition.links());
+          case Fault.PacketLoss loss -> planLinks(loss.links());
+          case Fault.RecorderPartition partition -> planRecorderPartition(partition.workerNames());
+        };
+    activePlans.put(faultId, plan);
+    return fault instanceof Fault.PacketLoss loss
+        ? applyPacketLoss(faultId, plan, loss.probability(), leaseMillis)
+        : applyPartition(faultId, plan, leaseMillis);
+  }
+
+  private Plan planLinks(List<Link> links) throws IOException {
+    Set<DropRule> rules = new LinkedHashSet<>();
+    Link localLink = null;
+    for (Link link : links) {
+      if (rules.addAll(topology.createLinkRules(link)) && localLink == null) {
+        localLink = link;
+      }
+    }
+    if (localLink == null) {
+      throw new IOException("none of the links has an end on this machine");
+    }
+    Route route = createRoute(topology.canInitiate(localLink) ? localLink : localLink.reverse());
+    return new Plan(List.copyOf(rules), route, links);
+  }
+
+  private Route createRoute(Link link) throws IOException {
+    return new Route(
+        link.from(),
+        link.to(),
+        new InetSocketAddress(run.resolveNodeHost(link.to()), run.getNode(link.to()).port()));
+  }
+
+  private Plan planRecorderPartition(List<String> workerNames) throws IOException {
+    List<String> localWorkers = new ArrayList<>(workerNames);
+    localWorkers.removeIf(name -> !topology.hasSender(name) || listNodeNames().contains(name));
+    if (localWorkers.isEmpty()) {
+      throw new IOException("this agent supervises none of the worker processes " + workerNames);
+    }
+    List<InetSocketAddress> recorders =
+        run.recorderAddresses().stream().map(Addresses::parse).toList();
+    Set<DropRule> rules = new LinkedHashSet<>();
+    for (String worker : localWorkers) {
+      recorders.forEach(recorder -> rules.addAll(topology.createRecorderRules(worker, recorder)));
+    }
+    Route route = new Route(localWorkers.getFirst(), "the first recorder", recorders.getFirst());
+    return new Plan(List.copyOf(rules), route, List.of());
+  }
+
+  private String applyPartition(long faultId, Plan plan, long leaseMillis) throws IOException {
+    Optional<Route> uncutRoute = findWorkingUncutRoute();
+    filter.installRules(faultId, plan.rules(), 1, leaseMillis);
+    if (canReach(plan.route(), PROBE_TIMEOUT)) {
+      throw new IOException("despite the rules, " + describeRoute(plan.route(), true));
+    }
+    String evidence = describeRoute(plan.route(), false);
+    if (uncutRoute.isEmpty()) {
+      return evidence;
+    }
+    if (!canReach(uncutRoute.get(), CONFIRMATION_TIMEOUT)) {
+      throw new IOException("outside the partition, " + describeRoute(uncutRoute.get(), false));
+    }
+    return evidence + "; " + describeRoute(uncutRoute.get(), true);
+  }
+
+  /** Returns the first route that no active fault names, if it works now. */
+  private Optional<Route> findWorkingUncutRoute() throws IOException {
+    Set<Link> affectedLinks = new HashSet<>();
+    activePlans.values().forEach(plan -> affectedLinks.addAll(plan.links()));
+    List<String> nodeNames = listNodeNames();
+    Optional<Link> uncutLink =
+        Stream.concat(nodeNames.stream().filter(topology::hasSender), Stream.of(Link.CLIENTS))
+            .flatMap(
+                from ->
+                    nodeNames.stream().filter(to -> !to.equals(from)).map(to -> new Link(from, to)))
+            .filter(
+                link -> !affectedLinks.contains(link) && !affectedLinks.contains(link.reverse()))
+            .findFirst();
+    if (uncutLink.isEmpty()) {
+      return Optional.empty();
+    }
+    Route route = createRoute(uncutLink.get());
+    return canReach(route, PROBE_TIMEOUT) ? Optional.of(route) : Optional.empty();
+  }
+
+  private List<String> listNodeNames() {
+    return run.cluster().nodes().stream().map(Node::name).toList();
+  }
+
+  private String applyPacketLoss(long faultId, Plan plan, double probability, long leaseMillis)
+      throws IOException {
+    filter.installRules(faultId, plan.rules(), probability, leaseMillis);
+    Polling.Condition packetDropped =
+        () -> {
+          canReach(plan.route(), PROBE_TIMEOUT); // Generates traffic on an idle link.
+          return filter.countDroppedPackets(faultId) > 0;
+        };
+    if (!Polling.waitUntil(CONFIRMATION_TIMEOUT, packetDropped)) {
+      throw new IOException(
+          "no packet was dropped within " + CONFIRMATION_TIMEOUT.toSeconds() + " s");
+    }
+    return "the rules' counters show dropped packets";
+  }
+
+  @Override
+  public synchronized String undoFault(long faultId) throws IOException {
+    filter.removeRules(faultId);
+    Plan plan = activePlans.remove(faultId);
+    // The probe is only evidence: another fault or a dead machine may still block the route.
+    return plan == null
+        ? "no rule remains"
+        : "no rule remains; " + describeRoute(plan.route(), canReach(plan.route(), PROBE_TIMEOUT));
+  }
+
+  private boolean canReach(Route route, Duration timeout) throws IOException {
+    return topology.canReach(route.sender(), route.target(), timeout);
+  }
+
+  private static String describeRoute(Route route, boolean reachable) {
+    return route.sender() + (reachable ? " can reach " : " cannot reach ") + route.targetName();
+  }
+
+  @Override
+  public String formatUndoCommand(long faultId) {
+    return topology.formatShellPrefix() + filter.formatUndoCommand(faultId);
+  }
+
+  @Override
+  public synchronized void removeAllRules() throws IOException {
+    filter.removeAllRules();
+  }
+}

@@ -1,0 +1,151 @@
+package io.isoproof.agent.network;
+
+import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.network.DropRule.Hook;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Node;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The network of a local run. Each node has a network namespace and an address, and the run's
+ * private namespace routes between them. Each worker process reaches the recorders from a loopback
+ * address of its own. A bind mount keeps a node's namespace alive while the node or the agent is
+ * down.
+ */
+final class NamespaceTopology implements Topology {
+  /** Differs from the gateway, so that a node that is cut from clients can still resolve it. */
+  static final String CLIENT_ADDRESS = "198.18.0.2";
+
+  private static final String GATEWAY_ADDRESS = "198.18.0.1";
+  private static final int MTU = 65_535;
+
+  private final RunAssignment run;
+  private final Path directory;
+  private final Map<String, String> workerAddresses = new ConcurrentHashMap<>();
+
+  NamespaceTopology(RunAssignment run, Path stateDirectory) throws IOException {
+    this.run = run;
+    this.directory = Files.createDirectories(stateDirectory.resolve("namespaces"));
+    IpCommand.runBatch(
+        List.of(
+            "address replace " + GATEWAY_ADDRESS + "/32 dev lo",
+            "address replace " + CLIENT_ADDRESS + "/32 dev lo"));
+    Path settings = Path.of("/proc/sys/net/ipv4");
+    Files.writeString(settings.resolve("ip_forward"), "1");
+    // Reverse-path filtering would turn a one-way routing rule into a two-way one.
+    Files.writeString(settings.resolve("conf/all/rp_filter"), "0");
+    Files.writeString(settings.resolve("conf/default/rp_filter"), "0");
+  }
+
+  @Override
+  public List<String> prepareNode(Node node) throws IOException {
+    if (IpCommand.runBatch(List.of("route show " + run.resolveNodeHost(node.name()) + "/32"))
+        .isEmpty()) {
+      createNamespace(node);
+    }
+    return Commands.concatenate(
+        createEnterPrefix(node.name()),
+        List.of("setpriv", "--ambient-caps=-all", "--inh-caps=-all"));
+  }
+
+  /** The route to the node is added last, so it shows that the setup is complete. */
+  private void createNamespace(Node node) throws IOException {
+    String host = run.resolveNodeHost(node.name());
+    String device = "veth" + node.index();
+    Path file = directory.resolve(node.name());
+    if (!Files.exists(file)) {
+      Files.createFile(file);
+    }
+    Commands.runCommand(List.of("unshare", "--net=" + file, "true"));
+    IpCommand.deleteLink(device);
+    IpCommand.runBatch(
+        createEnterPrefix(node.name()),
+        List.of(
+            "link add eth0 mtu %s type veth peer name %s mtu %s netns %s"
+                .formatted(MTU, device, MTU, ProcessHandle.current().pid()),
+            "link set lo up",
+            "link set eth0 up",
+            "address add " + host + " peer " + GATEWAY_ADDRESS + " dev eth0",
+            "route add default via " + GATEWAY_ADDRESS));
+    IpCommand.runBatch(
+        List.of(
+            "link set " + device + " up",
+            "route add " + host + "/32 dev " + device + " src " + CLIENT_ADDRESS));
+  }
+
+  private List<String> createEnterPrefix(String nodeName) {
+    return List.of("nsenter", "--net=" + directory.resolve(nodeName));
+  }
+
+  @Override
+  public synchronized List<String> prepareWorker(String name) {
+    int number = workerAddresses.size() + 1;
+    String address =
+        workerAddresses.computeIfAbsent(name, _ -> "127.1." + number / 256 + "." + number % 256);
+    return List.of("env", Transport.LOOPBACK_SOURCE_VARIABLE + "=" + address);
+  }
+
+  @Override
+  public void registerService(Node node, long pid) {
+    // A service is reachable at the node's address only if it inherited the node's namespace.
+  }
+
+  @Override
+  public boolean hasSender(String name) {
+    return workerAddresses.containsKey(name) || Files.exists(directory.resolve(name));
+  }
+
+  @Override
+  public List<DropRule> createLinkRules(Link link) throws IOException {
+    boolean fromClients = link.from().equals(Link.CLIENTS);
+    if (!hasSender(fromClients ? link.to() : link.from())) {
+      return List.of();
+    }
+    if (fromClients) {
+      return List.of(new DropRule(Hook.OUTPUT, null, run.resolveNodeHost(link.to()), ""));
+    }
+    String source = run.resolveNodeHost(link.from());
+    return List.of(
+        link.to().equals(Link.CLIENTS)
+            ? new DropRule(Hook.INPUT, source, CLIENT_ADDRESS, "")
+            : new DropRule(Hook.FORWARD, source, run.resolveNodeHost(link.to()), ""));
+  }
+
+  @Override
+  public List<DropRule> createRecorderRules(String workerName, InetSocketAddress recorder) {
+    return List.of(
+        new DropRule(
+            Hook.OUTPUT,
+            workerAddresses.get(workerName),
+            recorder.getAddress().getHostAddress(),
+            ""));
+  }
+
+  @Override
+  public boolean canReach(String sender, InetSocketAddress target, Duration timeout)
+      throws IOException {
+    if (sender.equals(Link.CLIENTS) || workerAddresses.containsKey(sender)) {
+      String source = target.getAddress().isLoopbackAddress() ? workerAddresses.get(sender) : null;
+      return TcpProbe.probeFromAgent(source, target, timeout);
+    }
+    return TcpProbe.probeFromProcess(createEnterPrefix(sender), target, timeout);
+  }
+
+  @Override
+  public String formatShellPrefix() {
+    ProcessEntry agent = ProcessEntry.readCurrent();
+    String userOptions =
+        agent.readUserId().orElseThrow() == 0 ? "" : "--user --preserve-credentials ";
+    return "nsenter --target " + agent.pid() + " --net " + userOptions;
+  }
+}

@@ -1,0 +1,76 @@
+package io.isoproof.agent.network;
+
+import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.fault.Fault.NetworkFault;
+import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Gives a run's processes their network identities, and drops their packets. Thread-safe. */
+public interface Network {
+  /** Returns the network that {@code configuration} and this process's namespace allow. */
+  static Network open(AgentConfiguration configuration, RunAssignment run, int portCount)
+      throws IOException {
+    Path directory =
+        configuration.resolveRunDirectory(run.runId()).resolveAgentState(configuration.name());
+    NftablesFilter nftables = new NftablesFilter(run.runId(), configuration.name());
+    if (configuration.firewall()) {
+      Topology topology =
+          new SharedAddressTopology(
+              run, portCount, configuration.firstGroupId(), directory, nftables);
+      return new FilteredNetwork(run, topology, nftables);
+    }
+    if (usesNodeNamespaces(configuration)) {
+      PacketFilter filter = NftablesFilter.findProblem().isEmpty() ? nftables : new RoutingFilter();
+      return new FilteredNetwork(run, new NamespaceTopology(run, directory), filter);
+    }
+    return new UnfilteredNetwork();
+  }
+
+  static boolean usesNodeNamespaces(AgentConfiguration configuration) throws IOException {
+    return !configuration.firewall() && PrivateNamespace.isEntered();
+  }
+
+  /** Returns the network faults that this machine cannot apply, each with the reason. */
+  static Map<Capability, String> findMissingCapabilities(AgentConfiguration configuration)
+      throws IOException {
+    if (usesNodeNamespaces(configuration)) {
+      return NftablesFilter.findProblem()
+          .map(reason -> Map.of(Capability.PACKET_LOSS, reason))
+          .orElse(Map.of());
+    }
+    String reason =
+        configuration.firewall()
+            ? NftablesFilter.findProblem()
+                .or(() -> SharedAddressTopology.findProblem(configuration.firstGroupId()))
+                .orElse(null)
+            : UnfilteredNetwork.REASON;
+    return reason == null
+        ? Map.of()
+        : Map.of(Capability.PARTITION, reason, Capability.PACKET_LOSS, reason);
+  }
+
+  /** Returns the command prefix under which the packets of {@code node} can be identified. */
+  List<String> prepareNode(Node node) throws IOException;
+
+  /** Returns the command prefix under which the packets of a worker process can be identified. */
+  List<String> prepareWorker(String name) throws IOException;
+
+  /** Notes the process of a node under a service manager, which may not inherit the prefix. */
+  void registerService(Node node, long pid) throws IOException;
+
+  /** Applies a fault, and returns the evidence of its effect. */
+  String applyFault(long faultId, NetworkFault fault, long leaseMillis) throws IOException;
+
+  /** Removes a fault's rules, if any exist, and returns the evidence. */
+  String undoFault(long faultId) throws IOException;
+
+  String formatUndoCommand(long faultId);
+
+  /** Removes all rules of the run. */
+  void removeAllRules() throws IOException;
+}

@@ -1,0 +1,163 @@
+package io.isoproof.agent.network;
+
+import io.isoproof.agent.network.DropRule.Hook;
+import io.isoproof.agent.os.Commands;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a run's rules in an nftables table of its own. Each fault has its own chains, and a set
+ * whose only element times out with the lease. The rules match only while that element exists, so
+ * the kernel ends the fault even if the agent is dead. Each change is one atomic transaction.
+ */
+public final class NftablesFilter implements PacketFilter {
+  private static final String TABLE_PREFIX = "inet isoproof_";
+  private static final int RANDOM_RANGE = 1_000_000;
+  private static final Pattern COUNTER = Pattern.compile("counter packets (\\d+)");
+
+  private final String table;
+
+  NftablesFilter(String runId, String agentName) {
+    table = TABLE_PREFIX + runId + "_" + agentName;
+  }
+
+  /** Returns why nftables cannot be used, if it cannot. */
+  static Optional<String> findProblem() {
+    try {
+      listTables();
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the family and name of each table that any run has in this network namespace. */
+  public static List<String> listTables() throws IOException {
+    return runScript(List.of("list tables"))
+        .lines()
+        .map(line -> line.replaceFirst("^table ", ""))
+        .filter(name -> name.startsWith(TABLE_PREFIX))
+        .toList();
+  }
+
+  private static String runScript(List<String> lines) throws IOException {
+    List<String> command = List.of(Commands.requireProgram("nft", "nftables"), "-f", "-");
+    return Commands.runCommand(command, String.join("\n", lines) + "\n");
+  }
+
+  /** Replaces the rules that run on each outgoing packet before those of any fault. */
+  void replaceMarkingRules(List<String> rules) throws IOException {
+    String chain = table + " senders";
+    List<String> script = new ArrayList<>();
+    script.add("add table " + table);
+    script.add("add chain " + chain + " { type filter hook output priority -10; }");
+    script.add("flush chain " + chain);
+    rules.forEach(rule -> script.add("add rule " + chain + " " + rule));
+    runScript(script);
+  }
+
+  @Override
+  public void installRules(long faultId, List<DropRule> rules, double probability, long leaseMillis)
+      throws IOException {
+    String leaseSet = formatLeaseSet(faultId);
+    String sampling =
+        probability >= 1
+            ? ""
+            : "numgen random mod "
+                + RANDOM_RANGE
+                + " < "
+                + Math.max(1, (long) (probability * RANDOM_RANGE));
+    List<String> script = declareFault(faultId);
+    // nft rejects large millisecond counts, so the timeout is split into units.
+    String timeout = " timeout " + leaseMillis / 1000 + "s" + leaseMillis % 1000 + "ms";
+    script.add("add element %s %s { ipv4%s, ipv6%s }".formatted(table, leaseSet, timeout, timeout));
+    for (DropRule rule : rules) {
+      script.add(
+          String.join(
+              " ",
+              "add rule",
+              formatChain(faultId, rule.hook()),
+              formatAddressMatch("saddr", rule.source()),
+              formatAddressMatch("daddr", rule.destination()),
+              rule.condition(),
+              "meta nfproto @" + leaseSet,
+              sampling,
+              "counter drop"));
+    }
+    runScript(script);
+  }
+
+  /** Returns statements that create a fault's set and chains unless they exist. */
+  private List<String> declareFault(long faultId) {
+    List<String> script = new ArrayList<>();
+    script.add("add table " + table);
+    script.add(
+        "add set " + table + " " + formatLeaseSet(faultId) + " { type nf_proto; flags timeout; }");
+    for (Hook hook : Hook.values()) {
+      script.add(
+          "add chain %s { type filter hook %s priority 0; }"
+              .formatted(formatChain(faultId, hook), formatHook(hook)));
+    }
+    return script;
+  }
+
+  private static String formatAddressMatch(String field, @Nullable String address) {
+    return address == null ? "" : (address.contains(":") ? "ip6 " : "ip ") + field + " " + address;
+  }
+
+  private String formatChain(long faultId, Hook hook) {
+    return table + " fault_" + faultId + "_" + formatHook(hook);
+  }
+
+  private static String formatLeaseSet(long faultId) {
+    return "fault_" + faultId + "_lease";
+  }
+
+  private static String formatHook(Hook hook) {
+    return hook.name().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public long countDroppedPackets(long faultId) throws IOException {
+    long packetCount = 0;
+    for (Hook hook : Hook.values()) {
+      String listing = runScript(List.of("list chain " + formatChain(faultId, hook)));
+      packetCount +=
+          COUNTER
+              .matcher(listing)
+              .results()
+              .mapToLong(match -> Long.parseLong(match.group(1)))
+              .sum();
+    }
+    return packetCount;
+  }
+
+  @Override
+  public void removeRules(long faultId) throws IOException {
+    List<String> script = declareFault(faultId);
+    for (Hook hook : Hook.values()) {
+      script.add("flush chain " + formatChain(faultId, hook));
+      script.add("delete chain " + formatChain(faultId, hook));
+    }
+    script.add("delete set " + table + " " + formatLeaseSet(faultId));
+    runScript(script);
+    if (runScript(List.of("list table " + table)).contains(formatLeaseSet(faultId))) {
+      throw new IOException("Table " + table + " still has rules of fault " + faultId);
+    }
+  }
+
+  @Override
+  public void removeAllRules() throws IOException {
+    runScript(List.of("add table " + table, "delete table " + table));
+  }
+
+  @Override
+  public String formatUndoCommand(long faultId) {
+    return "nft delete table " + table;
+  }
+}

@@ -1,0 +1,20 @@
+package io.isoproof.agent.network;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A kernel mechanism that drops packets. */
+interface PacketFilter {
+  /** Drops each packet that one of {@code rules} selects with {@code probability}. */
+  void installRules(long faultId, List<DropRule> rules, double probability, long leaseMillis)
+      throws IOException;
+
+  long countDroppedPackets(long faultId) throws IOException;
+
+  /** Removes the rules of a fault, if any, and confirms that none is left. */
+  void removeRules(long faultId) throws IOException;
+
+  void removeAllRules() throws IOException;
+
+  String formatUndoCommand(long faultId);
+}

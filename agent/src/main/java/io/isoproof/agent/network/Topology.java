@@ -1,0 +1,41 @@
+package io.isoproof.agent.network;
+
+import io.isoproof.agent.fault.Link;
+import io.isoproof.api.Node;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How the packets of each local sender are told apart. A sender is a node name, a worker process
+ * name or {@link Link#CLIENTS}. Implementations are thread-safe.
+ */
+interface Topology {
+  List<String> prepareNode(Node node) throws IOException;
+
+  List<String> prepareWorker(String name) throws IOException;
+
+  void registerService(Node node, long pid) throws IOException;
+
+  /** Returns whether this agent prepared the node or worker process {@code name}. */
+  boolean hasSender(String name);
+
+  /** Returns whether {@code link} leads from a sender on this machine to a node. */
+  default boolean canInitiate(Link link) {
+    return !link.to().equals(Link.CLIENTS)
+        && (link.from().equals(Link.CLIENTS) || hasSender(link.from()));
+  }
+
+  /** Returns this agent's share of the rules that select the packets of {@code link}. */
+  List<DropRule> createLinkRules(Link link) throws IOException;
+
+  /** Returns the rules that cut a local worker process from {@code recorder}. */
+  List<DropRule> createRecorderRules(String workerName, InetSocketAddress recorder);
+
+  /** Returns whether a TCP handshake with the identity of {@code sender} gets any answer. */
+  boolean canReach(String sender, InetSocketAddress target, Duration timeout) throws IOException;
+
+  /** Returns the text to put before a command in an operator's shell to reach the run's rules. */
+  String formatShellPrefix();
+}

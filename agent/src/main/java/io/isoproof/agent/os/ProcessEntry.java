@@ -1,0 +1,124 @@
+package io.isoproof.agent.os;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A snapshot of one process or thread, from the fields of proc_pid_stat(5). */
+public record ProcessEntry(
+    long pid,
+    char state,
+    long parentPid,
+    long sessionId,
+    long cpuMillis,
+    int threadCount,
+    long startTicks) {
+  private static final File PROC = new File("/proc");
+  private static final long MILLIS_PER_TICK = 10;
+
+  /** Returns every live process. */
+  public static List<ProcessEntry> readAll() {
+    return readDirectory(PROC);
+  }
+
+  /** Returns the process {@code pid}, unless it has exited. */
+  public static Optional<ProcessEntry> find(long pid) {
+    return readStat(new File(PROC, pid + "/stat"));
+  }
+
+  public static ProcessEntry readCurrent() {
+    return find(ProcessHandle.current().pid()).orElseThrow();
+  }
+
+  /** Returns whether this process, and not a later one with its ID, is alive now. */
+  public boolean isAlive() {
+    return isAlive(pid, startTicks);
+  }
+
+  static boolean isAlive(long pid, long startTicks) {
+    return find(pid).filter(entry -> entry.startTicks == startTicks).isPresent();
+  }
+
+  /** Returns whether the process has mapped a file whose path contains {@code name}. */
+  public boolean hasMappedFile(String name) {
+    return readText(new File(PROC, pid + "/maps")).orElse("").contains(name);
+  }
+
+  /** Returns whether every thread is stopped by a signal or has exited. */
+  public boolean isSuspended() {
+    return readDirectory(new File(PROC, pid + "/task")).stream()
+        .allMatch(thread -> "TtZ".indexOf(thread.state) >= 0);
+  }
+
+  public long readResidentBytes() {
+    return readStatusField("VmRSS:").orElse(0L) * 1024;
+  }
+
+  public Optional<Long> readUserId() {
+    return readStatusField("Uid:");
+  }
+
+  public Optional<Long> readGroupId() {
+    return readStatusField("Gid:");
+  }
+
+  private Optional<Long> readStatusField(String label) {
+    return readText(new File(PROC, pid + "/status")).stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith(label))
+        .map(line -> Long.valueOf(line.split("\\s+", -1)[1]))
+        .findFirst();
+  }
+
+  private static List<ProcessEntry> readDirectory(File directory) {
+    return Stream.of(Objects.requireNonNullElse(directory.list(), new String[0]))
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .flatMap(name -> readStat(new File(directory, name + "/stat")).stream())
+        .toList();
+  }
+
+  private static Optional<ProcessEntry> readStat(File file) {
+    // A zombie with more threads is still exiting, and still holds its sockets and file locks.
+    return readText(file)
+        .map(ProcessEntry::parseStat)
+        .filter(entry -> "ZX".indexOf(entry.state) < 0 || entry.threadCount > 1);
+  }
+
+  private static Optional<String> readText(File file) {
+    try (InputStream input = new FileInputStream(file)) {
+      return Optional.of(new String(input.readAllBytes(), ISO_8859_1))
+          .filter(text -> !text.isEmpty());
+    } catch (IOException _) {
+      return Optional.empty(); // The process has exited.
+    }
+  }
+
+  static ProcessEntry parseStat(String line) {
+    // The command name may contain spaces and parentheses. Index 0 is field 3 of the manual.
+    String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 21);
+    long cpuTicks = 0;
+    for (int index = 11; index <= 14; index++) {
+      cpuTicks += Long.parseLong(fields[index]);
+    }
+    return new ProcessEntry(
+        Long.parseLong(line.substring(0, line.indexOf(' '))),
+        fields[0].charAt(0),
+        Long.parseLong(fields[1]),
+        Long.parseLong(fields[3]),
+        cpuTicks * MILLIS_PER_TICK,
+        Integer.parseInt(fields[17]),
+        Long.parseLong(fields[19]));
+  }
+
+  /** Returns whether the process was started with {@code assignment} in its environment. */
+  boolean hasEnvironmentEntry(String assignment) {
+    return readText(new File(PROC, pid + "/environ")).orElse("").contains(assignment + "\0");
+  }
+}

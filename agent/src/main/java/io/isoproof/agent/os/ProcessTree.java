@@ -1,0 +1,151 @@
+package io.isoproof.agent.os;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A process with all its descendants. The boot ID and the start time tell it from a later process
+ * with the same ID, so a stored value is safe to use after any restart.
+ *
+ * @param marker the value of {@link #MARKER_VARIABLE} in the root's environment, which identifies
+ *     the orphans in its session once the root has exited
+ */
+public record ProcessTree(long pid, long startTicks, String bootId, String marker) {
+  public static final String MARKER_VARIABLE = "ISOPROOF_PROCESS";
+
+  private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(20);
+  private static final String CURRENT_BOOT_ID = readBootId();
+
+  /** Returns the tree of the running process {@code pid}. */
+  public static ProcessTree identify(long pid, String marker) throws IOException {
+    ProcessEntry root =
+        ProcessEntry.find(pid)
+            .filter(_ -> pid > 1)
+            .orElseThrow(
+                () -> new IOException("There is no process with ID " + pid + " to supervise"));
+    return new ProcessTree(pid, root.startTicks(), CURRENT_BOOT_ID, marker);
+  }
+
+  private static String readBootId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @JsonIgnore
+  public boolean isRootAlive() {
+    return bootId.equals(CURRENT_BOOT_ID) && ProcessEntry.isAlive(pid, startTicks);
+  }
+
+  public List<ProcessEntry> findMembers() {
+    return findMembers(ProcessEntry.readAll());
+  }
+
+  /** Returns this tree's processes in {@code table}. */
+  public List<ProcessEntry> findMembers(List<ProcessEntry> table) {
+    boolean rootAlive = isRootAlive();
+    List<ProcessEntry> members = new ArrayList<>();
+    for (ProcessEntry entry : table) {
+      if ((entry.pid() == pid || entry.sessionId() == pid)
+          && (rootAlive || entry.hasEnvironmentEntry(MARKER_VARIABLE + "=" + marker))) {
+        members.add(entry);
+      }
+    }
+    Map<Long, List<ProcessEntry>> children =
+        table.stream().collect(groupingBy(ProcessEntry::parentPid));
+    Set<ProcessEntry> visited = new HashSet<>(members);
+    for (int index = 0; index < members.size(); index++) {
+      for (ProcessEntry child : children.getOrDefault(members.get(index).pid(), List.of())) {
+        if (visited.add(child)) {
+          members.add(child);
+        }
+      }
+    }
+    return members;
+  }
+
+  /** Stops every thread of every member, and returns the number of processes. */
+  public int suspend() throws IOException {
+    if (!trySuspend(SIGNAL_TIMEOUT)) {
+      throw new IOException("The tree of process " + pid + " is still running after SIGSTOP");
+    }
+    return findMembers().size();
+  }
+
+  /** Repeats until a scan finds only processes that were already suspended, as members may fork. */
+  private boolean trySuspend(Duration timeout) throws IOException {
+    Set<Long> suspendedPids = new HashSet<>();
+    return Polling.waitUntil(
+        timeout,
+        () -> {
+          List<ProcessEntry> running =
+              findMembers().stream().filter(entry -> !suspendedPids.contains(entry.pid())).toList();
+          sendSignal(Signal.STOP, running);
+          running.stream()
+              .filter(ProcessEntry::isSuspended)
+              .forEach(e -> suspendedPids.add(e.pid()));
+          return running.isEmpty();
+        });
+  }
+
+  /** Continues every member, and confirms that none is stopped. */
+  public void resume() throws IOException {
+    Polling.Condition resumed =
+        () -> {
+          sendSignal(Signal.CONT, findMembers().reversed());
+          return findMembers().stream().noneMatch(entry -> entry.state() == 'T');
+        };
+    if (!Polling.waitUntil(SIGNAL_TIMEOUT, resumed)) {
+      throw new IOException("The tree of process " + pid + " is still stopped after SIGCONT");
+    }
+  }
+
+  /**
+   * Kills every member, and returns their number. They are suspended first, so that none can fork
+   * or react to the death of another.
+   */
+  public int kill() throws IOException {
+    trySuspend(Duration.ofMillis(500));
+    List<ProcessEntry> members = findMembers();
+    killProcesses(members);
+    return members.size();
+  }
+
+  /** Sends {@code signal} to the root only. */
+  public void signalRoot(Signal signal) {
+    if (isRootAlive()) {
+      signal.sendTo(pid);
+    }
+  }
+
+  /** Kills those of {@code processes} that are alive, and confirms that they have exited. */
+  public static void killProcesses(List<ProcessEntry> processes) throws IOException {
+    sendSignal(Signal.KILL, processes.reversed());
+    for (ProcessEntry process : processes) {
+      if (!Polling.waitUntil(SIGNAL_TIMEOUT, () -> !process.isAlive())) {
+        throw new IOException("Process " + process.pid() + " is still alive after SIGKILL");
+      }
+    }
+  }
+
+  private static void sendSignal(Signal signal, List<ProcessEntry> processes) {
+    for (ProcessEntry process : processes) {
+      if (process.isAlive()) {
+        signal.sendTo(process.pid());
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.agent.protocol.AgentRequest.StartChecker;
+import io.isoproof.agent.protocol.AgentRequest.StartNode;
+import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.AgentRequest.StartRecorder;
+import io.isoproof.agent.protocol.AgentRequest.StartWorker;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.workload.WorkerConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns typed start requests into commands, using only local configuration. Thread-safe. */
+final class LaunchPlanner {
+  /** JVM warnings go to standard error, because standard output may carry JSON lines. */
+  private static final List<String> COMMON_JAVA_OPTIONS =
+      List.of(
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+DisplayVMOutputToStderr",
+          "-Xlog:disable",
+          "-Xlog:all=warning:stderr");
+
+  private final AgentConfiguration configuration;
+  private final PluginSettings settings;
+  private final RunAssignment run;
+  private final RunDirectory runDirectory;
+  private final Network network;
+  private final NodePlanner nodePlanner;
+
+  LaunchPlanner(
+      AgentConfiguration configuration,
+      PluginSettings settings,
+      Network network,
+      NodePlanner nodePlanner) {
+    this.configuration = configuration;
+    this.settings = settings;
+    this.run = settings.getPublicAssignment();
+    this.runDirectory = configuration.resolveRunDirectory(run.runId());
+    this.network = network;
+    this.nodePlanner = nodePlanner;
+  }
+
+  LaunchPlan planLaunch(StartProcess request, boolean firstStart) throws IOException {
+    return switch (request) {
+      case StartNode node -> nodePlanner.planNode(node.name(), firstStart);
+      case StartRecorder recorder -> planRecorder(recorder);
+      case StartWorker worker -> planWorker(worker);
+      case StartChecker checker ->
+          planJvm(
+              Role.CHECKER,
+              List.of(),
+              List.of("follow", runDirectory.root().toString()),
+              checker.configuration());
+    };
+  }
+
+  /** Tells the network which process a service manager started for node {@code name}. */
+  void registerService(String name, long pid) throws IOException {
+    network.registerService(run.getNode(name), pid);
+  }
+
+  String redactSecrets(String text) {
+    return settings.redactSecrets(text);
+  }
+
+  private RecorderGroup createRecorderGroup() {
+    return new RecorderGroup(run.runId(), run.recorderAddresses(), configuration.credentials());
+  }
+
+  private LaunchPlan planRecorder(StartRecorder request) {
+    RecorderConfiguration recorder =
+        new RecorderConfiguration(
+            createRecorderGroup(),
+            request.index(),
+            runDirectory.resolveRecorder(request.name()),
+            request.maxBytes(),
+            request.clockFault());
+    return planJvm(Role.RECORDER, List.of(), recorder.toArguments(), null);
+  }
+
+  private LaunchPlan planWorker(StartWorker request) throws IOException {
+    WorkerConfiguration worker =
+        new WorkerConfiguration(
+            run.pluginName(),
+            configuration.pluginJars(),
+            settings.createCluster(),
+            createRecorderGroup(),
+            request.streamId(),
+            request.firstWorkerIndex(),
+            request.workerCount(),
+            request.totalWorkerCount(),
+            request.totalRate(),
+            request.seed(),
+            request.workload(),
+            request.clockFault());
+    return planJvm(Role.WORKER, network.prepareWorker(request.name()), List.of("worker"), worker);
+  }
+
+  private LaunchPlan planJvm(
+      Role role, List<String> prefix, List<String> arguments, @Nullable Object firstInput) {
+    List<String> javaOptions =
+        Commands.concatenate(
+            COMMON_JAVA_OPTIONS, configuration.javaOptions().getOrDefault(role, List.of()));
+    List<String> command =
+        Commands.concatenate(prefix, JavaCommand.createCommand(javaOptions, arguments));
+    return new LaunchPlan(
+        new NodeCommand.Foreground(command), Path.of("").toAbsolutePath(), firstInput);
+  }
+}

@@ -1,0 +1,139 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.api.NodeLauncher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wraps a plugin's node commands in the node's network, user and clock. Thread-safe. */
+final class NodePlanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodePlanner.class);
+
+  private final AgentConfiguration configuration;
+  private final PluginSettings settings;
+  private final RunDirectory runDirectory;
+  private final Network network;
+  private final ClockOffsets clockOffsets;
+
+  NodePlanner(
+      AgentConfiguration configuration,
+      PluginSettings settings,
+      Network network,
+      ClockOffsets clockOffsets) {
+    this.configuration = configuration;
+    this.settings = settings;
+    this.runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
+    this.network = network;
+    this.clockOffsets = clockOffsets;
+  }
+
+  /** Prepares the node's directory, initializing it if {@code firstStart}, and returns the plan. */
+  LaunchPlan planNode(String name, boolean firstStart) throws IOException {
+    Node node = settings.getPublicAssignment().getNode(name);
+    NodeLauncher launcher = settings.createLauncher();
+    Path directory = runDirectory.resolveNode(name);
+    List<String> prefix = createCommandPrefix(node, launcher);
+    if (firstStart) {
+      DurableFiles.deleteRecursively(directory); // Left by an initialization that was interrupted.
+      Files.createDirectories(directory);
+      for (List<String> command : launcher.getInitializationCommands(node, directory)) {
+        assignOwner(directory, launcher);
+        runInNodeDirectory(name, Commands.concatenate(prefix, command));
+      }
+    }
+    NodeCommand command =
+        launcher.prepareStart(node, Files.createDirectories(directory), firstStart);
+    assignOwner(directory, launcher);
+    if (firstStart
+        && command instanceof NodeCommand.Service service
+        && !service.wipeCommand().isEmpty()) {
+      runInNodeDirectory(name, Commands.concatenate(prefix, service.wipeCommand()));
+    }
+    return new LaunchPlan(prependArguments(prefix, command), directory, null);
+  }
+
+  private void runInNodeDirectory(String name, List<String> command) throws IOException {
+    Commands.runWithLog(command, runDirectory.resolveNode(name), runDirectory.resolveLog(name));
+  }
+
+  private static NodeCommand prependArguments(List<String> prefix, NodeCommand command) {
+    return switch (command) {
+      case NodeCommand.Foreground(var arguments, var environment, var stopSignal) ->
+          new NodeCommand.Foreground(
+              Commands.concatenate(prefix, arguments), environment, stopSignal);
+      case NodeCommand.Service(var start, var stop, var processId, var wipe) ->
+          new NodeCommand.Service(
+              Commands.concatenate(prefix, start),
+              Commands.concatenate(prefix, stop),
+              processId,
+              wipe);
+    };
+  }
+
+  private List<String> createCommandPrefix(Node node, NodeLauncher launcher) throws IOException {
+    List<String> prefix = new ArrayList<>(network.prepareNode(node));
+    if (mustLeaveRoot(launcher)) {
+      prefix.addAll(createUserPrefix());
+    }
+    if (settings.getPublicAssignment().clockOffsetsEnabled()) {
+      try {
+        prefix.addAll(clockOffsets.prepareNode(node.name()));
+      } catch (IOException e) {
+        LOGGER.warn("Clock offsets will have no effect on {}: {}", node.name(), e.getMessage());
+      }
+    }
+    return prefix;
+  }
+
+  private static boolean mustLeaveRoot(NodeLauncher launcher) {
+    return launcher.requiresUnprivilegedUser()
+        && ProcessEntry.readCurrent().readUserId().orElseThrow() == 0;
+  }
+
+  private List<String> createUserPrefix() throws IOException {
+    if (configuration.ownerPid() != null) {
+      // A local run's files may be under /root. In this namespace the node has a nonzero user ID,
+      // yet remains their owner.
+      return List.of("unshare", "--user", "--map-user=65534", "--map-group=65534");
+    }
+    String user = configuration.nodeUser();
+    List<String> prefix = new ArrayList<>(List.of("setpriv", "--reuid=" + user, "--clear-groups"));
+    if (!configuration.firewall()) {
+      prefix.add("--regid=" + Commands.runCommand(List.of("id", "-g", user)));
+    }
+    return prefix;
+  }
+
+  private void assignOwner(Path directory, NodeLauncher launcher) throws IOException {
+    if (mustLeaveRoot(launcher) && configuration.ownerPid() == null) {
+      Commands.runCommand(List.of("chown", "-hR", configuration.nodeUser(), directory.toString()));
+    }
+  }
+
+  /** Copies the log files that the plugin names to {@code logs/NAME.FILE}. */
+  void copyLogFiles(String name) throws IOException {
+    Path directory = runDirectory.resolveNode(name);
+    Node node = settings.getPublicAssignment().getNode(name);
+    for (Path logFile : settings.createLauncher().getLogFiles(node, directory)) {
+      Path source = directory.resolve(logFile);
+      if (Files.isRegularFile(source)) {
+        Path target =
+            runDirectory.resolveLog(name).resolveSibling(name + "." + source.getFileName());
+        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
+import io.isoproof.api.PluginOption.Scope;
+import io.isoproof.api.Plugins;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A run's plugin, with each option taken only from the source that its scope allows. Thread-safe.
+ */
+public final class PluginSettings {
+  private final DatabasePlugin plugin;
+  private final RunAssignment publicAssignment;
+  private final Map<String, String> localOptions;
+  private volatile Map<String, String> secrets = Map.of();
+  private volatile boolean awaitingSecrets;
+
+  /**
+   * Loads the plugin.
+   *
+   * @param awaitingSecrets whether {@code run} was restored from disk without its secrets
+   */
+  public PluginSettings(
+      AgentConfiguration configuration, RunAssignment run, boolean awaitingSecrets) {
+    plugin =
+        Plugins.loadPlugin(
+            run.pluginName(), configuration.pluginJars().stream().map(Path::of).toList());
+    Map<String, String> configured =
+        configuration.databaseOptions().getOrDefault(run.pluginName(), Map.of());
+    checkLocalOptions(plugin, configured.keySet());
+    localOptions = selectOptions(Scope.LOCAL, configured);
+    Map<String, String> testOptions = selectOptions(Scope.TEST, run.cluster().options());
+    publicAssignment =
+        new RunAssignment(
+            run.pluginName(),
+            new Cluster(run.runId(), run.cluster().nodes(), testOptions),
+            run.recorderAddresses(),
+            run.clockOffsetsEnabled());
+    this.awaitingSecrets = awaitingSecrets;
+    acceptSecrets(run);
+  }
+
+  /** Rejects any of {@code names} that is not an option of {@code plugin} with scope LOCAL. */
+  public static void checkLocalOptions(DatabasePlugin plugin, Set<String> names) {
+    var allowedNames =
+        plugin.getOptions().stream()
+            .filter(option -> option.scope() == Scope.LOCAL)
+            .map(PluginOption::name)
+            .toList();
+    for (String name : names) {
+      if (!allowedNames.contains(name)) {
+        throw new IllegalArgumentException(
+            "database-options.%s.%s is not a local option; the local options are %s"
+                .formatted(plugin.getName(), name, allowedNames));
+      }
+    }
+  }
+
+  private Map<String, String> selectOptions(Scope scope, Map<String, String> values) {
+    Map<String, String> selected = new HashMap<>();
+    for (PluginOption option : plugin.getOptions()) {
+      String value = values.getOrDefault(option.name(), option.defaultValue());
+      if (option.scope() == scope && value != null) {
+        selected.put(option.name(), value);
+      }
+    }
+    return selected;
+  }
+
+  /** Keeps the secret options of {@code run}, if it has any. */
+  public void acceptSecrets(RunAssignment run) {
+    Map<String, String> received = selectOptions(Scope.SECRET, run.cluster().options());
+    if (!received.isEmpty()) {
+      secrets = received;
+      awaitingSecrets = false;
+    }
+  }
+
+  public int getPortCount() {
+    return plugin.getPortCount();
+  }
+
+  public boolean usesSecrets() {
+    return awaitingSecrets || !secrets.isEmpty();
+  }
+
+  /** Returns the assignment without local and secret options. */
+  public RunAssignment getPublicAssignment() {
+    return publicAssignment;
+  }
+
+  public String redactSecrets(String text) {
+    String redacted = text;
+    for (String secret : secrets.values()) {
+      redacted = secret.isEmpty() ? redacted : redacted.replace(secret, "<secret>");
+    }
+    return redacted;
+  }
+
+  /** Returns the cluster with the options of all scopes. */
+  Cluster createCluster() throws IOException {
+    if (awaitingSecrets) {
+      throw new IOException("No coordinator has sent the secret options since the agent restarted");
+    }
+    Cluster cluster = publicAssignment.cluster();
+    Map<String, String> options = new HashMap<>(cluster.options());
+    options.putAll(localOptions);
+    options.putAll(secrets);
+    return new Cluster(cluster.runId(), cluster.nodes(), options);
+  }
+
+  NodeLauncher createLauncher() throws IOException {
+    return plugin
+        .createLauncher(createCluster())
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "Plugin "
+                        + plugin.getName()
+                        + " cannot start nodes with this agent's database-options"));
+  }
+}
