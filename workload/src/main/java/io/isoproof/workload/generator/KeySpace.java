@@ -1,0 +1,87 @@
+package io.isoproof.workload.generator;
+
+import io.isoproof.workload.WorkloadOptions;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Maps the run's total of recorded invocations to the live key of each slot, so that processes
+ * agree on the keys without a central generator. Immutable.
+ *
+ * <p>A key is {@code generation * slotCount + slot}. A generation lasts for the number of
+ * invocations in which its slot expects {@code appendsPerKey} appends.
+ */
+public final class KeySpace {
+  private static final long MAX_LIFETIME = 1L << 60;
+
+  private final double[] cumulativeWeights;
+  private final long[] lifetimes;
+  private final long rotationPeriod;
+
+  /**
+   * Creates the key space of a run. A key lives for at least {@code totalWorkerCount} invocations,
+   * so that every worker can contend for it.
+   */
+  public KeySpace(WorkloadOptions options, int totalWorkerCount) {
+    int slotCount = options.liveKeyCount();
+    double[] weights = new double[slotCount];
+    Arrays.setAll(
+        weights, slot -> options.keyDistribution().computeWeight(slot, options.keySkew()));
+    cumulativeWeights = weights.clone();
+    for (int slot = 1; slot < slotCount; slot++) {
+      cumulativeWeights[slot] += cumulativeWeights[slot - 1];
+    }
+    double appendsPerInvocation =
+        (options.minOperationCount() + options.maxOperationCount())
+            / 2.0
+            * (1 - options.readFraction());
+    double invocationsPerKey = options.appendsPerKey() / appendsPerInvocation;
+    double totalWeight = cumulativeWeights[slotCount - 1];
+    lifetimes = new long[slotCount];
+    Arrays.setAll(
+        lifetimes,
+        slot -> clampLifetime(invocationsPerKey * totalWeight / weights[slot], totalWorkerCount));
+    rotationPeriod = clampLifetime(invocationsPerKey * slotCount, totalWorkerCount);
+  }
+
+  public int getSlotCount() {
+    return lifetimes.length;
+  }
+
+  /** Returns the number of invocations in which about as many keys retire as there are slots. */
+  public long getRotationPeriod() {
+    return rotationPeriod;
+  }
+
+  public int chooseSlot(RandomGenerator random) {
+    int index =
+        Arrays.binarySearch(
+            cumulativeWeights, random.nextDouble(cumulativeWeights[lifetimes.length - 1]));
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /** Returns the generation of {@code slot} that is live at {@code invocationTotal}. */
+  public long getGeneration(int slot, long invocationTotal) {
+    return (invocationTotal + getPhase(slot)) / lifetimes[slot];
+  }
+
+  /** Returns the lowest invocation total at which {@code generation} is no longer live. */
+  public long getRetirementTotal(int slot, long generation) {
+    return (generation + 1) * lifetimes[slot] - getPhase(slot);
+  }
+
+  public long getKey(int slot, long generation) {
+    return generation * lifetimes.length + slot;
+  }
+
+  /**
+   * Shortens each slot's first generation, so that slots of equal weight do not rotate together.
+   */
+  private long getPhase(int slot) {
+    return lifetimes[slot] / lifetimes.length * slot;
+  }
+
+  private static long clampLifetime(double lifetime, int minimum) {
+    return Math.clamp(Math.round(lifetime), minimum, MAX_LIFETIME);
+  }
+}

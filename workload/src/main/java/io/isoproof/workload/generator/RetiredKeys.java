@@ -1,0 +1,58 @@
+package io.isoproof.workload.generator;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Yields each key of one worker's slots once, soon after it retires. Owned by that worker. */
+public final class RetiredKeys {
+  private static final int MAX_KEY_COUNT = 16;
+
+  private final KeySpace keySpace;
+  private final long delay;
+  private final int[] slots;
+  private final long[] nextGenerations;
+  private long nextRetirementTotal;
+
+  /**
+   * Starts at the keys that are live at {@code invocationTotal}.
+   *
+   * @param delay the number of invocations after which a retired key's last appends have ended
+   */
+  public RetiredKeys(
+      KeySpace keySpace, int workerIndex, int totalWorkerCount, long delay, long invocationTotal) {
+    this.keySpace = keySpace;
+    this.delay = delay;
+    slots =
+        IntStream.iterate(
+                workerIndex,
+                slot -> slot < keySpace.getSlotCount(),
+                slot -> slot + totalWorkerCount)
+            .toArray();
+    nextGenerations =
+        Arrays.stream(slots)
+            .mapToLong(slot -> keySpace.getGeneration(slot, invocationTotal))
+            .toArray();
+  }
+
+  /** Returns some of the keys that are due at {@code invocationTotal}; usually none. */
+  public LongList pollKeys(long invocationTotal) {
+    long dueTotal = invocationTotal - delay;
+    if (dueTotal < nextRetirementTotal) {
+      return LongList.of();
+    }
+    LongList keys = new LongArrayList();
+    nextRetirementTotal = Long.MAX_VALUE;
+    for (int index = 0; index < slots.length; index++) {
+      int slot = slots[index];
+      long liveGeneration = keySpace.getGeneration(slot, dueTotal);
+      while (nextGenerations[index] < liveGeneration && keys.size() < MAX_KEY_COUNT) {
+        keys.add(keySpace.getKey(slot, nextGenerations[index]++));
+      }
+      nextRetirementTotal =
+          Math.min(nextRetirementTotal, keySpace.getRetirementTotal(slot, nextGenerations[index]));
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,70 @@
+package io.isoproof.workload.generator;
+
+import io.isoproof.api.MicroOperation;
+import io.isoproof.workload.WorkloadOptions;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Generates one stream's random transactions. Thread-safe: a process's workers share it. */
+public final class TransactionGenerator {
+  private final WorkloadOptions options;
+  private final KeySpace keySpace;
+  private final int streamId;
+
+  /** The highest generation of each slot to which this stream appended. */
+  private final long[] generations;
+
+  /** The number of this stream's appends to that generation. */
+  private final long[] appendCounts;
+
+  public TransactionGenerator(WorkloadOptions options, KeySpace keySpace, int streamId) {
+    this.options = options;
+    this.keySpace = keySpace;
+    this.streamId = streamId;
+    generations = new long[keySpace.getSlotCount()];
+    appendCounts = new long[keySpace.getSlotCount()];
+  }
+
+  /** Returns a read of each of {@code keys}. */
+  public static List<MicroOperation> createReads(LongList keys) {
+    return keys.longStream().<MicroOperation>mapToObj(MicroOperation.Read::new).toList();
+  }
+
+  /** Returns micro-operations on the keys that are live at {@code invocationTotal}. */
+  public List<MicroOperation> generateOperations(RandomGenerator random, long invocationTotal) {
+    MicroOperation[] operations =
+        new MicroOperation
+            [random.nextInt(options.minOperationCount(), options.maxOperationCount() + 1)];
+    for (int index = 0; index < operations.length; index++) {
+      operations[index] =
+          random.nextDouble() < options.readFraction()
+              ? generateRead(random, invocationTotal)
+              : generateAppend(random, invocationTotal);
+    }
+    return List.of(operations);
+  }
+
+  /** Returns an append of a value that no other append to its key has, in any stream. */
+  public MicroOperation.Append generateAppend(RandomGenerator random, long invocationTotal) {
+    int slot = keySpace.chooseSlot(random);
+    return allocateAppend(slot, keySpace.getGeneration(slot, invocationTotal));
+  }
+
+  private MicroOperation generateRead(RandomGenerator random, long invocationTotal) {
+    int slot = keySpace.chooseSlot(random);
+    return new MicroOperation.Read(
+        keySpace.getKey(slot, keySpace.getGeneration(slot, invocationTotal)));
+  }
+
+  /** A caller with an outdated total gets the newer generation: the older counter is gone. */
+  private synchronized MicroOperation.Append allocateAppend(int slot, long generation) {
+    if (generation > generations[slot]) {
+      generations[slot] = generation;
+      appendCounts[slot] = 0;
+    }
+    return new MicroOperation.Append(
+        keySpace.getKey(slot, generations[slot]),
+        UniqueNumbers.encodeNumber(streamId, ++appendCounts[slot]));
+  }
+}

@@ -1,0 +1,66 @@
+package io.isoproof.workload.worker;
+
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.recorder.StampClock;
+import io.isoproof.workload.SecretRedactor;
+import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.TransactionGenerator;
+import io.isoproof.workload.generator.UniqueNumbers;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** What the workers of one process share. Every member is thread-safe. */
+final class WorkerContext {
+  private static final int RECENT_APPENDS_PER_WORKER = 64;
+
+  final WorkerConfiguration configuration;
+  final Duration timeout;
+  final Database database;
+  final SecretRedactor redactor;
+  final StampClock clock;
+  final OperationLog log;
+  final KeySpace keySpace;
+  final TransactionGenerator generator;
+  final RecentAppends recentAppends;
+  final Watchdog watchdog;
+  final WorkerMetrics metrics = new WorkerMetrics();
+  private final AtomicLongArray processCounts;
+
+  WorkerContext(
+      WorkerConfiguration configuration,
+      DatabasePlugin plugin,
+      StampClock clock,
+      OperationLog log) {
+    this.configuration = configuration;
+    this.clock = clock;
+    this.log = log;
+    timeout = Duration.ofMillis(configuration.workload().timeoutMillis());
+    database = plugin.openDatabase(configuration.cluster());
+    redactor = new SecretRedactor(plugin, configuration.cluster());
+    keySpace = new KeySpace(configuration.workload(), configuration.totalWorkerCount());
+    generator =
+        new TransactionGenerator(configuration.workload(), keySpace, configuration.streamId());
+    recentAppends = new RecentAppends(RECENT_APPENDS_PER_WORKER * configuration.workerCount());
+    watchdog = new Watchdog(timeout.multipliedBy(2));
+    processCounts = new AtomicLongArray(configuration.workerCount());
+  }
+
+  /**
+   * Returns a process ID that is new in the run. As in Jepsen, the ID modulo the run's worker count
+   * is {@code workerIndex}.
+   */
+  long allocateProcessId(int workerIndex) {
+    long count = processCounts.getAndIncrement(workerIndex - configuration.firstWorkerIndex());
+    return workerIndex
+        + configuration.totalWorkerCount()
+            * UniqueNumbers.encodeNumber(configuration.streamId(), count);
+  }
+
+  /** Returns a generator that depends only on the run's seed and on {@code processId}. */
+  SplittableRandom createRandom(long processId) {
+    return new SplittableRandom(new SplittableRandom(configuration.seed()).nextLong() + processId);
+  }
+}

@@ -1,0 +1,157 @@
+package io.isoproof.workload.worker;
+
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.history.Outcome;
+import io.isoproof.recorder.StampClock;
+import io.isoproof.recorder.StreamWriter;
+import io.isoproof.workload.Histograms;
+import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * One incarnation of a worker process: runs the requested tasks and reports status. Thread-safe.
+ */
+public final class WorkerProcess implements AutoCloseable {
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+  private static final long MIN_FLUSH_INTERVAL_MICROS = 2_000;
+  private static final long MAX_FLUSH_INTERVAL_MICROS = 250_000;
+
+  /** Keeps the run near 4,000 timer-driven batches a second, however many processes it has. */
+  private static final long FLUSH_INTERVAL_MICROS_PER_PROCESS = 250;
+
+  /** Covers an idle writer's next clock probe, which bounds the end of the last transaction. */
+  private static final Duration CLOCK_PROBE_DELAY = Duration.ofMillis(150);
+
+  /** How long an exit waits for a majority of recorders, beyond the running transactions. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private final ScheduledExecutorService timer =
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
+  private final TaskQueue tasks = new TaskQueue();
+  private final Consumer<WorkerStatus> statusListener;
+  private final WorkerContext context;
+
+  /** Starts the process's threads. It is idle until the first request. */
+  public WorkerProcess(
+      WorkerConfiguration configuration,
+      DatabasePlugin plugin,
+      BiFunction<StampClock, StreamWriter.Listener, StreamWriter> writerFactory,
+      Consumer<WorkerStatus> statusListener) {
+    this.statusListener = statusListener;
+    StampClock clock = new StampClock(configuration.clockFault());
+    OperationLog log =
+        new OperationLog(
+            configuration.streamId(),
+            listener -> writerFactory.apply(clock, listener),
+            termination::completeExceptionally);
+    context = new WorkerContext(configuration, plugin, clock, log);
+    long flushIntervalMicros =
+        Math.clamp(
+            FLUSH_INTERVAL_MICROS_PER_PROCESS
+                * configuration.totalWorkerCount()
+                / configuration.workerCount(),
+            MIN_FLUSH_INTERVAL_MICROS,
+            MAX_FLUSH_INTERVAL_MICROS);
+    schedulePeriodically(log::flushOperations, Duration.ofNanos(flushIntervalMicros * 1_000));
+    schedulePeriodically(log::flushClockSamples, MAINTENANCE_INTERVAL);
+    schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
+    schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
+    Thread.ofPlatform()
+        .name("tasks")
+        .daemon()
+        .uncaughtExceptionHandler((_, error) -> termination.completeExceptionally(error))
+        .start(this::runTasks);
+  }
+
+  public void submitRequest(WorkerRequest request) {
+    tasks.submitRequest(request);
+    if (request instanceof WorkerRequest.Exit) {
+      Duration timeout = EXIT_TIMEOUT.plus(context.timeout.multipliedBy(2));
+      var _ = termination.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /**
+   * Blocks until an exit was requested and every completion is recorded.
+   *
+   * @throws ExecutionException if the stream was fenced, a worker failed or the exit timed out
+   */
+  public void awaitTermination() throws InterruptedException, ExecutionException {
+    termination.get();
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    context.log.close();
+    context.database.close();
+  }
+
+  private void runTasks() {
+    try {
+      for (TaskQueue.Task task = tasks.awaitTask(); task != null; task = tasks.awaitTask()) {
+        boolean completed = runTask(task);
+        Thread.sleep(CLOCK_PROBE_DELAY);
+        context.log.awaitAllRecorded();
+        tasks.finishTask(completed);
+        reportStatus();
+      }
+      termination.complete(true);
+    } catch (InterruptedException e) {
+      termination.completeExceptionally(e);
+    }
+  }
+
+  private boolean runTask(TaskQueue.Task task) throws InterruptedException {
+    return switch (task.getRequest()) {
+      case WorkerRequest.Sweep sweep -> Sweeper.sweepShare(context, sweep, task::isCancelled);
+      case WorkerRequest.Probe _ -> CommitProbe.commitAppend(context, task::isCancelled);
+      default -> {
+        Worker.runWorkers(context, task::isCancelled);
+        yield true;
+      }
+    };
+  }
+
+  private synchronized void reportStatus() {
+    WorkerMetrics metrics = context.metrics;
+    statusListener.accept(
+        new WorkerStatus(
+            context.configuration.streamId(),
+            tasks.getPhase(),
+            tasks.getCompletedTaskIds(),
+            metrics.getCount(Outcome.OK),
+            metrics.getCount(Outcome.FAIL),
+            metrics.getCount(Outcome.INDETERMINATE),
+            context.log.getRecordedCompletionCount(),
+            metrics.getSweptKeyCount(),
+            context.log.getInvocationTotal(),
+            Histograms.encodeHistogram(metrics.takeLatencies()),
+            Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
+            metrics.takeLastError()));
+  }
+
+  private void schedulePeriodically(Runnable action, Duration interval) {
+    Runnable checkedAction =
+        () -> {
+          try {
+            action.run();
+          } catch (RuntimeException | Error e) {
+            termination.completeExceptionally(e);
+          }
+        };
+    var _ =
+        timer.scheduleWithFixedDelay(checkedAction, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+}

@@ -1,0 +1,73 @@
+package io.isoproof.workload.worker;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.PluginOption;
+import io.isoproof.api.Transaction;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** An in-memory serial database. */
+final class FakePlugin implements DatabasePlugin {
+  final AtomicLong transactionCount = new AtomicLong();
+
+  /** Runs before each transaction, and may throw or block. */
+  volatile Client interceptor = _ -> {};
+
+  /** The node whose reads return empty lists, or -1. */
+  volatile int staleNodeIndex = -1;
+
+  private final Map<Long, LongList> lists = new HashMap<>();
+  private final Set<Long> keysWithUnreadAppend = new HashSet<>();
+
+  @Override
+  public String getName() {
+    return "fake";
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return List.of(PluginOption.ofSecret("password", "The password."));
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    return (_, _) ->
+        transaction -> {
+          transactionCount.incrementAndGet();
+          interceptor.executeTransaction(transaction);
+          applyTransaction(transaction);
+        };
+  }
+
+  synchronized Set<Long> getKeysWithUnreadAppend() {
+    return Set.copyOf(keysWithUnreadAppend);
+  }
+
+  private synchronized void applyTransaction(Transaction transaction) {
+    for (MicroOperation operation : transaction.getOperations()) {
+      LongList list = lists.computeIfAbsent(operation.key(), _ -> new LongArrayList());
+      switch (operation) {
+        case MicroOperation.Append append -> {
+          list.add(append.value());
+          keysWithUnreadAppend.add(append.key());
+        }
+        case MicroOperation.Read read when transaction.getNode().index() == staleNodeIndex ->
+            read.setResult();
+        case MicroOperation.Read read -> {
+          read.setResult(list.toLongArray());
+          keysWithUnreadAppend.remove(read.key());
+        }
+      }
+    }
+  }
+}

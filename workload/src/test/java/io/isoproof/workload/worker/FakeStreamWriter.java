@@ -1,0 +1,81 @@
+package io.isoproof.workload.worker;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.BatchDecoder;
+import io.isoproof.history.batch.BatchVisitor;
+import io.isoproof.history.batch.Completion;
+import io.isoproof.history.batch.Request;
+import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.WriterStatistics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Decodes and acknowledges batches on a thread of its own, unless the test holds {@link #majority}.
+ */
+final class FakeStreamWriter implements StreamWriter, BatchVisitor {
+  final Semaphore majority = new Semaphore(1, true);
+  final AtomicLong invocationCount = new AtomicLong();
+  final Queue<Long> endedInvocations = new ConcurrentLinkedQueue<>();
+  private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+  private long batchCount;
+  Listener listener;
+
+  List<Completion> getCompletions() {
+    return List.copyOf(completions);
+  }
+
+  @Override
+  public long append(byte[] payload, int batchInvocationCount) {
+    long sequence = batchCount++;
+    executor.execute(
+        () -> {
+          majority.acquireUninterruptibly();
+          new BatchDecoder().decodeBatch(new Batch(0, sequence, payload), this);
+          listener.onAcknowledged(sequence + 1, invocationCount.get());
+          majority.release();
+        });
+    return sequence;
+  }
+
+  @Override
+  public void visitInvocation(long invocation, Request request, int requestStart, int requestEnd) {
+    invocationCount.incrementAndGet();
+  }
+
+  @Override
+  public void visitCompletion(
+      Completion completion, Request request, int requestStart, int requestEnd) {
+    completions.add(completion);
+    endedInvocations.add(completion.invocation());
+  }
+
+  @Override
+  public void visitCancellation(long invocation) {
+    endedInvocations.add(invocation);
+  }
+
+  @Override
+  public boolean awaitAcknowledged(Duration timeout) {
+    throw new UnsupportedOperationException("workers wait on their own latches");
+  }
+
+  @Override
+  public WriterStatistics takeStatistics() {
+    return new WriterStatistics(new Histogram(2), 0);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}
