@@ -3,6 +3,7 @@ package io.isoproof.cli;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
+import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.ConsistencyModel;
@@ -29,11 +30,13 @@ record HistoryCheck(
   static CheckOptions createDefaultOptions(RunLog runLog) {
     return runLog
         .findRunStart()
-        .map(
-            start ->
-                CheckOptions.forModels(start.configuration().consistencyModels())
-                    .withAllModels(true))
+        .map(start -> createOptions(start.configuration()))
         .orElseGet(() -> CheckOptions.forModels(ConsistencyModel.STRICT_SERIALIZABLE));
+  }
+
+  /** Returns the options with which a run of {@code configuration} is checked. */
+  static CheckOptions createOptions(TestConfiguration configuration) {
+    return CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
   }
 
   /** Checks {@code history} and passes the result to {@link #reportResult}. */

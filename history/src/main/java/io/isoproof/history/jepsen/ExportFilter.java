@@ -1,0 +1,31 @@
+package io.isoproof.history.jepsen;
+
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the part of a history to export. Times count from the start of the first transaction.
+ *
+ * @param keyNames the keys whose micro-operations to keep, as reports show them; empty for all
+ * @param from the earliest start of a selected transaction, or null for no bound
+ * @param until the exclusive upper bound of that start, or null for no bound
+ */
+public record ExportFilter(
+    Set<String> keyNames, @Nullable Duration from, @Nullable Duration until) {
+  public static final ExportFilter ALL = new ExportFilter(Set.of(), null, null);
+
+  public ExportFilter {
+    keyNames = Set.copyOf(keyNames);
+  }
+
+  boolean hasTimeRange() {
+    return from != null || until != null;
+  }
+
+  boolean containsTime(long elapsedMicros) {
+    long elapsedNanos = elapsedMicros * 1000;
+    return (from == null || elapsedNanos >= from.toNanos())
+        && (until == null || elapsedNanos < until.toNanos());
+  }
+}

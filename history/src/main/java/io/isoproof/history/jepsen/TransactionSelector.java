@@ -1,0 +1,120 @@
+package io.isoproof.history.jepsen;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Applies an {@link ExportFilter} so that the result has no anomaly that the history lacks: outside
+ * the time range, it keeps the appends of each transaction whose element a selected read returned.
+ * One thread owns an instance.
+ */
+final class TransactionSelector {
+  private final HistorySource history;
+  private final ExportFilter filter;
+  private final long originMicros;
+  private final Long2ObjectOpenHashMap<LongSet> readElementsByKey = new Long2ObjectOpenHashMap<>();
+
+  /** With a time range, this reads the whole history to find the elements that its reads return. */
+  TransactionSelector(HistorySource history, ExportFilter filter, long originMicros) {
+    this.history = history;
+    this.filter = filter;
+    this.originMicros = originMicros;
+    TransactionBlock block = new TransactionBlock();
+    for (int index = 0; filter.hasTimeRange() && index < history.getBlockCount(); index++) {
+      history.readBlockWithWallTimes(index, block);
+      collectReadElements(block);
+    }
+  }
+
+  /** Returns the rows of {@code block} to export. */
+  BitSet selectRows(TransactionBlock block) {
+    BitSet selectedKeys = selectKeys(block);
+    BitSet rows = new BitSet();
+    int[] offsets = block.getOperationOffsets();
+    for (int row = 0; row < block.getRowCount(); row++) {
+      boolean inRange = isInRange(block.getWallStartMicros()[row]);
+      boolean selected = inRange && filter.keyNames().isEmpty();
+      for (int operation = offsets[row]; !selected && operation < offsets[row + 1]; operation++) {
+        selected =
+            inRange
+                ? selectedKeys.get(block.getKeyIndexes()[operation])
+                : isObservedAppend(block, operation);
+      }
+      rows.set(row, selected);
+    }
+    return rows;
+  }
+
+  /** Returns the micro-operations to export for a selected transaction. */
+  List<MicroOperation> selectMicroOperations(RecordedTransaction transaction) {
+    if (filter.equals(ExportFilter.ALL)) {
+      return transaction.microOperations();
+    }
+    boolean inRange = isInRange(transaction.timing().wallStartMicros());
+    return transaction.microOperations().stream()
+        .filter(operation -> inRange || operation instanceof MicroOperation.Append)
+        .filter(operation -> isSelectedKey(operation.key()))
+        .toList();
+  }
+
+  private void collectReadElements(TransactionBlock block) {
+    BitSet selectedKeys = selectKeys(block);
+    int[] offsets = block.getOperationOffsets();
+    for (int row = 0; row < block.getRowCount(); row++) {
+      boolean inRange = isInRange(block.getWallStartMicros()[row]);
+      for (int operation = offsets[row]; inRange && operation < offsets[row + 1]; operation++) {
+        if (block.getKinds()[operation] == TransactionBlock.READ
+            && selectedKeys.get(block.getKeyIndexes()[operation])) {
+          collectRead(block, operation);
+        }
+      }
+    }
+  }
+
+  private void collectRead(TransactionBlock block, int operation) {
+    LongSet elements =
+        readElementsByKey.computeIfAbsent(getKey(block, operation), _ -> new LongOpenHashSet());
+    int offset = TransactionBlock.getReadOffset(block.getArguments()[operation]);
+    int length = TransactionBlock.getReadLength(block.getArguments()[operation]);
+    for (int index = offset; index < offset + length; index++) {
+      elements.add(block.getElements()[index]);
+    }
+  }
+
+  private boolean isObservedAppend(TransactionBlock block, int operation) {
+    LongSet elements = readElementsByKey.get(getKey(block, operation));
+    return elements != null
+        && block.getKinds()[operation] == TransactionBlock.APPEND
+        && elements.contains(block.getArguments()[operation]);
+  }
+
+  private BitSet selectKeys(TransactionBlock block) {
+    BitSet keys = new BitSet();
+    for (int index = 0; index < block.getKeyCount(); index++) {
+      keys.set(index, isSelectedKey(block.getKeys()[index]));
+    }
+    return keys;
+  }
+
+  private boolean isSelectedKey(long key) {
+    return filter.keyNames().isEmpty() || filter.keyNames().contains(history.formatKey(key));
+  }
+
+  private boolean isInRange(long wallStartMicros) {
+    return !filter.hasTimeRange()
+        || (wallStartMicros != Timing.UNKNOWN
+            && filter.containsTime(wallStartMicros - originMicros));
+  }
+
+  private static long getKey(TransactionBlock block, int operation) {
+    return block.getKeys()[block.getKeyIndexes()[operation]];
+  }
+}

@@ -1,0 +1,166 @@
+package io.isoproof.history.jepsen;
+
+import static io.isoproof.history.jepsen.JepsenFixtures.describeText;
+import static io.isoproof.history.jepsen.JepsenFixtures.listTransactions;
+import static io.isoproof.history.jepsen.JepsenFixtures.readText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class JepsenExporterTest {
+  private static final String HISTORY =
+      """
+      {:type :invoke, :time 5000000000}
+      {:type :ok, :time 5000001000, :value [[:r :y []] [:append :x 1] [:append :y 1]], :node "a\\"b"}
+      {:type :invoke, :time 6000000000}
+      {:type :fail, :time 6000001000, :value [[:append :x 2] [:r :x nil]]}
+      {:type :invoke, :time 7000000000}
+      {:type :ok, :time 7000001000, :value [[:r :x [1]]], :isoproof :sweep}
+      {:type :invoke, :time 8000000000, :value [[:append :y 2]]}
+      """;
+
+  @ParameterizedTest
+  @EnumSource(JepsenFormat.class)
+  void preservesExactlyTheProvenOrder(JepsenFormat format) throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      List<RecordedTransaction> originals = generateOverlappingTransactions(new Random(seed));
+      String text =
+          exportHistory(new InMemoryHistory(originals, 5, List.of()), ExportFilter.ALL, format);
+      try (JepsenHistory history = readText(text)) {
+        List<RecordedTransaction> exported = new ArrayList<>(listTransactions(history));
+        exported.sort(
+            Comparator.comparingLong(
+                transaction -> transaction.microOperations().getFirst().key()));
+        assertThat(history.getGaps()).isEmpty();
+        assertThat(exported)
+            .usingRecursiveFieldByFieldElementComparatorOnFields("outcome", "microOperations")
+            .isEqualTo(originals);
+        assertSameOrder(originals, exported);
+      }
+    }
+  }
+
+  @Test
+  void writesStandardJsonWithNamesAsStrings() throws IOException {
+    JsonNode operations =
+        new ObjectMapper().readTree(convertText(HISTORY, ExportFilter.ALL, JepsenFormat.JSON));
+    assertThat(operations).hasSize(8);
+    assertThat(operations.get(1))
+        .hasToString(
+            """
+            {"index":1,"type":"ok","f":"txn","process":0,"time":1000,\
+            "value":[["r","y",[]],["append","x",1],["append","y",1]],"node":"a\\"b","id":"1"}\
+            """);
+  }
+
+  @Test
+  void refusesToMergeDistinctKeysInJson() {
+    String text = "{:type :ok :value [[:r :x] [:r \"x\"]]}";
+    assertThatThrownBy(() -> convertText(text, ExportFilter.ALL, JepsenFormat.JSON))
+        .hasMessageContaining("are the same value in JSON");
+  }
+
+  @Test
+  void keepsOnlySelectedKeys() throws IOException {
+    ExportFilter filter = new ExportFilter(Set.of(":y"), null, null);
+    assertThat(describeText(convertText(HISTORY, filter, JepsenFormat.EDN)))
+        .containsExactly("OK :y=[] :y+1", "INDETERMINATE :y+2");
+  }
+
+  @Test
+  void keepsTheWritersThatATimeRangeReadsFrom() throws IOException {
+    ExportFilter filter = new ExportFilter(Set.of(), Duration.ofSeconds(2), Duration.ofSeconds(3));
+    assertThat(describeText(convertText(HISTORY, filter, JepsenFormat.EDN)))
+        .containsExactly("OK :x+1 :y+1", "OK :x=[1]");
+  }
+
+  @Test
+  void keepsTheSweepFlag() throws IOException {
+    try (JepsenHistory history =
+        readText(convertText(HISTORY, ExportFilter.ALL, JepsenFormat.EDN))) {
+      assertThat(listTransactions(history))
+          .extracting(RecordedTransaction::sweep)
+          .containsExactly(false, false, true, false);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(JepsenFormat.class)
+  void marksGaps(JepsenFormat format) throws IOException {
+    HistorySource source =
+        new InMemoryHistory(List.of(), 1, List.of(new Gap("stream 1", 2, 3, "Missing.")));
+    try (JepsenHistory history = readText(exportHistory(source, ExportFilter.ALL, format))) {
+      assertThat(history.getGaps()).hasSize(1);
+    }
+  }
+
+  private static void assertSameOrder(
+      List<RecordedTransaction> originals, List<RecordedTransaction> exported) {
+    for (int first = 0; first < originals.size(); first++) {
+      for (int second = 0; second < originals.size(); second++) {
+        assertThat(isBefore(exported.get(first), exported.get(second)))
+            .isEqualTo(isBefore(originals.get(first), originals.get(second)));
+        if (exported.get(first).process() == exported.get(second).process()) {
+          assertThat(originals.get(first).process()).isEqualTo(originals.get(second).process());
+        }
+      }
+    }
+  }
+
+  private static boolean isBefore(RecordedTransaction first, RecordedTransaction second) {
+    return first.timing().endStamp() < second.timing().startStamp();
+  }
+
+  /** Returns transactions whose key is their rank. Intervals overlap within a process too. */
+  private static List<RecordedTransaction> generateOverlappingTransactions(Random random) {
+    List<RecordedTransaction> transactions = new ArrayList<>();
+    for (long rank = 0; rank < 100; rank++) {
+      long start = rank - random.nextInt(random.nextInt(10) == 0 ? 100 : 6);
+      transactions.add(
+          RecordedTransaction.of(
+              "t" + rank,
+              random.nextInt(3),
+              Outcome.fromCode(random.nextInt(3)),
+              List.of(new MicroOperation.Append(rank, random.nextLong())),
+              Timing.of(
+                  random.nextInt(30) == 0 ? Timing.NO_START : start,
+                  random.nextInt(30) == 0 ? Timing.NO_END : rank + random.nextInt(4))));
+    }
+    return transactions;
+  }
+
+  private static String convertText(String text, ExportFilter filter, JepsenFormat format)
+      throws IOException {
+    try (JepsenHistory history = readText(text)) {
+      return exportHistory(history, filter, format);
+    }
+  }
+
+  private static String exportHistory(
+      HistorySource history, ExportFilter filter, JepsenFormat format) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    JepsenExporter.exportHistory(history, filter, format, output);
+    return output.toString(UTF_8);
+  }
+}

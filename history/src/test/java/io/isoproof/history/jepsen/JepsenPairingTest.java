@@ -1,0 +1,158 @@
+package io.isoproof.history.jepsen;
+
+import static io.isoproof.history.jepsen.JepsenFixtures.describeText;
+import static io.isoproof.history.jepsen.JepsenFixtures.listTransactions;
+import static io.isoproof.history.jepsen.JepsenFixtures.readBytes;
+import static io.isoproof.history.jepsen.JepsenFixtures.readText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.Gap;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class JepsenPairingTest {
+  private static final String TIMED =
+      """
+      {:type :invoke, :process 0, :time 1000, :index 10}
+      {:type :ok, :process 0, :time 3000, :index 20, :node "n\\"1", :error [:slow 3]}
+      {:type :invoke, :process 1, :time 3050, :index 30}
+      {:type :ok, :process 1, :time 9000, :index 40, :error nil}
+      {:type :invoke, :process 2, :time 8000, :index 50}
+      {:type :ok, :process 2, :time 3051, :index 60}
+      """;
+
+  @Test
+  void keepsDisplayFields() throws IOException {
+    try (JepsenHistory history = readText(TIMED)) {
+      assertThat(listTransactions(history))
+          .extracting(
+              RecordedTransaction::id, RecordedTransaction::node, RecordedTransaction::error)
+          .startsWith(tuple("20", "n\"1", "[:slow 3]"), tuple("40", null, null));
+      assertThat(history.getTransaction(0).timing()).isEqualTo(new Timing(0, 0, 1, 1, 2));
+    }
+  }
+
+  @Test
+  void ordersByLineWhateverTheTimes() throws IOException {
+    try (JepsenHistory history = readText(TIMED)) {
+      assertThat(history.findClockEvidence(1, 2)).contains(new ClockEvidence.LineOrder());
+      assertThat(history.findClockEvidence(2, 1)).isEmpty();
+      assertThat(history.getGaps()).isEmpty();
+    }
+  }
+
+  @Test
+  void ordersByTimeOnlyBeyondTheSkewBound() throws IOException {
+    try (JepsenHistory history =
+        readBytes(TIMED.getBytes(UTF_8), 1000, null, Duration.ofNanos(50))) {
+      assertThat(history.findClockEvidence(0, 1)).isEmpty();
+      assertThat(history.findClockEvidence(0, 2)).contains(new ClockEvidence.SkewBound(50));
+      assertThat(history.findClockEvidence(1, 2)).isEmpty();
+      assertThat(history.findClockEvidence(2, 2)).isEmpty();
+      TransactionBlock block = new TransactionBlock();
+      history.readBlock(0, block);
+      assertThat(block.getEarliestStarts()).startsWith(1000, 3050, 3051);
+      assertThat(block.getLatestEnds()).startsWith(3050, 9050, 8050);
+    }
+  }
+
+  @Test
+  void requiresTimesForASkewBound() {
+    byte[] input = (TIMED + "{:type :invoke}").getBytes(UTF_8);
+    assertThatThrownBy(() -> readBytes(input, 1000, null, Duration.ZERO))
+        .hasMessageStartingWith("line 7: the operation lacks an integer 'time'");
+  }
+
+  @Test
+  void takesOnlyRequestsFromTransactionsThatAreNotOk() throws IOException {
+    String text =
+        """
+        {:type :invoke, :value [[:append 1 1] [:r 1 nil]]}
+        {:type :fail, :value [[:append 1 1] [:r 1 [1]]]}
+        {:type :invoke, :value [[:append 1 2] [:append 1 3]]}
+        {:type :info, :value [[:append 1 2]]}
+        {:type :invoke, :value [[:append 1 4]]}
+        {:type :info, :value :timeout}
+        {:type :invoke, :f :init, :value {:tables 3}}
+        {:type :ok, :f :init}
+        {:type :invoke, :value [[:r 1 [9]] [:append 1 5]]}
+        """;
+    assertThat(describeText(text))
+        .containsExactly(
+            "FAIL 1+1 1=?", "INDETERMINATE 1+2 1+3", "INDETERMINATE 1+4", "INDETERMINATE 1=? 1+5");
+    try (JepsenHistory history = readText(text)) {
+      assertThat(history.getGaps()).isEmpty();
+      assertThat(history.getTransaction(3).timing().endStamp()).isEqualTo(Timing.NO_END);
+    }
+  }
+
+  @Test
+  void reportsDroppedCompletionsAndInvocationsAsGaps() throws IOException {
+    String text =
+        """
+        {:type :invoke, :process 3, :value [[:append 1 1]]}
+        {:type :ok, :process 4, :value [[:r 1 [1]]]}
+        {:type :invoke, :process 3, :value [[:append 1 2]]}
+        {:type :ok, :process 3, :value [[:append 1 2]]}
+        """;
+    try (JepsenHistory history = readBytes(text.getBytes(UTF_8), 60, null, null)) {
+      assertThat(history.getGaps())
+          .extracting(Gap::location, Gap::first, Gap::last)
+          .containsExactly(tuple("process 4", 2L, 2L), tuple("process 3", 1L, 3L));
+      assertThat(listTransactions(history))
+          .extracting(
+              RecordedTransaction::outcome, transaction -> transaction.timing().startStamp())
+          .containsExactly(
+              tuple(Outcome.OK, Timing.NO_START),
+              tuple(Outcome.INDETERMINATE, 0L),
+              tuple(Outcome.OK, 2L));
+    }
+  }
+
+  @Test
+  void reportsADeletionThatJoinsTwoTransactionsAsAGap() throws IOException {
+    String text =
+        """
+        {:index 0, :type :invoke, :process 3, :value [[:append 1 1]]}
+        {:index 3, :type :ok, :process 3, :value [[:append 1 2]]}
+        """;
+    assertThat(describeText(text)).containsExactly("INDETERMINATE 1+1", "OK 1+2");
+    try (JepsenHistory history = readText(text)) {
+      assertThat(history.getGaps())
+          .extracting(Gap::first, Gap::last)
+          .containsExactly(tuple(1L, 2L));
+    }
+  }
+
+  @Test
+  void pairsProcessesThatHaveNames() throws IOException {
+    String text =
+        """
+        {:type :invoke, :process :a} {:type :invoke, :process "b"}
+        {:type :ok, :process "b"} {:type :ok, :process :a}
+        """;
+    try (JepsenHistory history = readBytes(text.getBytes(UTF_8), 70, null, null)) {
+      assertThat(listTransactions(history))
+          .extracting(RecordedTransaction::timing)
+          .containsExactly(Timing.of(1, 2), Timing.of(0, 3));
+    }
+  }
+
+  @Test
+  void summarizesGapsBeyondTheLimit() throws IOException {
+    try (JepsenHistory history = readText("{:type :ok}\n".repeat(Pairer.MAX_LISTED_GAPS + 5))) {
+      assertThat(history.getGaps()).hasSize(Pairer.MAX_LISTED_GAPS + 1);
+      assertThat(history.getGaps().getLast().description())
+          .isEqualTo("Lines 1001 to 1005 have 5 more gaps.");
+    }
+  }
+}

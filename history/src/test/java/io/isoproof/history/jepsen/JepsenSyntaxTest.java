@@ -1,0 +1,251 @@
+package io.isoproof.history.jepsen;
+
+import static io.isoproof.history.jepsen.JepsenFixtures.LARGE_CHUNK_BYTES;
+import static io.isoproof.history.jepsen.JepsenFixtures.describeFully;
+import static io.isoproof.history.jepsen.JepsenFixtures.describeText;
+import static io.isoproof.history.jepsen.JepsenFixtures.readBytes;
+import static io.isoproof.history.jepsen.JepsenFixtures.readText;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import io.isoproof.history.HistoryFormatException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JepsenSyntaxTest {
+  static final String EDN =
+      """
+      ; A comment with a map: } {:type :ok}
+      {:type :invoke, :f :txn, :process 0, :value [[:append "x" 1] [:r 2 nil]]}
+      {:type :info, :value [[:append "no"] #{1 2} {:type :ok}], :process :nemesis, :f :start,
+       :note "a \\"} {\\" and a line break
+      {:type :invoke}", :via [{:a \\}}
+      {:b #object[Foo 0x1f "bar"]} ##Inf #"[a-z]" #'some/var 1.5M #:ns{:c 1/2}]}
+      #_{:type :invoke, :process 0}
+      #jepsen.history.Op{:value ([:append "x" 1N] (:r 2 (-5, +6))), :type :ok, :process 0}
+      """;
+
+  static final String JSON =
+      """
+      [
+        {"type": "invoke", "f": "txn", "process": 0, "value": [["append", "x", 1], ["r", 2, null]]},
+        {"type": "info", "process": "nemesis", "value": [{"type": "ok", "a": "\\"},{\\\\"},
+          {"b": [true, false, -1.5e3]}]},
+        {
+          "value": [["append", "\\u0078", 1], ["r", 2, [-5, 6]]],
+          "type": "ok",
+          "process": 0
+        }
+      ]
+      """;
+
+  static final String JSON_LINES =
+      """
+      {"type":"invoke","value":[["append","x",1],["r",2,null]]}
+      {"type":"ok","value":[["append","x",1],["r",2,[-5,6]]]}\
+      """;
+
+  private static final String EXPECTED = "OK \"x\"+1 2=[-5 6]";
+
+  @ParameterizedTest
+  @ValueSource(strings = {EDN, "[" + EDN + "]", "(" + EDN + ") ; end", JSON, JSON_LINES})
+  void readsEachFormWithAnyChunkSize(String text) throws IOException {
+    assertThat(describeText(text)).containsExactly(EXPECTED);
+    byte[] input = text.getBytes(UTF_8);
+    List<String> expected = describeFully(input, LARGE_CHUNK_BYTES, null);
+    for (int chunkBytes = 1; chunkBytes <= input.length; chunkBytes++) {
+      assertThat(describeFully(input, chunkBytes, null))
+          .as("chunk size %d", chunkBytes)
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {EDN, JSON, JSON_LINES})
+  void ignoresByteOrderMarkLineEndingsAndBlankLines(String text) throws IOException {
+    assertThat(describeText("\uFEFF\r\n" + text.replace("\n", "\r\n \t\r\n")))
+        .containsExactly(EXPECTED);
+    assertThat(describeText(text.replace('\n', '\r'))).containsExactly(EXPECTED);
+  }
+
+  @Test
+  void readsConcatenatedGzipMembersAndZstdFrames() throws IOException {
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    ByteArrayOutputStream zstd = new ByteArrayOutputStream();
+    for (String part : List.of(EDN.substring(0, 60), EDN.substring(60))) {
+      gzip.write(compressGzip(part));
+      zstd.write(Zstd.compress(part.getBytes(UTF_8)));
+    }
+    for (ByteArrayOutputStream compressed : List.of(gzip, zstd)) {
+      assertThat(describeFully(compressed.toByteArray(), 50, null))
+          .singleElement()
+          .asString()
+          .startsWith(EXPECTED);
+    }
+  }
+
+  @Test
+  void rejectsTruncatedCompressedInput() throws IOException {
+    for (byte[] compressed : List.of(compressGzip(EDN), Zstd.compress(EDN.getBytes(UTF_8)))) {
+      for (int length = 1; length < compressed.length; length++) {
+        assertThat(describeFully(Arrays.copyOf(compressed, length), LARGE_CHUNK_BYTES, null))
+            .as("length %d", length)
+            .containsExactly("malformed");
+      }
+    }
+  }
+
+  @Test
+  void readsEachFormOfAnEmptyRead() throws IOException {
+    assertThat(describeText("{:type :ok :value [[:r :a nil] [:r :b []] [:r :c]]}"))
+        .containsExactly("OK :a=[] :b=[] :c=[]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (1,  :a)             | [1 :a]
+          {:b 2 :a 1}          | {:a 1, :b 2}
+          [#{2 1N}]            | [#{1, 2}]
+          "\\u0041\\n"         | "A\\n"
+          9223372036854775807  | 9223372036854775807
+          9223372036854775808  | 9223372036854775808
+          18446744073709551617 | 18446744073709551617
+          -9223372036854775808 | -9223372036854775808
+          -9223372036854775809 | -9223372036854775809
+          """)
+  void givesKeysAndElementsCanonicalNames(String written, String expected) throws IOException {
+    assertThat(
+            describeText(
+                "{:type :ok :value [[:r :x] [:append %s %s]]}".formatted(written, written)))
+        .containsExactly("OK :x=[] " + expected + "+" + expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {:type :ok}~{:type :done}                 | line 2: expected the type invoke, ok, fail or info, but found ':done}'
+          {:type :ok}~~{:value []}                  | line 3: the operation lacks the field 'type'
+          {:type :ok~:value [[:w 1 2]]}             | line 2: expected a list-append micro-operation
+          {:type :ok :value [[:r 1 2]]}             | line 1: expected a list-append micro-operation
+          {:type :info :value [[:append 1]]}        | line 1: expected a list-append micro-operation
+          {:type :invoke :value 7}                  | line 1: expected a list of micro-operations
+          {:type :ok}~{:type :ok~{:type :ok}        | line 2: the operation lacks its closing '}'
+          {:type :ok}~{:type :ok :value [[:r 1 [1   | line 2: the input ends within the operation
+          {:type :ok :error "open~}                 | line 1: the input ends within the operation
+          {:type :ok :type :fail}                   | line 1: the operation has the field 'type' twice
+          {:type :ok :extra}                        | line 1: expected a value, but found '}'
+          {:type :ok :extra [1)}                    | line 1: expected a value, but found ')}'
+          {:type :ok}~INFO jepsen.core              | line 2: expected an operation map, but found 'INFO jepsen.core'
+          [{:type :ok}~{:type :ok}                  | line 2: the input ends before the history's closing bracket
+          {:type :ok}~]                             | line 2: a closing bracket has no opening bracket
+          [{:type :ok}]~{:type :ok}                 | line 2: expected the end of the input
+          {:type :invoke :value [[:r 1]]}~{:type :ok} | line 2: the ok completion lacks its list
+          {"type":"ok"}~{"type":"ok" "time":1}      | line 2: expected ',' or '}'
+          {"type":"ok","value":[["r",1,[1,,2]]]}    | line 1: expected a JSON value
+          {"type" "ok"}                             | line 1: expected ':' after a field name
+          {"type":"ok","extra":nil}                 | line 1: expected a JSON value, but found 'nil}'
+          """)
+  void reportsLineAndCauseOfMalformedInput(String lines, String expectedMessage) {
+    assertThatThrownBy(() -> readText(lines.replace('~', '\n')))
+        .isInstanceOf(HistoryFormatException.class)
+        .hasMessageStartingWith(expectedMessage);
+  }
+
+  @Test
+  void reportsTheFirstErrorWithItsLineInTheWholeFile() {
+    String text = ("{:type :invoke}\n{:type :ok}\n".repeat(500) + "{:type 1}\n").repeat(3);
+    assertThatThrownBy(() -> readBytes(text.getBytes(UTF_8), 100, null, null))
+        .hasMessageStartingWith("line 1001: ");
+  }
+
+  @Test
+  void enforcesTheGivenFormat() {
+    assertThat(describeFully(EDN.getBytes(UTF_8), 1000, JepsenFormat.JSON))
+        .containsExactly("malformed");
+    assertThat(describeFully(JSON.getBytes(UTF_8), 1000, JepsenFormat.EDN))
+        .containsExactly("malformed");
+  }
+
+  @Test
+  void rejectsUtf16ByName() {
+    assertThatThrownBy(() -> readBytes(EDN.getBytes(UTF_16), 1000, null, null))
+        .hasMessageContaining("UTF-16");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '{:extra '                | [    | nested deeper than the limit of 256
+          '{:extra '                | '#_' | nested deeper than the limit of 256
+          '{:extra '                | '#a '| nested deeper than the limit of 256
+          {"extra":                 | [    | nested deeper than the limit of 256
+          {:extra "                 | a    | exceeds the limit of 16777216 bytes
+          {:value [[:r 1 [          | '1 ' | exceeds the limit of 16777216 bytes
+          ;                         | a    | exceeds the limit of 16777216 bytes
+          """)
+  void stopsReadingEndlessInputAtALimit(String prefix, String repeated, String expectedMessage) {
+    InputStream endless = new RepeatingInputStream(repeated);
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(prefix.getBytes(UTF_8)), endless);
+    assertThatThrownBy(() -> JepsenHistory.readStream(input, new JepsenOptions(null, null)))
+        .hasMessageStartingWith("line 1: ")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsAnOversizedKey() {
+    assertThatThrownBy(() -> readText("{:type :ok :value [[:r :" + "k".repeat(70_000) + "]]}"))
+        .hasMessage("line 1: a key or element exceeds the limit of 65536 bytes");
+  }
+
+  private static byte[] compressGzip(String text) throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return compressed.toByteArray();
+  }
+
+  private static final class RepeatingInputStream extends InputStream {
+    private final String pattern;
+    private int position;
+
+    RepeatingInputStream(String pattern) {
+      this.pattern = pattern;
+    }
+
+    @Override
+    public int read() {
+      return pattern.charAt(position++ % pattern.length());
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) {
+      for (int index = offset; index < offset + length; index++) {
+        target[index] = (byte) read();
+      }
+      return length;
+    }
+  }
+}
