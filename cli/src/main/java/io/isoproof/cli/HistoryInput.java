@@ -4,7 +4,9 @@ import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenOptions;
+import io.isoproof.history.run.RunHistory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Opens the history that a command-line argument names. */
@@ -24,9 +26,25 @@ final class HistoryInput {
       if (path.equals(STANDARD_INPUT)) {
         return JepsenHistory.readStream(System.in, options);
       }
-      return JepsenHistory.readFile(path, options);
+      return Files.isDirectory(path)
+          ? openRun(path, options)
+          : JepsenHistory.readFile(path, options);
     } catch (IOException | HistoryFormatException exception) {
       throw FileErrors.createBadInput(path, exception);
     }
+  }
+
+  private static HistorySource openRun(Path directory, JepsenOptions options) throws IOException {
+    if (!RunHistory.isRunDirectory(directory)) {
+      throw new BadInputException(
+          directory
+              + " is not a run directory: it has no recorded history."
+              + " For a Jepsen test, name its history file, such as history.edn.");
+    }
+    if (options.clockSkew() != null) {
+      throw new BadInputException(
+          "--clock-skew applies to Jepsen files only; " + directory + " has measured clock bounds");
+    }
+    return RunHistory.open(directory);
   }
 }

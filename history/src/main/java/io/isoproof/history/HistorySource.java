@@ -75,7 +75,7 @@ public interface HistorySource extends AutoCloseable {
     return Long.toString(element);
   }
 
-  /** Returns the control records, ordered by stream and then by sequence. */
+  /** Returns the control records, ordered by coordinator epoch and then by sequence. */
   default List<ControlRecord> getControlRecords() {
     return List.of();
   }

@@ -26,8 +26,17 @@ public record Batch(int stream, long sequence, byte[] payload) {
   /** Returns the number of invocations, from the payload's header. */
   public int getInvocationCount() {
     ByteReader reader = new ByteReader(payload, 0, payload.length);
-    reader.readVersion("batch", BatchFormat.VERSION);
+    BatchDecoder.readHeader(reader);
     return reader.readCount("invocation count");
+  }
+
+  /**
+   * Returns how much this batch counts toward the size at which a log is closed. Sweep reads share
+   * no prefixes, so they count with the size that they have in a decoded block.
+   */
+  public long getWeight() {
+    int sweepBytes = BatchDecoder.readHeader(new ByteReader(payload, 0, payload.length));
+    return payload.length + (long) Long.BYTES * sweepBytes;
   }
 
   /** Checks the checksum and the structure. */

@@ -18,7 +18,7 @@ public final class BatchDecoder {
     ByteReader.checkBound("batch sequence", batch.sequence(), Batch.MAX_SEQUENCE);
     ByteReader.checkBound("payload length", batch.payload().length, Batch.MAX_PAYLOAD_BYTES);
     ByteReader reader = ByteReader.ofChecksummed(batch.payload());
-    reader.readVersion("batch", BatchFormat.VERSION);
+    readHeader(reader);
     readInvocations(reader, visitor);
     for (int remaining = reader.readCount("completion count"); remaining > 0; remaining--) {
       readCompletion(reader, batch.stream(), visitor);
@@ -36,6 +36,12 @@ public final class BatchDecoder {
       visitor.visitControlRecord(reader.readString());
     }
     reader.requireEnd();
+  }
+
+  /** Checks the version, and returns the number of bytes that sweep completions occupy. */
+  static int readHeader(ByteReader reader) {
+    reader.readVersion("batch", BatchFormat.VERSION);
+    return reader.readCount("sweep byte count");
   }
 
   private void readInvocations(ByteReader reader, BatchVisitor visitor) {

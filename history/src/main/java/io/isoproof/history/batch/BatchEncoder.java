@@ -21,6 +21,7 @@ public final class BatchEncoder {
   };
   private final ByteWriter payload = new ByteWriter();
   private long nextInvocation;
+  private int sweepBytes;
 
   /** The encoded events of one type. */
   private static final class EventList {
@@ -69,8 +70,10 @@ public final class BatchEncoder {
     writeIfPresent(writer, completion.node());
     writeIfPresent(writer, completion.error());
     writeIfPresent(writer, completion.databaseTransactionId());
+    int requestStart = writer.getSize();
     request.writeOperations(writer);
     request.writeResults(writer);
+    sweepBytes += request.isSweep() ? writer.getSize() - requestStart : 0;
   }
 
   /** Completes an invocation that never reached the database, and so is no transaction. */
@@ -123,6 +126,8 @@ public final class BatchEncoder {
   public byte[] finishBatch() {
     payload.clear();
     payload.writeByte(BatchFormat.VERSION);
+    payload.writeUnsigned(sweepBytes);
+    sweepBytes = 0;
     for (EventList events : eventLists) {
       payload.writeUnsigned(events.count);
       if (events.equals(invocations) && events.count > 0) {

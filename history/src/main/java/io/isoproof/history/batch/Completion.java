@@ -1,6 +1,7 @@
 package io.isoproof.history.batch;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +18,19 @@ public record Completion(
     Timing timing,
     @Nullable String node,
     @Nullable String error,
-    @Nullable String databaseTransactionId) {}
+    @Nullable String databaseTransactionId) {
+
+  /** Combines this completion with its {@code request}. */
+  public RecordedTransaction toTransaction(Request request) {
+    return new RecordedTransaction(
+        timing.stream() + ":" + invocation,
+        process,
+        outcome,
+        request.isSweep(),
+        request.toMicroOperations(),
+        timing,
+        node,
+        error,
+        databaseTransactionId);
+  }
+}

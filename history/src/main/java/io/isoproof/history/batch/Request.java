@@ -1,12 +1,17 @@
 package io.isoproof.history.batch;
 
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.TransactionBlockBuilder;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * A reusable buffer for what a transaction asks of the database, and for the results of its reads.
@@ -69,6 +74,23 @@ public final class Request {
     }
   }
 
+  /** Replaces the contents with those of {@code transaction}. */
+  public void copyTransaction(RecordedTransaction transaction) {
+    reset(transaction.sweep());
+    for (MicroOperation operation : transaction.microOperations()) {
+      switch (operation) {
+        case MicroOperation.Append append -> addAppend(append.key(), append.value());
+        case MicroOperation.Read read -> {
+          addRead(read.key());
+          List<Long> values = read.values();
+          if (values != null) {
+            setResult(operationCount - 1, new LongArrayList(values).elements(), 0, values.size());
+          }
+        }
+      }
+    }
+  }
+
   /** Adds the micro-operations to the current row of {@code builder}. */
   public void addOperationsTo(TransactionBlockBuilder builder) {
     for (int index = 0; index < operationCount; index++) {
@@ -82,6 +104,11 @@ public final class Request {
         builder.addRead(keys[index], elements, offset, TransactionBlock.getReadLength(argument));
       }
     }
+  }
+
+  /** Returns an immutable copy of the micro-operations. */
+  public List<MicroOperation> toMicroOperations() {
+    return IntStream.range(0, operationCount).mapToObj(this::toMicroOperation).toList();
   }
 
   public boolean isSweep() {
@@ -139,6 +166,20 @@ public final class Request {
         }
       }
     }
+  }
+
+  private MicroOperation toMicroOperation(int index) {
+    long argument = arguments[index];
+    if (appendFlags[index]) {
+      return new MicroOperation.Append(keys[index], argument);
+    }
+    if (argument == NO_RESULT) {
+      return new MicroOperation.Read(keys[index], null);
+    }
+    int start = TransactionBlock.getReadOffset(argument);
+    int end = start + TransactionBlock.getReadLength(argument);
+    return new MicroOperation.Read(
+        keys[index], Arrays.stream(elements, start, end).boxed().toList());
   }
 
   private int reserveResult(int index, int length) {

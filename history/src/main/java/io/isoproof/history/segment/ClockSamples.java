@@ -1,16 +1,17 @@
 package io.isoproof.history.segment;
 
 import io.isoproof.history.ClockSample;
+import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.codec.ZigZag;
-import java.util.AbstractList;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The clock samples of a segment as columns, grouped by stream index. Immutable. */
 public final class ClockSamples {
-  private final SegmentSummary summary;
+  private final List<StreamRange> ranges;
+  private final List<ClockId> clocks;
   private final int[] streamOffsets;
   private final long[] clockIndexes;
   private final long[] sendStamps;
@@ -18,14 +19,15 @@ public final class ClockSamples {
   private final long[] readings;
 
   ClockSamples(SegmentSummary summary, ColumnReader columns) {
-    this.summary = summary;
+    ranges = summary.ranges();
+    clocks = summary.lastSamples().stream().map(ClockId::of).toList();
     int sampleCount = columns.readCount("sample count");
-    streamOffsets = Offsets.readOffsets(columns, summary.ranges().size(), sampleCount);
+    streamOffsets = Offsets.readOffsets(columns, ranges.size(), sampleCount);
     clockIndexes = columns.readColumn(sampleCount);
     sendStamps = columns.readColumn(sampleCount);
     roundTrips = columns.readColumn(sampleCount);
     readings = columns.readColumn(sampleCount);
-    long[] clockOffsets = new long[summary.lastSamples().size()];
+    long[] clockOffsets = new long[clocks.size()];
     long sendStamp = 0;
     for (int index = 0; index < sampleCount; index++) {
       int clock =
@@ -37,29 +39,43 @@ public final class ClockSamples {
     }
   }
 
-  /** Returns one stream's samples in recorded order, as a list that creates them on access. */
-  public List<ClockSample> getSamples(int streamIndex) {
-    int stream = summary.ranges().get(streamIndex).stream();
-    int first = streamOffsets[streamIndex];
-    int count = streamOffsets[streamIndex + 1] - first;
-    return new AbstractList<>() {
-      @Override
-      public int size() {
-        return count;
-      }
+  /** Returns the index of a stream's first sample. {@code streamIndex} may be the stream count. */
+  public int getStreamOffset(int streamIndex) {
+    return streamOffsets[streamIndex];
+  }
 
-      @Override
-      public ClockSample get(int position) {
-        int index = first + Objects.checkIndex(position, count);
-        ClockSample clock = summary.lastSamples().get((int) clockIndexes[index]);
-        return new ClockSample(
-            stream,
-            clock.recorder(),
-            clock.incarnation(),
-            sendStamps[index],
-            readings[index],
-            sendStamps[index] + roundTrips[index]);
-      }
-    };
+  public ClockId getClock(int index) {
+    return clocks.get((int) clockIndexes[index]);
+  }
+
+  public long getReading(int index) {
+    return readings[index];
+  }
+
+  /** Returns the sample at {@code index}, which belongs to the stream at {@code streamIndex}. */
+  public ClockSample getSample(int streamIndex, int index) {
+    ClockId clock = getClock(index);
+    return new ClockSample(
+        ranges.get(streamIndex).stream(),
+        clock.recorder(),
+        clock.incarnation(),
+        sendStamps[index],
+        readings[index],
+        sendStamps[index] + roundTrips[index]);
+  }
+
+  /** Returns one stream's samples in recorded order. */
+  public List<ClockSample> getSamples(int streamIndex) {
+    return IntStream.range(streamOffsets[streamIndex], streamOffsets[streamIndex + 1])
+        .mapToObj(index -> getSample(streamIndex, index))
+        .toList();
+  }
+
+  /** Returns the samples of all streams, one stream after the other. */
+  public List<ClockSample> getAllSamples() {
+    return IntStream.range(0, ranges.size())
+        .mapToObj(this::getSamples)
+        .flatMap(List::stream)
+        .toList();
   }
 }

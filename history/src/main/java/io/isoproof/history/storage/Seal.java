@@ -1,12 +1,9 @@
 package io.isoproof.history.storage;
 
-import io.isoproof.history.Gap;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,20 +11,17 @@ import java.util.TreeMap;
  * The list of a run's streams and their final lengths. The seal with the highest epoch applies.
  *
  * @param batchCounts the number of batches in each stream, by stream ID
- * @param sharedClock true for an imported history, whose stamps are all on one clock
- * @param gaps the gaps that an imported history had in its original form
  */
-public record Seal(int epoch, Map<Integer, Long> batchCounts, boolean sharedClock, List<Gap> gaps) {
+public record Seal(int epoch, Map<Integer, Long> batchCounts, ImportMetadata importMetadata) {
   private static final int VERSION = 1;
 
   public Seal {
     batchCounts = Collections.unmodifiableMap(new TreeMap<>(batchCounts));
-    gaps = List.copyOf(gaps);
   }
 
   /** Creates the seal of a recorded run. */
   public Seal(int epoch, Map<Integer, Long> batchCounts) {
-    this(epoch, batchCounts, false, List.of());
+    this(epoch, batchCounts, ImportMetadata.NONE);
   }
 
   /** Returns the contents of the seal file. */
@@ -41,14 +35,7 @@ public record Seal(int epoch, Map<Integer, Long> batchCounts, boolean sharedCloc
           writer.writeSigned(stream);
           writer.writeUnsigned(batchCount);
         });
-    writer.writeByte(sharedClock ? 1 : 0);
-    writer.writeUnsigned(gaps.size());
-    for (Gap gap : gaps) {
-      writer.writeString(gap.location());
-      writer.writeSigned(gap.first());
-      writer.writeSigned(gap.last());
-      writer.writeString(gap.description());
-    }
+    importMetadata.writeTo(writer);
     return writer.toChecksummedArray();
   }
 
@@ -62,14 +49,8 @@ public record Seal(int epoch, Map<Integer, Long> batchCounts, boolean sharedCloc
       batchCounts.put(
           reader.readSignedInt(), reader.readBoundedLong("batch count", Batch.MAX_SEQUENCE));
     }
-    boolean sharedClock = reader.readBoundedInt("shared clock flag", 1) == 1;
-    List<Gap> gaps = new ArrayList<>();
-    for (int remaining = reader.readCount("gap count"); remaining > 0; remaining--) {
-      gaps.add(
-          new Gap(
-              reader.readString(), reader.readSigned(), reader.readSigned(), reader.readString()));
-    }
+    ImportMetadata importMetadata = ImportMetadata.readFrom(reader);
     reader.requireEnd();
-    return new Seal(epoch, batchCounts, sharedClock, gaps);
+    return new Seal(epoch, batchCounts, importMetadata);
   }
 }

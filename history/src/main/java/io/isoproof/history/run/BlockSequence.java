@@ -1,0 +1,204 @@
+package io.isoproof.history.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ClockSample;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.batch.Request;
+import io.isoproof.history.segment.RowDecoder;
+import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.SegmentRows;
+import io.isoproof.history.segment.WallTimes;
+import io.isoproof.history.time.StampMapper;
+import io.isoproof.history.time.Timeline;
+import io.isoproof.history.time.TimelineBuilder;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The planned blocks of a run, with the timeline on which their stamps are placed. A block is
+ * published, and then never changes, once the samples that follow its rows are known. One thread
+ * adds and publishes; any thread reads.
+ */
+final class BlockSequence {
+  /** What stands for a row that no copy can supply. */
+  private static final RecordedTransaction LOST_ROW =
+      RecordedTransaction.of(
+          "lost",
+          Long.MIN_VALUE,
+          Outcome.FAIL,
+          List.of(),
+          Timing.of(Timing.NO_START, Timing.NO_END));
+
+  private final List<StoredBlock> blocks = new CopyOnWriteArrayList<>();
+  private final List<Publication> publications = new CopyOnWriteArrayList<>();
+  private final TimelineBuilder timelineBuilder = new TimelineBuilder(this::readSamplesAround);
+  private final ConcurrentLinkedQueue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
+
+  /**
+   * What was known when a block was published.
+   *
+   * @param endRank the rank that follows the block's last row
+   * @param timeline null if all stamps are on one clock and need no conversion
+   */
+  private record Publication(long endRank, int knownBlockCount, @Nullable Timeline timeline) {}
+
+  void addBlocks(List<StoredBlock> added) {
+    int firstIndex = blocks.size();
+    blocks.addAll(added);
+    for (int index = firstIndex; index < blocks.size(); index++) {
+      timelineBuilder.addSegment(index, blocks.get(index).getSummary());
+    }
+  }
+
+  /** Publishes the blocks of a growing run that the timeline has passed. */
+  void publishSettledBlocks() {
+    int blockCount = blocks.size();
+    while (blockCount > publications.size()
+        && !timelineBuilder.isSettled(blocks.get(blockCount - 1).getSummary())) {
+      blockCount--;
+    }
+    if (blockCount > publications.size()) {
+      publishBlocks(blockCount, timelineBuilder.buildTimeline(false));
+    }
+  }
+
+  void publishAllBlocks(boolean sharedClock) {
+    publishBlocks(blocks.size(), sharedClock ? null : timelineBuilder.buildTimeline(true));
+  }
+
+  /** Returns all planned blocks, published or not. */
+  List<StoredBlock> getPlannedBlocks() {
+    return List.copyOf(blocks);
+  }
+
+  int getPublishedCount() {
+    return publications.size();
+  }
+
+  long getBlockBase(int blockIndex) {
+    return blockIndex == 0 ? 0 : publications.get(blockIndex - 1).endRank();
+  }
+
+  void readBlock(int blockIndex, TransactionBlock target, boolean withWallTimes) {
+    RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
+    StoredBlock block = blocks.get(blockIndex);
+    int[] rowStreams =
+        block.readRows(
+            segment -> {
+              decoder.decodeRows(segment, target);
+              if (withWallTimes) {
+                WallTimes.decodeWallTimes(segment, target);
+              }
+              return decoder.getRowStreams();
+            });
+    if (publications.get(blockIndex).timeline() != null) {
+      openWindow(blockIndex).convertStamps(target, rowStreams);
+    }
+    idleDecoders.add(decoder);
+    appendLostRows(target, block.getSummary().rowCount());
+  }
+
+  List<RecordedTransaction> readTransactions(int blockIndex) {
+    StoredBlock block = blocks.get(blockIndex);
+    SegmentRows rows = block.readRows(SegmentRows::new);
+    return new AbstractList<>() {
+      @Override
+      public int size() {
+        return block.getSummary().rowCount();
+      }
+
+      @Override
+      public RecordedTransaction get(int row) {
+        if (Objects.checkIndex(row, size()) >= rows.getRowCount()) {
+          return LOST_ROW;
+        }
+        Request request = new Request();
+        rows.readRequest(row, request);
+        return rows.getCompletion(row).toTransaction(request);
+      }
+    };
+  }
+
+  /** Returns the evidence that a row of one block ended before a row of another began. */
+  Optional<ClockEvidence> findClockEvidence(
+      int earlierBlock, Timing earlier, int laterBlock, Timing later) {
+    Timeline timeline = publications.getLast().timeline();
+    if (timeline == null) {
+      return earlier.endStamp() < later.startStamp()
+          ? Optional.of(new ClockEvidence.LineOrder())
+          : Optional.empty();
+    }
+    Optional<ClockSample> after =
+        createMapper(earlierBlock, earlier).findSampleAfter(earlier.endStamp());
+    Optional<ClockSample> before =
+        createMapper(laterBlock, later).findSampleBefore(later.startStamp());
+    return after.isPresent()
+            && before.isPresent()
+            && timeline.getTime(after.get()) < timeline.getTime(before.get())
+        ? Optional.of(timeline.buildChain(after.get(), before.get()))
+        : Optional.empty();
+  }
+
+  private void publishBlocks(int blockCount, @Nullable Timeline timeline) {
+    List<Publication> added = new ArrayList<>();
+    long rank = getBlockBase(publications.size());
+    for (int index = publications.size(); index < blockCount; index++) {
+      rank += blocks.get(index).getSummary().rowCount();
+      added.add(new Publication(rank, blocks.size(), timeline));
+    }
+    publications.addAll(added);
+  }
+
+  private StampMapper createMapper(int blockIndex, Timing timing) {
+    return openWindow(blockIndex)
+        .createMapper(timing.stream(), timing.startStamp(), timing.endStamp());
+  }
+
+  private SampleWindow openWindow(int blockIndex) {
+    Publication publication = publications.get(blockIndex);
+    return new SampleWindow(
+        blocks, publication.knownBlockCount(), requireNonNull(publication.timeline()), blockIndex);
+  }
+
+  /** Returns the samples of a block and of the nearest block with samples on each side. */
+  private List<ClockSample> readSamplesAround(int blockIndex) {
+    IntStream before = IntStream.iterate(blockIndex - 1, index -> index >= 0, index -> index - 1);
+    IntStream from = IntStream.range(blockIndex, blocks.size());
+    return IntStream.concat(
+            before.filter(this::hasSamples).limit(1), from.filter(this::hasSamples).limit(2))
+        .mapToObj(index -> blocks.get(index).readSection(Segment::readClockSamples))
+        .flatMap(samples -> samples.getAllSamples().stream())
+        .toList();
+  }
+
+  private boolean hasSamples(int blockIndex) {
+    return blocks.get(blockIndex).getSummary().firstSample() != null;
+  }
+
+  private static void appendLostRows(TransactionBlock target, int rowCount) {
+    int firstLostRow = target.getRowCount();
+    target.setRowCount(rowCount);
+    for (int row = firstLostRow; row < rowCount; row++) {
+      target.getOutcomes()[row] = LOST_ROW.outcome().getCode();
+      target.getProcesses()[row] = LOST_ROW.process();
+      target.getSweepFlags()[row] = false;
+      target.getEarliestStarts()[row] = Timing.NO_START;
+      target.getLatestEnds()[row] = Timing.NO_END;
+      target.getWallStartMicros()[row] = Timing.UNKNOWN;
+      target.getLatencyMicros()[row] = Timing.UNKNOWN;
+      target.getOperationOffsets()[row + 1] = target.getOperationCount();
+    }
+  }
+}

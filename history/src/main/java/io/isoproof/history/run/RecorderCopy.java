@@ -1,0 +1,142 @@
+package io.isoproof.history.run;
+
+import static io.isoproof.history.codec.ByteReader.checkBound;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.Segments;
+import io.isoproof.history.storage.LogFormat;
+import io.isoproof.history.storage.Membership;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.history.storage.Seal;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One recorder's directory, which the recorder may still be writing. A file that cannot be read is
+ * left out and counts as damage. The lock of the enclosing {@link RunCopies} guards an instance.
+ */
+final class RecorderCopy {
+  private static final int MAX_METADATA_BYTES = 64 << 20;
+
+  private final Path directory;
+  private final Map<Path, OpenedFile> openedFiles = new ConcurrentHashMap<>();
+  private volatile boolean damaged;
+
+  private record OpenedFile(long length, long modificationTime, Segment segment) {}
+
+  RecorderCopy(Path directory) {
+    this.directory = directory;
+  }
+
+  Optional<Seal> readSeal() {
+    return readMetadata(RunLayout.SEAL_FILE, Seal::fromBytes);
+  }
+
+  Optional<Membership> readMembership() {
+    return readMetadata(RunLayout.MEMBERSHIP_FILE, Membership::fromBytes);
+  }
+
+  /** Returns whether any file that was read so far was corrupt or unreadable. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Returns the segment files in name order, assuming that known files have not changed. */
+  List<Segment> listSegments() {
+    return listFiles(RunLayout.SEGMENT_SUFFIX).parallelStream()
+        .flatMap(path -> tryRead(() -> openSegment(path)).stream())
+        .toList();
+  }
+
+  /** Returns the segment files, followed by the logs converted to segments in memory. */
+  List<Segment> scanFiles() {
+    // Compaction creates a segment and then deletes its log, so this order misses no batch.
+    List<Segment> logs =
+        listFiles(RunLayout.LOG_SUFFIX).stream()
+            .flatMap(path -> tryRead(() -> convertLog(path)).orElse(List.of()).stream())
+            .toList();
+    openedFiles.entrySet().removeIf(entry -> hasChanged(entry.getKey(), entry.getValue()));
+    return Stream.concat(listSegments().stream(), logs.stream()).toList();
+  }
+
+  private static boolean hasChanged(Path path, OpenedFile file) {
+    return path.toFile().length() != file.length()
+        || path.toFile().lastModified() != file.modificationTime();
+  }
+
+  private Segment openSegment(Path path) throws IOException {
+    OpenedFile file = openedFiles.get(path);
+    if (file == null) {
+      file = new OpenedFile(Files.size(path), path.toFile().lastModified(), Segment.ofFile(path));
+      openedFiles.put(path, file);
+    }
+    return file.segment();
+  }
+
+  /** Returns a log as one segment, or as several if a stream's batches are not consecutive. */
+  private List<Segment> convertLog(Path path) throws IOException {
+    LogFormat.Scan scan = LogFormat.scanLog(readFile(path, LogFormat.MAX_FILE_BYTES));
+    if (scan.condition() == LogFormat.Condition.CORRUPT) {
+      damaged = true;
+    }
+    List<List<Batch>> groups = new ArrayList<>();
+    Int2LongOpenHashMap nextSequences = new Int2LongOpenHashMap();
+    for (Batch batch : scan.batches()) {
+      if (groups.isEmpty()
+          || nextSequences.getOrDefault(batch.stream(), batch.sequence()) != batch.sequence()) {
+        groups.add(new ArrayList<>());
+        nextSequences.clear();
+      }
+      groups.getLast().add(batch);
+      nextSequences.put(batch.stream(), batch.sequence() + 1);
+    }
+    return groups.stream().map(Segments::encode).map(Segment::ofArray).toList();
+  }
+
+  private <T> Optional<T> readMetadata(String name, Function<byte[], T> parser) {
+    return tryRead(() -> parser.apply(readFile(directory.resolve(name), MAX_METADATA_BYTES)));
+  }
+
+  private List<Path> listFiles(String suffix) {
+    return tryRead(
+            () -> {
+              try (Stream<Path> paths = Files.list(directory)) {
+                return paths.filter(path -> path.toString().endsWith(suffix)).sorted().toList();
+              }
+            })
+        .orElse(List.of());
+  }
+
+  private static byte[] readFile(Path path, int maxLength) throws IOException {
+    checkBound("length of " + path, Files.size(path), maxLength);
+    return Files.readAllBytes(path);
+  }
+
+  private interface FileRead<T> {
+    T read() throws IOException;
+  }
+
+  private <T> Optional<T> tryRead(FileRead<T> action) {
+    try {
+      return Optional.of(action.read());
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException | UncheckedIOException | HistoryFormatException _) {
+      damaged = true;
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package io.isoproof.history.run;
+
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ClockMeasurement;
+import io.isoproof.history.ControlRecord;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.SegmentSummary;
+import io.isoproof.history.storage.ImportMetadata;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.history.storage.Seal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history in a run directory, assembled from whichever recorder copies survive. It verifies
+ * every checksum and sequence number, and reports what no copy has as gaps. Invocations without a
+ * completion form one last block of indeterminate transactions.
+ *
+ * <p>One thread calls {@link #refresh} and {@link #finishReading}; any thread reads.
+ */
+public final class RunHistory implements HistorySource {
+  private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Once this much has been taken from logs, a follower waits longer for segment files. */
+  private static final long SPILL_SOFT_LIMIT_BYTES = 256 << 20;
+
+  private static final int SPILL_TIMEOUT_FACTOR = 12;
+
+  private static final Gap UNPROVEN_END =
+      new Gap(
+          "all streams",
+          0,
+          Gap.UNBOUNDED,
+          "The run has no readable seal, and intact directories of a majority of its recorders are"
+              + " not present, so the end of any stream may be missing.");
+
+  private final RunCopies copies;
+  private final Duration stallTimeout;
+  private final GapList gaps = new GapList();
+  private final SpillFile spillFile = new SpillFile();
+  private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
+  private final BlockSequence blocks = new BlockSequence();
+  private long lastProgressNanos = System.nanoTime();
+  private boolean sealSeen;
+  private volatile HistorySource unpaired = new InMemoryHistory(List.of());
+  private volatile ImportMetadata importMetadata = ImportMetadata.NONE;
+  private volatile boolean complete;
+
+  private RunHistory(Path runDirectory, Duration stallTimeout) {
+    copies = new RunCopies(runDirectory);
+    this.stallTimeout = stallTimeout;
+  }
+
+  public static boolean isRunDirectory(Path path) {
+    return Files.isDirectory(path.resolve(RunLayout.RECORDERS_DIRECTORY));
+  }
+
+  /**
+   * Opens the history of a run that has ended, sealed or not.
+   *
+   * @throws HistoryFormatException if {@code runDirectory} is not a run directory
+   */
+  public static RunHistory open(Path runDirectory) {
+    if (!isRunDirectory(runDirectory)) {
+      throw new HistoryFormatException(
+          "%s is not a run directory: it has no %s/ subdirectory"
+              .formatted(runDirectory, RunLayout.RECORDERS_DIRECTORY));
+    }
+    RunHistory history = follow(runDirectory);
+    history.finishReading();
+    return history;
+  }
+
+  /** Returns an empty history that {@link #refresh} extends until the run is sealed. */
+  public static RunHistory follow(Path runDirectory) {
+    return follow(runDirectory, DEFAULT_STALL_TIMEOUT);
+  }
+
+  /**
+   * Like {@link #follow(Path)}.
+   *
+   * @param stallTimeout how long to wait for one copy's next segment file before reading logs and
+   *     other copies
+   */
+  public static RunHistory follow(Path runDirectory, Duration stallTimeout) {
+    return new RunHistory(runDirectory, stallTimeout);
+  }
+
+  @Override
+  public void refresh() {
+    if (!complete) {
+      copies.readSeal().ifPresentOrElse(this::refreshSealedRun, this::refreshGrowingRun);
+    }
+  }
+
+  /** Completes the history with what the copies hold now, for a run that will not be sealed. */
+  public void finishReading() {
+    if (!complete) {
+      Optional<Seal> seal = copies.readSeal();
+      completeHistory(
+          seal.map(copies::scanSealedRun).orElseGet(copies::scanUnsealedRun), seal.orElse(null));
+    }
+  }
+
+  @Override
+  public boolean isComplete() {
+    return complete;
+  }
+
+  @Override
+  public int getBlockCount() {
+    return unpaired.getBlockCount() + blocks.getPublishedCount();
+  }
+
+  @Override
+  public long getBlockBase(int blockIndex) {
+    return blockIndex <= blocks.getPublishedCount()
+        ? blocks.getBlockBase(blockIndex)
+        : blocks.getBlockBase(blockIndex - 1) + unpaired.getTransactionCount();
+  }
+
+  @Override
+  public void readBlock(int blockIndex, TransactionBlock target) {
+    decodeBlock(blockIndex, target, false);
+  }
+
+  @Override
+  public void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
+    decodeBlock(blockIndex, target, true);
+  }
+
+  @Override
+  public List<RecordedTransaction> readTransactions(int blockIndex) {
+    return isStored(blockIndex)
+        ? blocks.readTransactions(blockIndex)
+        : unpaired.readTransactions(0);
+  }
+
+  @Override
+  public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+    int earlierBlock = findBlockIndex(earlierRank);
+    int laterBlock = findBlockIndex(laterRank);
+    if (!isStored(earlierBlock) || !isStored(laterBlock)) {
+      return Optional.empty();
+    }
+    Timing earlier = getTransaction(earlierRank).timing();
+    Timing later = getTransaction(laterRank).timing();
+    return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later);
+  }
+
+  @Override
+  public List<Gap> getGaps() {
+    return gaps.getGaps();
+  }
+
+  @Override
+  public String formatKey(long key) {
+    return importMetadata.formatValue(key);
+  }
+
+  @Override
+  public String formatElement(long element) {
+    return importMetadata.formatValue(element);
+  }
+
+  @Override
+  public List<ControlRecord> getControlRecords() {
+    return blocks.getPlannedBlocks().parallelStream()
+        .flatMap(block -> block.readSection(Segment::readControlRecords).stream())
+        .sorted(Comparator.comparingLong(record -> Math.abs((long) record.stream())))
+        .toList();
+  }
+
+  @Override
+  public List<ClockMeasurement> getClockMeasurements() {
+    return ClockMeasurements.selectMeasurements(blocks.getPlannedBlocks());
+  }
+
+  @Override
+  public void close() {
+    spillFile.close();
+  }
+
+  private void refreshGrowingRun() {
+    List<Segment> segments = planner.planAvailable(List.of(copies.listPreferredSegments()));
+    int factor = spillFile.getByteCount() < SPILL_SOFT_LIMIT_BYTES ? 1 : SPILL_TIMEOUT_FACTOR;
+    if (segments.isEmpty()) {
+      if (!hasStalledFor(stallTimeout.multipliedBy(factor))) {
+        return;
+      }
+      copies.preferLongestCopy();
+      segments = planner.planAvailable(copies.scanAllCopies());
+    }
+    lastProgressNanos = System.nanoTime();
+    addSegments(segments);
+    blocks.publishSettledBlocks();
+  }
+
+  /** A recorder can have the seal before it has caught up, so missing batches get one timeout. */
+  private void refreshSealedRun(Seal seal) {
+    RunCopies.Scan scan = copies.scanSealedRun(seal);
+    if (scan.whole() || (sealSeen && hasStalledFor(stallTimeout))) {
+      completeHistory(scan, seal);
+    } else if (!sealSeen) {
+      sealSeen = true;
+      lastProgressNanos = System.nanoTime();
+    }
+  }
+
+  private boolean hasStalledFor(Duration timeout) {
+    return System.nanoTime() - lastProgressNanos >= timeout.toNanos();
+  }
+
+  private void completeHistory(RunCopies.Scan scan, @Nullable Seal seal) {
+    addSegments(planner.planRemaining(scan.segmentsByCopy(), seal));
+    if (seal != null) {
+      importMetadata = seal.importMetadata();
+      importMetadata.gaps().forEach(gaps::addGap);
+    } else if (!scan.whole()) {
+      gaps.addGap(UNPROVEN_END);
+    }
+    blocks.publishAllBlocks(importMetadata.sharedClock());
+    UnpairedInvocations invocations = new UnpairedInvocations(blocks.getPlannedBlocks());
+    invocations.reportExcessCompletions(gaps);
+    unpaired = new InMemoryHistory(invocations.getTransactions(), Integer.MAX_VALUE, List.of());
+    complete = true;
+  }
+
+  private void addSegments(List<Segment> segments) {
+    blocks.addBlocks(
+        segments.stream().map(segment -> new StoredBlock(segment, this::repairSegment)).toList());
+  }
+
+  private Segment repairSegment(SegmentSummary summary) {
+    return spillFile.storeSegment(new SegmentRepair(summary).rebuildSegment(copies, gaps));
+  }
+
+  private void decodeBlock(int blockIndex, TransactionBlock target, boolean withWallTimes) {
+    if (isStored(blockIndex)) {
+      blocks.readBlock(blockIndex, target, withWallTimes);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  private boolean isStored(int blockIndex) {
+    return Objects.checkIndex(blockIndex, getBlockCount()) < blocks.getPublishedCount();
+  }
+}

@@ -1,0 +1,117 @@
+package io.isoproof.history.run;
+
+import io.isoproof.history.ClockSample;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.segment.ClockSamples;
+import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.StreamRange;
+import io.isoproof.history.time.StampMapper;
+import io.isoproof.history.time.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Finds the samples on the timeline that surround the rows of one block. They can be in earlier and
+ * later blocks, so that times do not depend on where a copy's segments end. Used by one thread.
+ */
+final class SampleWindow {
+  /** Ends the search of a stream that has not reached the timeline's recorder for a long time. */
+  private static final int MAX_SKIPPED_SAMPLES = 10_000;
+
+  /** What a block without a usable sample counts toward that limit, at least. */
+  private static final int MIN_BLOCK_COST = 20;
+
+  private final List<StoredBlock> blocks;
+  private final int blockCount;
+  private final Timeline timeline;
+  private final int blockIndex;
+  private final Map<Integer, ClockSamples> decodedSections = new HashMap<>();
+
+  /** Creates a window around {@code blockIndex} that uses the first {@code blockCount} blocks. */
+  SampleWindow(List<StoredBlock> blocks, int blockCount, Timeline timeline, int blockIndex) {
+    this.blocks = blocks;
+    this.blockCount = blockCount;
+    this.timeline = timeline;
+    this.blockIndex = blockIndex;
+  }
+
+  /** Replaces the stamps in {@code block} by times. {@code rowStreams} has stream indexes. */
+  void convertStamps(TransactionBlock block, int[] rowStreams) {
+    List<StreamRange> ranges = blocks.get(blockIndex).getSummary().ranges();
+    long[] starts = block.getEarliestStarts();
+    long[] ends = block.getLatestEnds();
+    long[] minStarts = new long[ranges.size()];
+    long[] maxEnds = new long[ranges.size()];
+    Arrays.fill(minStarts, Long.MAX_VALUE);
+    Arrays.fill(maxEnds, Long.MIN_VALUE);
+    for (int row = 0; row < block.getRowCount(); row++) {
+      minStarts[rowStreams[row]] = Math.min(minStarts[rowStreams[row]], starts[row]);
+      maxEnds[rowStreams[row]] = Math.max(maxEnds[rowStreams[row]], ends[row]);
+    }
+    StampMapper[] mappers = new StampMapper[ranges.size()];
+    for (int row = 0; row < block.getRowCount(); row++) {
+      int index = rowStreams[row];
+      if (mappers[index] == null) {
+        mappers[index] = createMapper(ranges.get(index).stream(), minStarts[index], maxEnds[index]);
+      }
+      starts[row] = mappers[index].getEarliestStart(starts[row]);
+      ends[row] = mappers[index].getLatestEnd(ends[row]);
+    }
+  }
+
+  /** Returns a mapper for a stream's starts from {@code minStart} and ends to {@code maxEnd}. */
+  StampMapper createMapper(int stream, long minStart, long maxEnd) {
+    List<ClockSample> samples = new ArrayList<>();
+    if (timeline.getSpanCount() > 0) {
+      List<ClockSample> own = new ArrayList<>();
+      addSamples(blockIndex, stream, own);
+      searchBlocks(stream, -1, own, sample -> sample.receiveStamp() < minStart)
+          .reversed()
+          .forEach(samples::addAll);
+      samples.addAll(own);
+      searchBlocks(stream, 1, own, sample -> sample.sendStamp() > maxEnd).forEach(samples::addAll);
+    }
+    return new StampMapper(timeline, samples);
+  }
+
+  /** Returns the samples of successive blocks in one direction, until one is past the rows. */
+  private List<List<ClockSample>> searchBlocks(
+      int stream, int step, List<ClockSample> own, Predicate<ClockSample> isPastRows) {
+    List<List<ClockSample>> samplesByBlock = new ArrayList<>();
+    boolean found = own.stream().anyMatch(isPastRows);
+    int skippedCount = 0;
+    for (int index = blockIndex + step;
+        !found && index >= 0 && index < blockCount && skippedCount < MAX_SKIPPED_SAMPLES;
+        index += step) {
+      if (blocks.get(index).getSummary().findStreamIndex(stream) >= 0) {
+        List<ClockSample> samples = new ArrayList<>();
+        int sampleCount = addSamples(index, stream, samples);
+        samplesByBlock.add(samples);
+        found = samples.stream().anyMatch(isPastRows);
+        skippedCount += Math.max(sampleCount, MIN_BLOCK_COST);
+      }
+    }
+    return samplesByBlock;
+  }
+
+  /** Adds a stream's samples that have a time; returns how many samples it has in the block. */
+  private int addSamples(int index, int stream, List<ClockSample> target) {
+    StoredBlock block = blocks.get(index);
+    ClockSamples section =
+        decodedSections.computeIfAbsent(index, _ -> block.readSection(Segment::readClockSamples));
+    int streamIndex = block.getSummary().findStreamIndex(stream);
+    int first = section.getStreamOffset(streamIndex);
+    int end = section.getStreamOffset(streamIndex + 1);
+    for (int sample = first; sample < end; sample++) {
+      if (timeline.getTime(section.getClock(sample), section.getReading(sample))
+          != Timeline.NO_TIME) {
+        target.add(section.getSample(streamIndex, sample));
+      }
+    }
+    return end - first;
+  }
+}

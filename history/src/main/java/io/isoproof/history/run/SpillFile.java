@@ -1,0 +1,68 @@
+package io.isoproof.history.run;
+
+import io.isoproof.history.segment.Segment;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unlinked temporary file for the segments that a reader assembles from logs or from parts of
+ * other segments. It is created when they outgrow a small share of the heap. Thread-safe.
+ */
+final class SpillFile implements AutoCloseable {
+  private static final long MAX_HEAP_BYTES = 16 << 20;
+
+  // Unlike a FileChannel, this stays open when a reading thread is interrupted.
+  private @Nullable RandomAccessFile file;
+  private long byteCount;
+
+  /** Returns the total length of the stored segments. */
+  synchronized long getByteCount() {
+    return byteCount;
+  }
+
+  synchronized Segment storeSegment(byte[] contents) {
+    byteCount += contents.length;
+    if (byteCount <= MAX_HEAP_BYTES) {
+      return Segment.ofArray(contents);
+    }
+    try {
+      RandomAccessFile output = getFile();
+      long base = output.length();
+      output.seek(base);
+      output.write(contents);
+      return new Segment(
+          (offset, target, length) -> readBytes(base + offset, target, length), contents.length);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot write a temporary file in java.io.tmpdir", exception);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private synchronized void readBytes(long position, byte[] target, int length) throws IOException {
+    getFile().seek(position);
+    getFile().readFully(target, 0, length);
+  }
+
+  private RandomAccessFile getFile() throws IOException {
+    if (file == null) {
+      Path path = Files.createTempFile("isoproof-history", ".tmp");
+      file = new RandomAccessFile(path.toFile(), "rw");
+      Files.delete(path);
+    }
+    return file;
+  }
+}

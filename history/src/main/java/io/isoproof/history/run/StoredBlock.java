@@ -1,0 +1,71 @@
+package io.isoproof.history.run;
+
+import static io.isoproof.history.codec.ByteReader.checkBound;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.SegmentSummary;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One planned segment, which is rebuilt from other copies if it proves corrupt. Thread-safe. */
+final class StoredBlock {
+  private final Segment original;
+  private final Function<SegmentSummary, Segment> repair;
+  private @Nullable Segment repaired;
+
+  /** The segment whose row order readers have seen. A rebuilt segment has another order. */
+  private volatile @Nullable Segment rowSource;
+
+  StoredBlock(Segment original, Function<SegmentSummary, Segment> repair) {
+    this.original = original;
+    this.repair = repair;
+  }
+
+  SegmentSummary getSummary() {
+    return original.getSummary();
+  }
+
+  /** Applies a reader whose result does not depend on the order of rows. */
+  <T> T readSection(Function<Segment, T> reader) {
+    try {
+      return reader.apply(original);
+    } catch (HistoryFormatException _) {
+      return reader.apply(getRepairedSegment());
+    }
+  }
+
+  /** Applies a reader of rows, always to the same segment. It may find fewer rows than planned. */
+  <T> T readRows(Function<Segment, T> reader) {
+    Segment source = rowSource;
+    if (source == null) {
+      return readSection(
+          segment -> {
+            T result = reader.apply(segment);
+            rowSource = segment;
+            return result;
+          });
+    }
+    try {
+      return reader.apply(source);
+    } catch (HistoryFormatException exception) {
+      throw new UncheckedIOException(
+          new IOException(
+              "a segment file changed after it was read; run the check again", exception));
+    }
+  }
+
+  private synchronized Segment getRepairedSegment() {
+    if (repaired == null) {
+      Segment segment = repair.apply(getSummary());
+      checkBound(
+          "the row count in other copies",
+          segment.getSummary().rowCount(),
+          getSummary().rowCount());
+      repaired = segment;
+    }
+    return repaired;
+  }
+}

@@ -1,0 +1,178 @@
+package io.isoproof.history.time;
+
+import io.isoproof.history.ClockSample;
+import io.isoproof.history.batch.ClockId;
+import io.isoproof.history.batch.Handover;
+import io.isoproof.history.segment.SegmentSummary;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the spans of a {@link Timeline} from segment summaries. The timeline starts on the clock
+ * of the lowest stream's first sample, and leaves a clock at the first handover from it. These
+ * choices depend on the streams' contents, not on where segments begin and end. One thread owns an
+ * instance.
+ */
+public final class TimelineBuilder {
+  /** Readings and offsets beyond this magnitude are ignored, so that no time overflows. */
+  private static final long MAX_MAGNITUDE = 1L << 60;
+
+  /** A clock outlives an event if it has a reading this much later. */
+  private static final long OUTLIVE_MICROS = 1_000_000;
+
+  /** A growing timeline ends this far behind its newest reading, where handovers may yet arrive. */
+  private static final long UNSETTLED_MICROS = 2_000_000;
+
+  /** The samples that follow a segment's rows are settled once a clock is this far past it. */
+  private static final long SEGMENT_SETTLE_MICROS = UNSETTLED_MICROS + 500_000;
+
+  private static final Comparator<Handover> EXIT_ORDER =
+      Comparator.comparingLong((Handover exit) -> exit.from().reading())
+          .thenComparingInt(exit -> exit.from().stream());
+
+  private final IntFunction<List<ClockSample>> readSamplesAround;
+  private final Map<ClockId, ClockState> clocks = new HashMap<>();
+  private final List<Timeline.Span> closedSpans = new ArrayList<>();
+  private @Nullable ClockSample firstSample;
+
+  /** The last span. Readings below its high end have been published, so it can only grow. */
+  private Timeline.@Nullable Span openSpan;
+
+  private static final class ClockState {
+    final PriorityQueue<Handover> handovers = new PriorityQueue<>(EXIT_ORDER);
+    long lastReading = -MAX_MAGNITUDE;
+    int lastSegmentIndex;
+  }
+
+  /**
+   * Creates an empty builder.
+   *
+   * @param readSamplesAround returns the samples of the segment with the given index and of its
+   *     neighbors, with each stream's in recorded order
+   */
+  public TimelineBuilder(IntFunction<List<ClockSample>> readSamplesAround) {
+    this.readSamplesAround = readSamplesAround;
+  }
+
+  /** Adds the next segment of the history. */
+  public void addSegment(int segmentIndex, SegmentSummary summary) {
+    ClockSample first = summary.firstSample();
+    if (first != null && (firstSample == null || first.stream() < firstSample.stream())) {
+      firstSample = first;
+    }
+    for (ClockSample sample : summary.lastSamples()) {
+      ClockState clock = getClockState(ClockId.of(sample));
+      if (sample.reading() >= clock.lastReading && sample.reading() < MAX_MAGNITUDE) {
+        clock.lastReading = sample.reading();
+        clock.lastSegmentIndex = segmentIndex;
+      }
+    }
+    for (Handover handover : summary.handovers()) {
+      getClockState(ClockId.of(handover.from())).handovers.add(handover);
+    }
+  }
+
+  /** Returns whether {@link #buildTimeline} reaches past all rows of a growing run's segment. */
+  public boolean isSettled(SegmentSummary summary) {
+    return summary.lastSamples().stream()
+        .anyMatch(sample -> getRemainingMicros(sample) > SEGMENT_SETTLE_MICROS);
+  }
+
+  /**
+   * Returns a timeline that extends the one returned before.
+   *
+   * @param complete whether all segments have been added
+   */
+  public Timeline buildTimeline(boolean complete) {
+    if (firstSample == null) {
+      return Timeline.EMPTY;
+    }
+    Timeline.Span span =
+        openSpan != null
+            ? openSpan
+            : new Timeline.Span(ClockId.of(firstSample), -MAX_MAGNITUDE, -MAX_MAGNITUDE, 0, null);
+    for (Handover exit = findExit(span, complete); exit != null; exit = findExit(span, complete)) {
+      closedSpans.add(span.withHigh(exit.from().reading()));
+      long low = exit.to().reading();
+      long offset = exit.from().reading() + span.offset() - low;
+      span = new Timeline.Span(ClockId.of(exit.to()), low, low, offset, exit);
+    }
+    long settledReading = getClockState(span.clock()).lastReading - UNSETTLED_MICROS;
+    span = span.withHigh(complete ? MAX_MAGNITUDE : Math.max(span.high(), settledReading));
+    openSpan = span;
+    return new Timeline(Stream.concat(closedSpans.stream(), Stream.of(span)).toList());
+  }
+
+  private @Nullable Handover findExit(Timeline.Span span, boolean complete) {
+    PriorityQueue<Handover> handovers = getClockState(span.clock()).handovers;
+    while (!handovers.isEmpty() && !isUsableExit(span, handovers.element())) {
+      handovers.remove();
+    }
+    Handover recorded = handovers.peek();
+    if (recorded == null) {
+      return deriveExit(span);
+    }
+    return complete || getRemainingMicros(recorded.to()) > OUTLIVE_MICROS ? recorded : null;
+  }
+
+  /**
+   * Searches the last samples of the span's clock for a link to a clock that outlives it. No stream
+   * records a handover if the workers die with the recorder, or if all recorders restart together.
+   */
+  private @Nullable Handover deriveExit(Timeline.Span span) {
+    ClockState clock = getClockState(span.clock());
+    Map<Integer, Deque<ClockSample>> originsByStream = new HashMap<>();
+    List<Handover> exits = new ArrayList<>();
+    for (ClockSample sample : readSamplesAround.apply(clock.lastSegmentIndex)) {
+      Deque<ClockSample> origins =
+          originsByStream.computeIfAbsent(sample.stream(), _ -> new ArrayDeque<>());
+      if (ClockId.of(sample).equals(span.clock())) {
+        origins.addLast(sample);
+        continue;
+      }
+      for (ClockSample origin : origins.reversed()) {
+        if (getRemainingMicros(sample) <= getRemainingMicros(origin) + OUTLIVE_MICROS) {
+          break;
+        }
+        Handover exit = new Handover(origin, sample);
+        if (isUsableExit(span, exit)) {
+          exits.add(exit);
+          origins.clear();
+          break;
+        }
+      }
+    }
+    return exits.stream().max(EXIT_ORDER).orElse(null);
+  }
+
+  private static boolean isUsableExit(Timeline.Span span, Handover exit) {
+    long reading = exit.from().reading();
+    return exit.isOrdered()
+        && reading > span.high()
+        && isInRange(reading)
+        && isInRange(reading + span.offset())
+        && isInRange(exit.to().reading());
+  }
+
+  private static boolean isInRange(long value) {
+    return -MAX_MAGNITUDE < value && value < MAX_MAGNITUDE;
+  }
+
+  /** Returns how far the clock of {@code sample} is known to have run after it. */
+  private long getRemainingMicros(ClockSample sample) {
+    return getClockState(ClockId.of(sample)).lastReading - sample.reading();
+  }
+
+  private ClockState getClockState(ClockId clock) {
+    return clocks.computeIfAbsent(clock, _ -> new ClockState());
+  }
+}
