@@ -31,11 +31,13 @@ public record Sentence(List<Span> spans) {
         String.join(separator, Collections.nCopies(parts.size(), "{}")), parts.toArray());
   }
 
-  /** Returns the text for a terminal, with control characters replaced by U+FFFD. */
+  /** Returns the text for a terminal. */
   public String toPlainText() {
-    return spans.stream()
-        .map(Span::text)
-        .collect(Collectors.joining())
-        .replaceAll("\\p{Cc}", "\uFFFD");
+    return replaceControlCharacters(spans.stream().map(Span::text).collect(Collectors.joining()));
+  }
+
+  /** Replaces control characters by U+FFFD, so that a terminal does not interpret {@code text}. */
+  public static String replaceControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", "\uFFFD");
   }
 }

@@ -1,0 +1,116 @@
+package io.isoproof.cli;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.InvalidProofException;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.proof.explain.Sentence;
+import io.isoproof.proof.json.ProofJson;
+import io.isoproof.proof.verify.HistoryVerifier;
+import io.isoproof.proof.verify.ProofVerifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Checks proof files. */
+@Command(
+    name = "verify",
+    description = "Checks proofs of anomalies, independently of the checker.",
+    footer = {
+      "%nExit code: 0 every proof holds, 1 one is rejected, 254 a file is unreadable.",
+      "%nExamples:",
+      "  isoproof verify runs/latest/proofs/*.json",
+      "  isoproof verify --explain --history runs/latest runs/latest/proofs"
+    })
+@SuppressWarnings("NullAway.Init")
+final class VerifyCommand implements Callable<Integer> {
+  @Spec private CommandSpec specification;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PROOF",
+      description = "A proof file, or a directory that holds proof files or proofs/.")
+  private List<Path> paths;
+
+  @Option(
+      names = "--history",
+      paramLabel = "PATH",
+      description =
+          "Also confirm the quoted transactions and any claim of absence against this run directory or Jepsen file.")
+  private @Nullable Path historyPath;
+
+  @Option(names = "--explain", description = "Explain each proof that holds in sentences.")
+  private boolean explain;
+
+  @Mixin private JepsenInputOptions inputOptions;
+
+  @Override
+  public Integer call() {
+    List<Path> files = paths.stream().flatMap(path -> listProofFiles(path).stream()).toList();
+    boolean allHold = true;
+    try (HistorySource history =
+        historyPath == null
+            ? null
+            : HistoryInput.openHistory(historyPath, inputOptions.createOptions())) {
+      for (Path file : files) {
+        allHold &= verifyFile(file, history);
+      }
+    }
+    return allHold ? ExitCode.VALID : ExitCode.INVALID;
+  }
+
+  private boolean verifyFile(Path file, @Nullable HistorySource history) {
+    PrintWriter output = specification.commandLine().getOut();
+    try {
+      Proof proof = ProofJson.readProof(file);
+      ProofVerifier.verifyProof(proof);
+      String scope = "";
+      if (history != null) {
+        new HistoryVerifier(history).confirmProof(proof);
+        scope = ", confirmed against the history";
+      } else if (proof.type() == AnomalyType.GARBAGE_READ) {
+        scope = " if no transaction appended the element; pass --history to confirm that";
+      }
+      output.println(file + ": " + proof.type() + " holds" + scope);
+      if (explain) {
+        output.println(ProofExplainer.explainProof(proof).toPlainText());
+      }
+      return true;
+    } catch (InvalidProofException exception) {
+      output.println(
+          Sentence.replaceControlCharacters(file + ": rejected: " + exception.getMessage()));
+      return false;
+    } catch (IOException exception) {
+      throw FileErrors.createBadInput(file, exception);
+    }
+  }
+
+  private static List<Path> listProofFiles(Path path) {
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    Path directory = Files.isDirectory(path.resolve("proofs")) ? path.resolve("proofs") : path;
+    try (Stream<Path> entries = Files.list(directory)) {
+      List<Path> files =
+          entries.filter(entry -> entry.toString().endsWith(".json")).sorted().toList();
+      if (files.isEmpty()) {
+        throw new BadInputException(directory + ": the directory has no .json file");
+      }
+      return files;
+    } catch (IOException exception) {
+      throw FileErrors.createBadInput(directory, exception);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.isoproof.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ConsistencyModelTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      G0                          | [read-uncommitted]
+      duplicate-elements          | [read-uncommitted]
+      garbage-read                | [read-uncommitted]
+      G1a                         | [read-committed]
+      G1c                         | [read-committed]
+      incompatible-order          | [read-committed]
+      internal                    | [snapshot-isolation]
+      lost-update                 | [repeatable-read, snapshot-isolation]
+      G-nonadjacent-item          | [repeatable-read, snapshot-isolation]
+      G2-item                     | [repeatable-read]
+      G1c-process                 | [strong-session-read-committed]
+      G-single-item-process       | [strong-session-snapshot-isolation]
+      G2-item-process             | [strong-session-serializable]
+      G0-realtime                 | [strong-read-uncommitted]
+      G-nonadjacent-item-realtime | [strong-snapshot-isolation]
+      lost-write                  | [strong-snapshot-isolation]
+      G2-item-realtime            | [strict-serializable]
+      """)
+  void namesTheWeakestViolatedModels(String typeName, String expectedModels) {
+    assertThat(ViolatedModels.of(List.of(AnomalyType.findByName(typeName).orElseThrow())).not())
+        .hasToString(expectedModels);
+  }
+
+  @Test
+  void listsTheStrongerViolatedModelsSeparately() {
+    assertThat(ViolatedModels.of(List.of(AnomalyType.G2_ITEM)).alsoNot())
+        .hasToString("[serializable, strict-serializable, strong-session-serializable]");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void forbidsEverythingThatAWeakerModelForbids(ConsistencyModel model) {
+    assertThat(ConsistencyModel.values())
+        .filteredOn(model::implies)
+        .allSatisfy(
+            weaker ->
+                assertThat(model.getForbiddenAnomalies())
+                    .containsAll(weaker.getForbiddenAnomalies()));
+  }
+
+  @Test
+  void parsesAliasesInAnyCase() {
+    assertThat(ConsistencyModel.parseName(" Strong-Serializable"))
+        .isEqualTo(ConsistencyModel.STRICT_SERIALIZABLE);
+  }
+
+  @Test
+  void listsValidNamesForAnUnknownName() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ConsistencyModel.parseName("snapshot"))
+        .withMessageContainingAll("'snapshot'", "snapshot-isolation");
+  }
+}

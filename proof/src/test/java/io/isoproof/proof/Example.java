@@ -1,0 +1,194 @@
+package io.isoproof.proof;
+
+import io.isoproof.proof.Edge.ProcessOrder;
+import io.isoproof.proof.Edge.ReadWrite;
+import io.isoproof.proof.Edge.RealtimeOrder;
+import io.isoproof.proof.Edge.SnapshotWriteWrite;
+import io.isoproof.proof.Edge.WriteRead;
+import io.isoproof.proof.Edge.WriteWrite;
+import java.util.List;
+
+/**
+ * A claim with a history in which it holds, and similar histories in which it does not. The
+ * examples cover every kind of claim and edge.
+ */
+public record Example(
+    String typeName, Claim claim, String history, List<String> refutingHistories) {
+  public static final String SOURCE = "io.isoproof.proof.Example#listExamples";
+
+  /** Used wherever transaction 0 is indeterminate. */
+  private static final CommitWitness COMMIT_WITNESS =
+      new CommitWitness(0, "1", new ReadReference(2, 0));
+
+  private static final ReadReference READ_OF_0 = new ReadReference(0, 0);
+  private static final ReadReference READ_OF_1 = new ReadReference(1, 0);
+  private static final ReadReference READ_OF_2 = new ReadReference(2, 0);
+
+  private Example(String typeName, Claim claim, String history, String... refutingHistories) {
+    this(typeName, claim, history, List.of(refutingHistories));
+  }
+
+  public static List<Example> listExamples() {
+    return List.of(
+        new Example(
+            "G0",
+            createCycle(
+                new WriteWrite(0, 1, "7", "1", "2", READ_OF_2),
+                new WriteWrite(1, 0, "8", "2", "1", new ReadReference(2, 1))),
+            "a71 a81; a72 a82; r712 r82",
+            "a71 a81; a72 a82; r712 r812",
+            "a71 a81; a72 a82; r712 r8",
+            "a71 a81; a72 a82; fail r712 r82",
+            "a71 a81; a72 a82; info r712 r82",
+            "fail a71 a81; a72 a82; r712 r82",
+            "a71 a81; a72 a82; r712 r82 a71"),
+        new Example(
+            "G1c",
+            createCycle(new WriteRead(0, 1, "7", "1", 0), new WriteRead(1, 0, "8", "2", 0)),
+            "r82 a71; r71 a82",
+            "r8 a71; r71 a82",
+            "r82 a73; r71 a82",
+            "r92 a71; r71 a82"),
+        new Example(
+            "G-single-item",
+            createCycle(new WriteRead(0, 1, "7", "1", 0), new ReadWrite(1, 0, "8", "2", 1)),
+            "info a71 a82; r71 r8; r71",
+            "info a71 a82; r71 r82; r71",
+            "info a71 a82; r71 r8; r7",
+            "info a71 a82; r71 r8; r91"),
+        new Example(
+            "G-single-item",
+            createCycle(
+                new SnapshotWriteWrite(0, 1, "7", "1", "2", 0), new ReadWrite(1, 0, "8", "3", 0)),
+            "r7 a71 a83; r8 a72",
+            "r7 a91 a83; r8 a72",
+            "r72 a71 a83; r8 a72"),
+        new Example(
+            "G-single-item",
+            createCycle(
+                new SnapshotWriteWrite(0, 1, "7", "1", "2", 0),
+                new SnapshotWriteWrite(1, 0, "7", "2", "1", 0)),
+            "r7 a71; r7 a72",
+            "r7 a71; r71 a72"),
+        new Example(
+            "G-nonadjacent-item",
+            createCycle(
+                new WriteRead(0, 1, "7", "1", 0),
+                new ReadWrite(1, 2, "8", "2", 1),
+                new WriteRead(2, 3, "8", "2", 0),
+                new ReadWrite(3, 0, "7", "1", 1)),
+            "a71; r71 r8; a82; r82 r7",
+            "a71; r71 r8; a82; r82 r71"),
+        new Example(
+            "G2-item",
+            createCycle(
+                new ReadWrite(0, 1, "7", "1", 0),
+                new WriteRead(1, 2, "7", "1", 0),
+                new ReadWrite(2, 0, "8", "2", 1)),
+            "r7 a82; a71; r71 r8",
+            "r7 a82; fail a71; r71 r8"),
+        new Example(
+            "G-single-item-process",
+            createCycle(new ProcessOrder(0, 1), new ReadWrite(1, 0, "7", "1", 0)),
+            "p1 a71; p1 r7",
+            "p1 a71; p2 r7",
+            "info p1 a71; p1 r7; r71"),
+        new Example(
+            "G-single-item-realtime",
+            createCycle(new RealtimeOrder(0, 1), new ReadWrite(1, 0, "7", "1", 0)),
+            "t01 a71; t23 r7",
+            "t02 a71; t23 r7",
+            "info t01 a71; t23 r7; r71"),
+        new Example(
+            "G1a",
+            new Claim.AbortedRead(READ_OF_1, 0, "1"),
+            "fail a71; r71",
+            "a71; r71",
+            "info a71; r71",
+            "fail a71; r7",
+            "fail a81; r71"),
+        new Example(
+            "G1b",
+            new Claim.IntermediateRead(READ_OF_1, 0, "1", "2"),
+            "a71 a72; r71",
+            "a71 a72; r712",
+            "a71 a72; r7",
+            "a71 a82; r71",
+            "a72 a71; r71"),
+        new Example(
+            "dirty-update",
+            new Claim.DirtyUpdate(READ_OF_2, 0, "1", 1, "2"),
+            "fail a71; info a72; r712",
+            "fail a71; fail a72; r712",
+            "fail a71; a72; r721",
+            "fail a71; a72; r71",
+            "a71; a72; r712"),
+        new Example(
+            "internal",
+            new Claim.Internal(new ReadReference(0, 1)),
+            "a71 r712",
+            "a71 r721",
+            "a81 r712"),
+        new Example(
+            "internal",
+            new Claim.Internal(new ReadReference(0, 2)),
+            "r71 a73 r7123",
+            "r712 a73 r7123",
+            "r81 a73 r7123"),
+        new Example(
+            "future-read", new Claim.FutureRead(READ_OF_0, "1"), "r71 a71", "r71 a72", "r7 a71"),
+        new Example(
+            "duplicate-elements", new Claim.DuplicateElements(READ_OF_0, "1"), "r7121", "r7122"),
+        new Example(
+            "incompatible-order",
+            new Claim.IncompatibleOrder(READ_OF_0, READ_OF_1),
+            "r712; r713",
+            "r712; r71",
+            "r71; r713",
+            "r712; r813"),
+        new Example(
+            "incompatible-order",
+            new Claim.ReorderedAppends(READ_OF_1, 0, "1", "2"),
+            "a71 a72; r721",
+            "a71 a72; r712",
+            "a72 a71; r721"),
+        new Example("garbage-read", new Claim.GarbageRead(READ_OF_0, "1"), "r71", "r72", "r71 a71"),
+        new Example(
+            "lost-write",
+            new Claim.LostWrite(READ_OF_1, 0, "1"),
+            "t01 a71; sweep t23 r7",
+            "t01 a71; t23 r7",
+            "t02 a71; sweep t23 r7",
+            "t01 a71; sweep t23 r71",
+            "fail t01 a71; sweep t23 r7"),
+        new Example(
+            "lost-write",
+            new Claim.LostWrite(READ_OF_1, 0, "1"),
+            "info t01 a71; sweep t45 r7; t23 r71",
+            "info t01 a71; sweep t45 r7; t26 r71"),
+        new Example(
+            "lost-update",
+            new Claim.LostUpdate(READ_OF_0, READ_OF_1),
+            "r71 a72; r71 a73",
+            "r71 a72; r712 a73",
+            "r71 a72; r71 a83",
+            "r71 a72; fail r71 a73"));
+  }
+
+  public Proof createProof() {
+    return createProof(history);
+  }
+
+  public Proof createProof(String notation) {
+    return TestHistories.createProof(notation, claim, COMMIT_WITNESS);
+  }
+
+  @Override
+  public String toString() {
+    return typeName + ": " + history;
+  }
+
+  private static Claim createCycle(Edge... edges) {
+    return new Claim.Cycle(List.of(edges));
+  }
+}
