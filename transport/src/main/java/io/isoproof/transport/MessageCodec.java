@@ -2,6 +2,7 @@ package io.isoproof.transport;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,9 @@ final class MessageCodec {
   }
 
   static byte[] encodeRequest(Request<?> request) throws IOException {
-    return Json.MAPPER.writeValueAsBytes(Map.of(request.getClass().getSimpleName(), request));
+    // As a plain map value, a request would lose the type property that @JsonTypeInfo adds.
+    JsonNode body = Json.MAPPER.valueToTree(request);
+    return Json.MAPPER.writeValueAsBytes(Map.of(request.getClass().getSimpleName(), body));
   }
 
   Request<?> decodeRequest(byte[] json) throws IOException {

@@ -40,6 +40,11 @@ public final class Transport implements AutoCloseable {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
+  static {
+    // Netty puts a MAC address in channel IDs, and warns if the network namespace has none.
+    System.getProperties().putIfAbsent("io.netty.machineId", "00:00:00:00:00:01");
+  }
+
   private final EventLoopGroup eventLoops;
   private final @Nullable Credentials credentials;
 

@@ -1,0 +1,90 @@
+package io.isoproof.systemtests.agent;
+
+import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.RunFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ExtendWith(EnvironmentExtension.class)
+class AgentGuardTest {
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void requestsCannotChooseProgramsOrLeaveTheRunDirectory(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      // The node answers only if the agent ignores the local option "java" in the request.
+      agent.startRun(RUN_ID, 1, Map.of("java", "/bin/false", "password", "secret-4711"));
+
+      assertThatThrownBy(() -> agent.openRun("run2", 1, Map.of()))
+          .hasMessageContaining("is serving run run1");
+      assertThatThrownBy(() -> agent.call(new AgentRequest.ListFiles("run2", "")))
+          .hasMessageContaining("has not opened");
+      assertThatThrownBy(() -> agent.call(new AgentRequest.StartNode("../n1")))
+          .hasMessageContaining("name must be");
+      Files.createSymbolicLink(agent.resolveRunFile("logs/link"), directory.resolve("agent.yaml"));
+      for (String path :
+          List.of(
+              "../agent.yaml",
+              directory + "/agent.yaml",
+              "logs/link",
+              "nodes/n1/initializations")) {
+        assertThatThrownBy(() -> agent.call(new AgentRequest.ReadFile(RUN_ID, path, 0)))
+            .hasMessageContaining("is outside");
+      }
+      assertThatThrownBy(() -> Commands.runCommand(agent.createCommand("agent"), ""))
+          .hasMessageContaining("code 254")
+          .hasMessageContaining("already running");
+      try (Stream<Path> files = Files.walk(agent.getAgentDirectory())) {
+        assertThat(files.filter(file -> file.toString().matches(".*\\.(json|jsonl|log)")))
+            .isNotEmpty()
+            .allSatisfy(file -> assertThat(file).content().doesNotContain("secret-4711"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void laterRunsStopLeftoverNodesAndApplyRetention(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of("retained-run-count", 1))) {
+      Path unrelated = Files.createDirectories(agent.getAgentDirectory().resolve("unrelated"));
+      agent.startRun(RUN_ID, 1, Map.of());
+      List<ProcessEntry> tree = agent.listTree("n1");
+      agent.applyFault(1, new Fault.Pause(List.of("n1")));
+      agent.call(new AgentRequest.EndRun(true, false));
+      agent.awaitNode("n1");
+      assertThatThrownBy(() -> agent.call(new AgentRequest.StartNode("n1")))
+          .hasMessageContaining("has ended");
+
+      agent.startRun("run2", 1, Map.of());
+      assertThat(tree).noneMatch(ProcessEntry::isAlive);
+      agent.call(new AgentRequest.EndRun(false, true));
+      assertThat(agent.resolveRunFile("nodes/n1")).doesNotExist();
+      assertThat(agent.call(new AgentRequest.ListFiles(RUN_ID, "")))
+          .extracting(RunFile::path)
+          .containsExactlyInAnyOrder("logs/n1.log", "logs/n1.initializations");
+      assertThat(agent.call(new AgentRequest.ReadFile(RUN_ID, "logs/n1.log", 6)))
+          .asString()
+          .isEqualTo("shutdown\n");
+
+      agent.openRun("run3", 1, Map.of());
+      assertThat(agent.getAgentDirectory().resolve(RUN_ID)).doesNotExist();
+      assertThat(agent.getAgentDirectory().resolve("run2")).exists();
+      assertThat(unrelated).exists();
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.isoproof.systemtests.agent;
+
+import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
+import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
+import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
+import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.agent.AgentCleanup;
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.recorder.ClockFault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ExtendWith(EnvironmentExtension.class)
+class AgentRecoveryTest {
+  static final int ROUND_COUNT = Integer.getInteger("isoproof.agentKillRounds", 1);
+  private static final Fault PAUSE = new Fault.Pause(List.of("n1"));
+  private static final Fault PARTITION = new Fault.Partition(List.of(new Link(Link.CLIENTS, "n1")));
+  private static final List<Fault> FAULTS =
+      List.of(PAUSE, new Fault.Crash(List.of("n1")), PARTITION);
+
+  private enum Step {
+    APPLYING,
+    APPLIED,
+    HEALING
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL_WITHOUT_ROOT_OR_NFT", "FLEET"})
+  void agentKilledAtAnyStepOfAFaultHealsItOnRestart(
+      Environment environment, @TempDir Path directory) throws Exception {
+    Random random = new Random(1);
+    try (AgentFixture agent = startCluster(environment, directory, 2)) {
+      long otherPid = agent.getProcess("n2").pid();
+      long faultId = 0;
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        for (Fault fault : FAULTS) {
+          for (Step step : Step.values()) {
+            killAgentAtStep(agent, ++faultId, fault, step, random.nextInt(1 << random.nextInt(9)));
+            verifyRecovery(agent, faultId, fault);
+          }
+        }
+      }
+      assertThat(agent.getProcess("n2").pid()).isEqualTo(otherPid);
+      assertThat(agent.getProcess("n1").unplannedExitCount()).isZero();
+    }
+  }
+
+  private static void killAgentAtStep(
+      AgentFixture agent, long faultId, Fault fault, Step step, int delayMillis) throws Exception {
+    if (step == Step.APPLYING) {
+      agent.sendWithoutWaiting(new AgentRequest.ApplyFault(faultId, fault, LONG_LEASE));
+    } else {
+      agent.applyFault(faultId, fault);
+    }
+    if (step == Step.HEALING) {
+      agent.sendWithoutWaiting(new AgentRequest.HealFault(faultId));
+    }
+    Thread.sleep(delayMillis);
+    agent.killAgent();
+    if (step == Step.APPLIED) {
+      assertThat(agent.isAnswering("n1")).as("n1 answers during " + fault).isFalse();
+    }
+  }
+
+  private static void verifyRecovery(AgentFixture agent, long faultId, Fault fault)
+      throws Exception {
+    boolean logged =
+        Files.readString(agent.resolveRunFile("agents/machine-1.test/undo.jsonl"))
+            .contains("\"faultId\":" + faultId + ",");
+    if (!logged) {
+      agent.awaitNode("n1"); // A fault without a durable intent has no effect.
+    }
+    agent.startAgent();
+    agent.awaitNode("n1");
+    assertThat(listPacketRules()).doesNotContain("drop", "lookup 100");
+    agent.rejoinRun(1);
+    assertThat(agent.listTree("n1")).hasSize(3).noneMatch(ProcessEntry::isSuspended);
+    assertThat(agent.call(new AgentRequest.GetStatus()).activeFaults()).isEmpty();
+    if (logged) {
+      agent.expectState(
+          new AgentRequest.ApplyFault(faultId, fault, LONG_LEASE), FaultStatus.State.HEALED);
+    }
+  }
+
+  private static String listPacketRules() throws IOException {
+    return Commands.runCommand(
+        Commands.findProgram("nft")
+            .map(nft -> List.of(nft, "list", "ruleset"))
+            .orElse(List.of(Commands.requireProgram("ip", "iproute2"), "rule")));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void withoutACoordinatorLeasesExpireAndTheRunEnds(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent =
+        new AgentFixture(environment, directory, Map.of("abandon-timeout-seconds", 1))) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      List<ProcessEntry> tree = agent.listTree("n1");
+      agent.applyFault(1, PAUSE, Duration.ofMillis(500));
+      agent.awaitNode("n1");
+
+      agent.applyFault(2, PARTITION);
+      agent.stopListening();
+      waitUntil("the node is stopped", () -> tree.stream().noneMatch(ProcessEntry::isAlive));
+      assertThat(listPacketRules()).doesNotContain("lookup 100");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void cleanupAfterADeadAgentRemovesProcessesAndRulesButKeepsData(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      List<ProcessEntry> tree = agent.listTree("n1");
+      agent.applyFault(1, PAUSE);
+      agent.applyFault(2, PARTITION);
+      assertThatThrownBy(() -> AgentCleanup.cleanUp(agent.getAgentDirectory()))
+          .hasMessageContaining("already running");
+      agent.killAgent();
+      assertThat(listPacketRules()).contains("drop");
+      assertThatThrownBy(() -> Commands.runCommand(agent.createCommand("doctor"), ""))
+          .hasMessageContaining("isoproof heal");
+
+      assertThat(AgentCleanup.cleanUp(agent.getAgentDirectory()))
+          .extracting(FaultStatus::state)
+          .containsExactly(FaultStatus.State.HEALED, FaultStatus.State.HEALED);
+      assertThat(listPacketRules()).isEmpty();
+      assertThat(tree).noneMatch(ProcessEntry::isAlive);
+      assertThat(Commands.runCommand(agent.createCommand("doctor"), ""))
+          .doesNotContain("isoproof heal");
+
+      agent.startAgent();
+      agent.startRun(RUN_ID, 1, Map.of());
+      assertThat(agent.resolveRunFile("nodes/n1/initializations")).content().hasLineCount(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void crashedAgentKeepsItsEpochAndRestartsADeadRecorder(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      long recorderPid =
+          agent
+              .call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE))
+              .pid();
+      agent.rejoinRun(5);
+      assertThatThrownBy(() -> agent.applyFault(1, new Fault.Crash(List.of("machine-1.test"))))
+          .hasMessageContaining("closed");
+      agent.killAgent();
+      ProcessHandle.of(recorderPid).orElseThrow().destroyForcibly();
+      agent.startAgent();
+
+      assertThatThrownBy(() -> agent.rejoinRun(4)).hasMessageStartingWith("Stale epoch 4");
+      assertThatThrownBy(() -> agent.applyFault(2, PAUSE))
+          .hasMessageContaining("needs a preceding OpenRun");
+      assertThatThrownBy(() -> agent.call(new AgentRequest.ListFiles(RUN_ID, "logs")))
+          .hasMessageContaining("has not opened");
+      agent.rejoinRun(5);
+      waitUntil("the recorder restarts", () -> agent.getProcess("r1").pid() != recorderPid);
+    }
+  }
+}

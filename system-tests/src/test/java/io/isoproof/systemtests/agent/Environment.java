@@ -1,0 +1,51 @@
+package io.isoproof.systemtests.agent;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.isoproof.agent.network.PrivateNamespace;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The privileges and programs of an agent. Each is set up in new namespaces. */
+enum Environment {
+  /** A local run by the current user, with nftables. */
+  LOCAL,
+  /** A local run with a nonzero user ID on a machine without nftables. */
+  LOCAL_WITHOUT_ROOT_OR_NFT,
+  /** A root agent with {@code --firewall}, whose nodes share one address. */
+  FLEET;
+
+  List<String> createCommandPrefix() {
+    List<String> prefix = new ArrayList<>();
+    try {
+      prefix.addAll(PrivateNamespace.createCommandPrefix());
+    } catch (IOException e) {
+      abort(e.getMessage());
+    }
+    Optional<String> nft = Commands.findProgram("nft");
+    if (this != LOCAL_WITHOUT_ROOT_OR_NFT) {
+      assumeTrue(nft.isPresent(), "needs nftables");
+      assumeTrue(this == LOCAL || isRoot(), "needs root");
+      return prefix;
+    }
+    if (isRoot()) {
+      prefix.addAll(
+          prefix.indexOf("--net"),
+          List.of("--user", "--map-user=1000", "--map-group=1000", "--keep-caps"));
+    }
+    nft.ifPresent(
+        path ->
+            prefix.addAll(
+                List.of("sh", "-c", "mount --bind /dev/null \"$0\" && exec \"$@\"", path)));
+    return prefix;
+  }
+
+  private static boolean isRoot() {
+    return ProcessEntry.readCurrent().readUserId().orElseThrow() == 0;
+  }
+}

@@ -1,0 +1,58 @@
+package io.isoproof.systemtests.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.os.Commands;
+import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+
+/**
+ * Runs each parameterized test with the parameters ({@link Environment}, {@link Path}) in a new JVM
+ * inside that environment, because a running JVM cannot change its namespaces.
+ */
+public final class EnvironmentExtension implements InvocationInterceptor {
+  @Override
+  public void interceptTestTemplateMethod(
+      Invocation<Void> invocation,
+      ReflectiveInvocationContext<Method> call,
+      ExtensionContext context)
+      throws Exception {
+    invocation.skip();
+    Environment environment = (Environment) call.getArguments().getFirst();
+    List<String> command =
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-Xmx128m",
+            "-XX:TieredStopAtLevel=1",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Disoproof.agentKillRounds=" + AgentRecoveryTest.ROUND_COUNT,
+            "-cp",
+            System.getProperty("java.class.path"),
+            EnvironmentExtension.class.getName(),
+            call.getTargetClass().getName(),
+            call.getExecutable().getName(),
+            environment.name(),
+            call.getArguments().getLast().toString());
+    Process process =
+        new ProcessBuilder(Commands.concatenate(environment.createCommandPrefix(), command))
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as("%s", output).isZero();
+  }
+
+  public static void main(String[] arguments) throws ReflectiveOperationException {
+    Class<?> testClass = Class.forName(arguments[0]);
+    testClass
+        .getDeclaredMethod(arguments[1], Environment.class, Path.class)
+        .invoke(
+            testClass.getDeclaredConstructor().newInstance(),
+            Environment.valueOf(arguments[2]),
+            Path.of(arguments[3]));
+  }
+}

@@ -1,0 +1,127 @@
+package io.isoproof.systemtests.agent;
+
+import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
+import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
+import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.Capability;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ExtendWith(EnvironmentExtension.class)
+class NetworkFaultTest {
+  private static final Link N1_TO_N2 = new Link("n1", "n2");
+  private static final Link CLIENTS_TO_N1 = new Link(Link.CLIENTS, "n1");
+
+  @ParameterizedTest
+  @EnumSource
+  void partitionsCutOnlyTheNamedDirection(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 3)) {
+      agent.connectNodes("n1", "n2", "outbound");
+      agent.connectNodes("n2", "n1", "inbound");
+      agent.connectNodes("n3", "n2", "other");
+
+      FaultStatus status = agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2)));
+      assertThat(status.detail()).startsWith("n1 cannot reach n2");
+      for (String label : List.of("outbound", "inbound")) {
+        agent.queryNode("n1", "write " + label);
+        verifyDelivery(agent, "n2", "n1", label);
+        assertThat(agent.queryNode("n2", "count " + label)).isZero();
+      }
+      verifyDelivery(agent, "n3", "n2", "other");
+
+      agent.healFault(1);
+      for (String label : List.of("outbound", "inbound")) {
+        waitUntil("TCP retransmits", () -> agent.queryNode("n2", "count " + label) == 1);
+      }
+      verifyClientPartition(agent, 2, CLIENTS_TO_N1);
+      verifyClientPartition(agent, 3, CLIENTS_TO_N1.reverse());
+    }
+  }
+
+  private static void verifyDelivery(AgentFixture agent, String from, String to, String label)
+      throws IOException {
+    agent.queryNode(from, "write " + label);
+    waitUntil(to + " hears " + from, () -> agent.queryNode(to, "count " + label) == 1);
+  }
+
+  private static void verifyClientPartition(AgentFixture agent, long faultId, Link link)
+      throws IOException {
+    agent.applyFault(faultId, new Fault.Partition(List.of(link)));
+    assertThat(agent.isAnswering("n1")).isFalse();
+    agent.connectNodes("n3", "n1", "during" + faultId);
+    agent.healFault(faultId);
+    agent.awaitNode("n1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL", "FLEET"})
+  void packetLossFailsSomeExchangesAndKernelEndsItWhileTheAgentIsDead(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      agent.applyFault(1, new Fault.PacketLoss(List.of(CLIENTS_TO_N1), 0.3));
+      waitUntil("an exchange fails", () -> !agent.isAnswering("n1"));
+      agent.awaitNode("n1");
+      agent.healFault(1);
+
+      agent.applyFault(2, new Fault.PacketLoss(List.of(CLIENTS_TO_N1), 1), Duration.ofSeconds(3));
+      agent.killAgent();
+      agent.awaitNode("n1");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void packetLossWithoutNftNamesThePackageToInstall(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      assertThat(agent.call(new AgentRequest.Describe()).missingCapabilities())
+          .containsKey(Capability.PACKET_LOSS)
+          .doesNotContainKey(Capability.PARTITION);
+      var request =
+          new AgentRequest.ApplyFault(
+              1, new Fault.PacketLoss(List.of(CLIENTS_TO_N1), 0.3), LONG_LEASE);
+      assertThat(agent.expectState(request, FaultStatus.State.NO_EFFECT).detail())
+          .contains("nftables");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workerThatIsCutFromRecordersRecordsNothingUntilHealed(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      agent.call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE));
+      agent.call(
+          new AgentRequest.StartWorker(
+              "w1", 0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE));
+      agent.applyFault(1, new Fault.RecorderPartition(List.of("w1")));
+      agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start()));
+      waitUntil("the worker reports", () -> listWorkerStatuses(agent).size() >= 2);
+      assertThat(listWorkerStatuses(agent)).allMatch(status -> status.recordedCount() == 0);
+      agent.healFault(1);
+      waitUntil(
+          "the worker records", () -> listWorkerStatuses(agent).getLast().recordedCount() > 0);
+    }
+  }
+
+  private static List<WorkerStatus> listWorkerStatuses(AgentFixture agent) {
+    return agent.reports.stream().flatMap(report -> report.workerStatuses().stream()).toList();
+  }
+}

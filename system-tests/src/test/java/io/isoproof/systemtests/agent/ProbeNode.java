@@ -1,0 +1,77 @@
+package io.isoproof.systemtests.agent;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A node that reports what it observes. It knows nothing of the agent, and like PostgreSQL it forks
+ * a child into a session of its own.
+ */
+public final class ProbeNode {
+  private static final Map<String, Socket> CONNECTIONS = new ConcurrentHashMap<>();
+
+  private ProbeNode() {}
+
+  public static void main(String[] arguments) throws IOException {
+    new ProcessBuilder("setsid", "cat").start();
+    new ProcessBuilder("sleep", "600").start();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> System.out.println("clean shutdown")));
+    try (var server =
+        new ServerSocket(
+            Integer.parseInt(arguments[1]), 100, InetAddress.getAllByName(arguments[0])[0])) {
+      while (true) {
+        Socket socket = server.accept();
+        Thread.startVirtualThread(() -> serveCommand(socket));
+      }
+    }
+  }
+
+  private static void serveCommand(Socket socket) {
+    try {
+      String[] words = new DataInputStream(socket.getInputStream()).readUTF().split(" ", -1);
+      new DataOutputStream(socket.getOutputStream()).writeLong(executeCommand(words, socket));
+    } catch (IOException _) {
+      // The agent's probes connect and close without a command.
+    }
+  }
+
+  private static long executeCommand(String[] words, Socket socket) throws IOException {
+    switch (words[0]) {
+      case "connect" -> {
+        Socket peer = new Socket();
+        CONNECTIONS.put(words[1], peer);
+        sendCommand(
+            peer,
+            new InetSocketAddress(words[2], Integer.parseInt(words[3])),
+            "accept " + words[1],
+            0);
+      }
+      case "accept" -> CONNECTIONS.put(words[1], socket);
+      case "write" -> CONNECTIONS.get(words[1]).getOutputStream().write(1);
+      case "count" -> {
+        return CONNECTIONS.get(words[1]).getInputStream().available();
+      }
+      default -> {}
+    }
+    if (words.length > 1) {
+      CONNECTIONS.get(words[1]).setTcpNoDelay(true);
+    }
+    return System.currentTimeMillis();
+  }
+
+  static long sendCommand(
+      Socket socket, InetSocketAddress address, String command, int timeoutMillis)
+      throws IOException {
+    socket.connect(address, timeoutMillis);
+    socket.setSoTimeout(timeoutMillis);
+    new DataOutputStream(socket.getOutputStream()).writeUTF(command);
+    return new DataInputStream(socket.getInputStream()).readLong();
+  }
+}

@@ -1,0 +1,89 @@
+package io.isoproof.systemtests.agent;
+
+import io.isoproof.agent.os.Commands;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Launches {@link ProbeNode}s, as foreground programs or as services. */
+public final class ProbePlugin implements DatabasePlugin {
+  @Override
+  public String getName() {
+    return "probe";
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return List.of(
+        PluginOption.ofLocal("java", "The program", System.getProperty("java.home") + "/bin/java"),
+        PluginOption.ofSecret("password", "Passed on the command line"),
+        PluginOption.ofChoice(
+            "style", "How the node runs", "foreground", "service", "unprivileged"));
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    return (_, _) ->
+        _ -> {
+          throw new UnsupportedOperationException("Probe nodes store no data");
+        };
+  }
+
+  @Override
+  public Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    return Optional.of(new Launcher(cluster));
+  }
+
+  private record Launcher(Cluster cluster) implements NodeLauncher {
+    @Override
+    public List<List<String>> getInitializationCommands(Node node, Path directory) {
+      return List.of(List.of("sh", "-c", "id -u >> initializations"));
+    }
+
+    @Override
+    public boolean requiresUnprivilegedUser() {
+      return cluster.getOption("style").equals("unprivileged");
+    }
+
+    @Override
+    public List<Path> getLogFiles(Node node, Path directory) {
+      return List.of(directory.resolve("initializations"));
+    }
+
+    @Override
+    public NodeCommand prepareStart(Node node, Path directory, boolean firstStart) {
+      if (requiresUnprivilegedUser()) {
+        return new NodeCommand.Foreground(List.of("sleep", "600"));
+      }
+      String program =
+          Commands.quoteArguments(
+              List.of(
+                  cluster.getOption("java"),
+                  "-Xmx32m",
+                  "-XX:+UseSerialGC",
+                  "-XX:-UsePerfData",
+                  "-cp",
+                  ProbeNode.class.getProtectionDomain().getCodeSource().getLocation().getPath(),
+                  ProbeNode.class.getName(),
+                  node.host(),
+                  Integer.toString(node.port()),
+                  cluster.options().getOrDefault("password", "")));
+      if (cluster.getOption("style").equals("service")) {
+        return new NodeCommand.Service(
+            List.of("sh", "-c", program + " & echo $! > pid"),
+            List.of("sh", "-c", "kill $(cat pid)"),
+            List.of("cat", "pid"),
+            List.of());
+      }
+      return new NodeCommand.Foreground(
+          List.of("sh", "-c", "test ! -e corrupt && exec " + program));
+    }
+  }
+}
