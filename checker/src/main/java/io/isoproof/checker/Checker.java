@@ -6,19 +6,28 @@ import io.isoproof.history.HistorySource;
 public final class Checker {
   private Checker() {}
 
-  /** Checks the blocks that {@code history} holds now. */
-  @SuppressWarnings("DoNotCallSuggester")
+  /**
+   * Checks a complete history.
+   *
+   * @throws io.isoproof.history.HistoryFormatException if an element is appended to a key twice
+   */
   public static CheckResult check(HistorySource history, CheckOptions options) {
-    throw new UnsupportedOperationException("the checker is not implemented yet");
+    if (!history.isComplete()) {
+      throw new IllegalArgumentException("history is still growing; use Checker.follow");
+    }
+    try (CheckPipeline pipeline = new CheckPipeline(history, options, Tuning.DEFAULT)) {
+      return pipeline.finishCheck();
+    }
   }
 
   /**
    * Checks a growing history: refreshes it until it is complete, passes anomalies to the listener
    * as they are proven, and then returns the same result as {@link #check}.
    */
-  @SuppressWarnings("DoNotCallSuggester")
   public static CheckResult follow(HistorySource history, CheckOptions options)
       throws InterruptedException {
-    throw new UnsupportedOperationException("the checker is not implemented yet");
+    try (CheckPipeline pipeline = new CheckPipeline(history, options, Tuning.DEFAULT)) {
+      return pipeline.followHistory();
+    }
   }
 }

@@ -1,0 +1,51 @@
+package io.isoproof.checker;
+
+import io.isoproof.checker.search.CycleTypes;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.OrderScope;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * Which anomaly types a check looks for.
+ *
+ * @param forbiddenTypes the types that make the history invalid
+ * @param searchedTypes those, and the types that only the verdicts for other models need
+ */
+record AnomalyPolicy(Set<AnomalyType> forbiddenTypes, Set<AnomalyType> searchedTypes) {
+  private static final int FORBIDDEN_EXAMPLE_COUNT = 8;
+  private static final int PERMITTED_EXAMPLE_COUNT = 2;
+
+  static AnomalyPolicy fromOptions(CheckOptions options) {
+    Set<AnomalyType> forbidden = EnumSet.of(AnomalyType.LOST_WRITE);
+    options.models().forEach(model -> forbidden.addAll(model.getForbiddenAnomalies()));
+    forbidden.addAll(options.extraAnomalyTypes());
+    options
+        .extraAnomalyTypes()
+        .forEach(type -> forbidden.addAll(CycleTypes.listIncludedTypes(type)));
+    return new AnomalyPolicy(
+        forbidden, options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden);
+  }
+
+  OrderScope findWidestScope() {
+    return searchedTypes.stream()
+        .map(AnomalyType::getOrderScope)
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  int getExampleCount(AnomalyType type) {
+    return forbiddenTypes.contains(type) ? FORBIDDEN_EXAMPLE_COUNT : PERMITTED_EXAMPLE_COUNT;
+  }
+
+  /**
+   * Returns whether the verdict can depend on {@code type} alone, as no wider type is forbidden.
+   */
+  boolean isWidestForbiddenType(AnomalyType type) {
+    return forbiddenTypes.contains(type)
+        && forbiddenTypes.stream()
+            .noneMatch(
+                wider -> wider != type && CycleTypes.listIncludedTypes(wider).contains(type));
+  }
+}

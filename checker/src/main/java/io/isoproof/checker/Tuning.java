@@ -1,0 +1,24 @@
+package io.isoproof.checker;
+
+import java.time.Duration;
+
+/**
+ * Sizes that affect speed, and which examples are chosen, but never a verdict. Tests shrink them to
+ * reach every path with small histories.
+ *
+ * @param visitsPerPage the budget of one page's search
+ * @param ranksPerPartition the history size for each key partition and each thread, up to their
+ *     limits
+ * @see InferenceSettings
+ */
+record Tuning(
+    int pageShift,
+    long visitsPerPage,
+    long ranksPerPartition,
+    long idleRanks,
+    long buildLagRanks,
+    int maxDirectFanOut,
+    Duration pollInterval) {
+  static final Tuning DEFAULT =
+      new Tuning(14, 4 << 14, 4096, 1 << 18, 1 << 21, 4, Duration.ofMillis(100));
+}

@@ -1,0 +1,112 @@
+package io.isoproof.checker.evidence;
+
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.inference.Finding;
+import io.isoproof.checker.inference.Inference;
+import io.isoproof.checker.inference.KeyView;
+import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.checker.search.CycleCandidate;
+import io.isoproof.history.HistorySource;
+import io.isoproof.proof.Claim;
+import io.isoproof.proof.CommitWitness;
+import io.isoproof.proof.InvalidProofException;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.ProofAssembler;
+import io.isoproof.proof.ReadReference;
+import io.isoproof.proof.verify.ProofVerifier;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/** Builds and verifies proofs in parallel. The pipeline's thread owns an instance. */
+public final class ProofFactory {
+  private final TransactionCache history;
+  private final Inference inference;
+  private final Timeline timeline;
+  private final WorkerPool pool;
+
+  public ProofFactory(
+      HistorySource history, Inference inference, Timeline timeline, WorkerPool pool) {
+    this.history = new TransactionCache(history);
+    this.inference = inference;
+    this.timeline = timeline;
+    this.pool = pool;
+  }
+
+  /** Returns a verified proof for each of {@code findings}. */
+  public List<Proof> proveFindings(List<Finding> findings) {
+    history.preloadRanks(
+        findings.stream()
+            .flatMapToLong(finding -> LongStream.of(finding.reader(), finding.other())),
+        pool);
+    return pool.mapInputs(
+        findings,
+        (worker, finding) -> proveClaim(worker, new DirectClaims(history, finding).createClaim()));
+  }
+
+  /** Returns a verified proof of a minimal cycle within each of {@code candidates}. */
+  public List<Proof> proveCycles(List<CycleCandidate> candidates) {
+    history.preloadRanks(
+        candidates.stream().flatMapToLong(candidate -> candidate.ranks().longStream()), pool);
+    return pool.mapInputs(
+        candidates,
+        (worker, candidate) ->
+            proveClaim(
+                worker,
+                new CycleMinimizer(history, timeline, key -> inference.loadKey(worker, key))
+                    .minimizeCycle(candidate)));
+  }
+
+  /**
+   * Returns whether a read before the sweep shows that the writer of a missing append committed.
+   */
+  public boolean hasCommittedBeforeSweep(Finding lostWrite) {
+    return findCommitWitness(0, lostWrite.other(), OptionalLong.of(lostWrite.reader())).isPresent();
+  }
+
+  private Proof proveClaim(int workerIndex, Claim claim) {
+    OptionalLong sweepReader =
+        claim instanceof Claim.LostWrite lostWrite
+            ? OptionalLong.of(lostWrite.read().transaction())
+            : OptionalLong.empty();
+    Proof proof =
+        new ProofAssembler(history)
+            .assembleProof(
+                claim, rank -> findCommitWitness(workerIndex, rank, sweepReader).orElseThrow());
+    try {
+      ProofVerifier.verifyProof(proof);
+    } catch (InvalidProofException e) {
+      throw new IllegalStateException(
+          "the verifier rejected the checker's own claim " + claim + ": " + e.getMessage(), e);
+    }
+    return proof;
+  }
+
+  /**
+   * Returns a read of an append of {@code writer}, which ended before {@code successor} if given.
+   */
+  private Optional<CommitWitness> findCommitWitness(
+      int workerIndex, long writer, OptionalLong successor) {
+    LoadedTransaction transaction = history.loadTransaction(writer);
+    for (long key : transaction.getKeys()) {
+      KeyView view = inference.loadKey(workerIndex, key);
+      for (long value : transaction.getAppends(key)) {
+        OptionalLong reader = view.findReader(value);
+        if (reader.isPresent()
+            && (successor.isEmpty()
+                || history
+                    .findClockEvidence(reader.getAsLong(), successor.getAsLong())
+                    .isPresent())) {
+          ReadReference reference =
+              history
+                  .loadTransaction(reader.getAsLong())
+                  .findRead(key, read -> read.values().contains(value))
+                  .reference();
+          return Optional.of(new CommitWitness(writer, history.formatElement(value), reference));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,100 @@
+package io.isoproof.checker.evidence;
+
+import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.TransactionBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * A view of a history that remembers the transactions that proofs need, because fetching one
+ * decodes its whole block. Any thread may use an instance.
+ */
+final class TransactionCache implements HistorySource {
+  private final HistorySource history;
+  private final Map<Long, LoadedTransaction> transactions = new ConcurrentHashMap<>();
+
+  TransactionCache(HistorySource history) {
+    this.history = history;
+  }
+
+  /** Loads {@code ranks} in one phase of {@code pool}, decoding each block once. */
+  void preloadRanks(LongStream ranks, WorkerPool pool) {
+    List<WorkerPool.Task> tasks = new ArrayList<>();
+    ranks
+        .boxed()
+        .filter(rank -> !transactions.containsKey(rank))
+        .collect(Collectors.groupingBy(history::findBlockIndex))
+        .forEach((blockIndex, blockRanks) -> tasks.add(_ -> loadFromBlock(blockIndex, blockRanks)));
+    pool.runTasks(tasks);
+  }
+
+  LoadedTransaction loadTransaction(long rank) {
+    if (!transactions.containsKey(rank)) {
+      loadFromBlock(history.findBlockIndex(rank), List.of(rank));
+    }
+    return Objects.requireNonNull(transactions.get(rank));
+  }
+
+  private void loadFromBlock(int blockIndex, List<Long> ranks) {
+    List<RecordedTransaction> rows = history.readTransactions(blockIndex);
+    for (long rank : ranks) {
+      int row = Math.toIntExact(rank - history.getBlockBase(blockIndex));
+      transactions.computeIfAbsent(rank, _ -> new LoadedTransaction(rank, rows.get(row)));
+    }
+  }
+
+  @Override
+  public RecordedTransaction getTransaction(long rank) {
+    return loadTransaction(rank).getRecorded();
+  }
+
+  @Override
+  public int getBlockCount() {
+    return history.getBlockCount();
+  }
+
+  @Override
+  public long getBlockBase(int blockIndex) {
+    return history.getBlockBase(blockIndex);
+  }
+
+  @Override
+  public void readBlock(int blockIndex, TransactionBlock target) {
+    history.readBlock(blockIndex, target);
+  }
+
+  @Override
+  public List<RecordedTransaction> readTransactions(int blockIndex) {
+    return history.readTransactions(blockIndex);
+  }
+
+  @Override
+  public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+    return history.findClockEvidence(earlierRank, laterRank);
+  }
+
+  @Override
+  public List<Gap> getGaps() {
+    return history.getGaps();
+  }
+
+  @Override
+  public String formatKey(long key) {
+    return history.formatKey(key);
+  }
+
+  @Override
+  public String formatElement(long element) {
+    return history.formatElement(element);
+  }
+}

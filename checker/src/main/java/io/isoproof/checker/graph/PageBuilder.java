@@ -1,0 +1,131 @@
+package io.isoproof.checker.graph;
+
+import io.isoproof.checker.storage.PackedColumn;
+import io.isoproof.checker.storage.PackedColumnWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * Applies a page's queued changes by writing a new {@link Adjacency}. One thread owns an instance.
+ */
+public final class PageBuilder {
+  private static final int ROOT = 2;
+  private static final int DEPENDENCY_ROOT = ROOT | 1;
+
+  private final DependencyGraph graph;
+  private final PackedColumnWriter columnWriter;
+  private final LongArrayList edges = new LongArrayList();
+  private final LongArrayList removals = new LongArrayList();
+  private int[] offsets = IntArrays.EMPTY_ARRAY;
+  private byte[] rootFlags = ByteArrays.EMPTY_ARRAY;
+  private long[] values = LongArrays.EMPTY_ARRAY;
+  private int rowCount;
+  private int dependencyCount;
+  private int staleReadCount;
+
+  public PageBuilder(DependencyGraph graph, PackedColumnWriter columnWriter) {
+    this.graph = graph;
+    this.columnWriter = columnWriter;
+  }
+
+  public void buildPage(GraphPage page) {
+    edges.clear();
+    removals.clear();
+    page.drainChanges(edges, removals);
+    unpackAndRelease(page.getAdjacency(), page.getBaseVertex());
+    if (!removals.isEmpty()) {
+      applyRemovals();
+    }
+    countEdgesByRow();
+    PackedColumn offsetColumn = writeOffsets();
+    PackedColumn edgeColumn = writeEdges(page.getBaseVertex());
+    page.setAdjacency(
+        new Adjacency(offsetColumn, edgeColumn, writeRoots(), dependencyCount, staleReadCount));
+  }
+
+  private void unpackAndRelease(Adjacency old, long baseVertex) {
+    int index = 0;
+    for (int row = 0; row < old.offsets().size(); row++) {
+      for (int end = old.getFirstEdge(row + 1); index < end; index++) {
+        long edge = old.edges().get(index);
+        edges.add(
+            PendingEdge.pack(
+                row, Adjacency.getSource(edge, baseVertex + row), Adjacency.getKind(edge)));
+      }
+    }
+    columnWriter.releaseColumn(old.offsets());
+    columnWriter.releaseColumn(old.edges());
+    columnWriter.releaseColumn(old.roots());
+  }
+
+  /** Removes one copy for each removal, because another key may give the same edge. */
+  private void applyRemovals() {
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+    removals.forEach((long edge) -> counts.addTo(edge, 1));
+    edges.removeIf((long edge) -> counts.get(edge) > 0 && counts.addTo(edge, -1) > 0);
+  }
+
+  private void countEdgesByRow() {
+    long[] pending = edges.elements();
+    int edgeCount = edges.size();
+    int lastRow = 0;
+    for (int index = 0; index < edgeCount; index++) {
+      lastRow = Math.max(lastRow, PendingEdge.getRow(pending[index]));
+    }
+    rowCount = lastRow + 1;
+    offsets = IntArrays.grow(offsets, rowCount + 1, 0);
+    rootFlags = ByteArrays.grow(rootFlags, rowCount, 0);
+    values = LongArrays.grow(values, Math.max(edgeCount, rowCount + 1), 0);
+    Arrays.fill(offsets, 0, rowCount + 1, 0);
+    Arrays.fill(rootFlags, 0, rowCount, (byte) 0);
+    for (int index = 0; index < edgeCount; index++) {
+      offsets[PendingEdge.getRow(pending[index]) + 1]++;
+    }
+  }
+
+  private PackedColumn writeOffsets() {
+    int sum = 0;
+    for (int row = 0; row <= rowCount; row++) {
+      sum += offsets[row];
+      offsets[row] = sum;
+      values[row] = sum;
+    }
+    return columnWriter.writeColumn(values, rowCount + 1);
+  }
+
+  private PackedColumn writeEdges(long baseVertex) {
+    long[] pending = edges.elements();
+    int edgeCount = edges.size();
+    RankSet indeterminateRanks = graph.getIndeterminateRanks();
+    dependencyCount = 0;
+    staleReadCount = 0;
+    for (int index = 0; index < edgeCount; index++) {
+      int row = PendingEdge.getRow(pending[index]);
+      int kind = PendingEdge.getKind(pending[index]);
+      long source = PendingEdge.getSource(pending[index]);
+      long distance = source - baseVertex - row;
+      values[offsets[row]++] = distance << EdgeKind.BITS | kind;
+      dependencyCount += kind == EdgeKind.PROCESS ? 0 : 1;
+      if (distance > 0 || indeterminateRanks.contains(source)) {
+        rootFlags[row] |= (byte) (kind < EdgeKind.READ_WRITE ? DEPENDENCY_ROOT : ROOT);
+        if (distance > 0 && kind >= EdgeKind.READ_WRITE && !graph.isAuxiliary(source)) {
+          staleReadCount++;
+        }
+      }
+    }
+    return columnWriter.writeColumn(values, edgeCount);
+  }
+
+  private PackedColumn writeRoots() {
+    int rootCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      values[rootCount] = (long) row << 1 | (rootFlags[row] & 1);
+      rootCount += rootFlags[row] / ROOT;
+    }
+    return columnWriter.writeColumn(values, rootCount);
+  }
+}

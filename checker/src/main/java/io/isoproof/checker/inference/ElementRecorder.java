@@ -1,0 +1,185 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.proof.AnomalyType;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Records the appends and reads of one group of a block in its key's state, and extends the version
+ * order. One thread owns an instance.
+ */
+final class ElementRecorder {
+  private static final int NO_OFFSET = -1;
+
+  private final InferenceContext context;
+  private final FindingSampler findings;
+
+  /** The pool range that is known to be a prefix of the version order. */
+  private int matchedOffset;
+
+  private int matchedLength;
+
+  /** The pool range of the last read that was no such prefix, and its elements. */
+  private int divergentOffset;
+
+  private int divergentLength;
+  private final BitSet divergentElements = new BitSet();
+
+  private long readCount;
+
+  private long committedAppendCount;
+
+  ElementRecorder(InferenceContext context) {
+    this.context = context;
+    this.findings = context.findings();
+  }
+
+  long getReadCount() {
+    return readCount;
+  }
+
+  /** Returns the number of ok appends, plus the indeterminate ones that a read returned. */
+  long getCommittedAppendCount() {
+    return committedAppendCount;
+  }
+
+  void beginGroup() {
+    matchedOffset = NO_OFFSET;
+    matchedLength = 0;
+    divergentOffset = NO_OFFSET;
+  }
+
+  /** Records an {@link Append}, and returns whether an earlier read returned its element. */
+  boolean recordAppend(KeyState state, long value, long append) {
+    ElementTable elements = state.elements;
+    int element = elements.internElement(value);
+    if (elements.getAppend(element) != Append.UNKNOWN) {
+      throw describeDuplicateAppend(state.key, value, elements.getAppend(element), append);
+    }
+    elements.setAppend(element, append);
+    committedAppendCount += Append.getStatus(append) == Append.OK ? 1 : 0;
+    boolean wasRead = elements.getReader(element) != ElementTable.UNREAD;
+    if (wasRead) {
+      checkReadAppend(state, element);
+    }
+    return wasRead;
+  }
+
+  /** Records a read of a range of {@code pool}, and returns whether it is a prefix of the order. */
+  boolean recordRead(KeyState state, long rank, int header, long[] pool, long range) {
+    readCount++;
+    int offset = TransactionBlock.getReadOffset(range);
+    int length = TransactionBlock.getReadLength(range);
+    if (OperationHeader.isSweep(header)) {
+      state.markSweep(rank);
+    }
+    int knownLength = offset == matchedOffset ? matchedLength : 0;
+    if (length > knownLength) {
+      if (!mergeRead(state, rank, pool, offset, knownLength, length)) {
+        discardOrder(state);
+        recordDivergentRead(state, rank, pool, offset, length);
+        return false;
+      }
+      matchedOffset = offset;
+      matchedLength = length;
+    }
+    state.markPrefixRead(length);
+    state.waitingReads.add(KeyState.packRead(rank, length));
+    return true;
+  }
+
+  private boolean mergeRead(
+      KeyState state, long rank, long[] pool, int offset, int knownLength, int length) {
+    int commonLength = Math.min(length, state.length);
+    if (knownLength < commonLength
+        && !Arrays.equals(
+            state.orderValues,
+            knownLength,
+            commonLength,
+            pool,
+            offset + knownLength,
+            offset + commonLength)) {
+      findings.addFinding(AnomalyType.INCOMPATIBLE_ORDER, state, rank, state.witness, 0);
+      return false;
+    }
+    for (int index = commonLength; index < length; index++) {
+      long value = pool[offset + index];
+      int element = state.elements.internElement(value);
+      // An element that was read before is a duplicate, or is part of an incompatible read.
+      if (!markRead(state, element, rank)) {
+        return false;
+      }
+      state.extendOrder(element, value);
+      state.witness = rank;
+    }
+    return true;
+  }
+
+  private void recordDivergentRead(KeyState state, long rank, long[] pool, int offset, int length) {
+    if (offset != divergentOffset || state.sweepReader != KeyState.NONE) {
+      divergentOffset = offset;
+      divergentLength = 0;
+      divergentElements.clear();
+    }
+    for (; divergentLength < length; divergentLength++) {
+      long value = pool[offset + divergentLength];
+      int element = state.elements.internElement(value);
+      markRead(state, element, rank);
+      if (divergentElements.get(element)) {
+        findings.addFinding(AnomalyType.DUPLICATE_ELEMENTS, state, rank, 0, value);
+      }
+      divergentElements.set(element);
+      if (state.sweepReader != KeyState.NONE) {
+        state.sweptElements.set(element);
+      }
+    }
+  }
+
+  /** Returns whether this is the first read of {@code element}. */
+  private boolean markRead(KeyState state, int element, long rank) {
+    if (state.elements.getReader(element) != ElementTable.UNREAD) {
+      return false;
+    }
+    state.elements.setReader(element, rank);
+    checkReadAppend(state, element);
+    return true;
+  }
+
+  /** Draws the conclusion from a read of an element whose writer did not report a commit. */
+  private void checkReadAppend(KeyState state, int element) {
+    long append = state.elements.getAppend(element);
+    if (Append.getStatus(append) == Append.INDETERMINATE) {
+      context.graph().getObservedRanks().add(Append.getRank(append));
+      committedAppendCount++;
+    } else if (Append.getStatus(append) == Append.FAILED) {
+      findings.addFinding(
+          AnomalyType.G1A,
+          state,
+          state.elements.getReader(element),
+          Append.getRank(append),
+          state.elements.getValue(element));
+    }
+  }
+
+  private void discardOrder(KeyState state) {
+    if (state.ordered && state.resolvedLength > 0) {
+      context.retractions().add(new Retraction(state));
+    }
+    state.ordered = false;
+  }
+
+  private HistoryFormatException describeDuplicateAppend(
+      long key, long value, long first, long second) {
+    HistorySource history = context.history();
+    return new HistoryFormatException(
+        "element %s is appended to key %s twice, by transactions %s and %s; the workload must append unique elements"
+            .formatted(
+                history.formatElement(value),
+                history.formatKey(key),
+                history.getTransaction(Append.getRank(first)).id(),
+                history.getTransaction(Append.getRank(second)).id()));
+  }
+}

@@ -1,0 +1,143 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.proof.AnomalyType;
+import java.util.Arrays;
+
+/**
+ * Applies a block's operations on one key, and checks the transactions that use the key more than
+ * once. One thread owns an instance.
+ */
+final class GroupAnalyzer {
+  private static final int NONE = -1;
+
+  private final FindingSampler findings;
+  private final ElementRecorder recorder;
+  private final DependencyResolver resolver;
+
+  GroupAnalyzer(FindingSampler findings, ElementRecorder recorder, DependencyResolver resolver) {
+    this.findings = findings;
+    this.recorder = recorder;
+    this.resolver = resolver;
+  }
+
+  void analyzeGroup(KeyState state, GroupedBlock block, int from, int to) {
+    recorder.beginGroup();
+    int[] headers = block.headers;
+    for (int operation = from; operation < to; ) {
+      int header = headers[operation];
+      int row = OperationHeader.getRow(header);
+      int end = operation + 1;
+      while (end < to && OperationHeader.getRow(headers[end]) == row) {
+        end++;
+      }
+      long rank = block.baseRank + row;
+      if (end > operation + 1) {
+        analyzeTransaction(state, block, operation, end);
+      } else if (OperationHeader.isRead(header)) {
+        recorder.recordRead(state, rank, header, block.elements, block.arguments[operation]);
+      } else {
+        recorder.recordAppend(
+            state,
+            block.arguments[operation],
+            Append.pack(rank, OperationHeader.getOutcome(header), 0, false));
+      }
+      operation = end;
+    }
+    resolver.resolveKnownWriters(state);
+    state.endRank = block.endRank;
+  }
+
+  private void analyzeTransaction(KeyState state, GroupedBlock block, int from, int to) {
+    if (to - from > Append.MAX_ORDINAL) {
+      throw new HistoryFormatException(
+          "a transaction has more than the limit of "
+              + Append.MAX_ORDINAL
+              + " operations on one key");
+    }
+    long rank = block.getRank(from);
+    int lastAppend = to - 1;
+    while (lastAppend >= from && OperationHeader.isRead(block.headers[lastAppend])) {
+      lastAppend--;
+    }
+    int ordinal = 0;
+    int previousRead = NONE;
+    for (int operation = from; operation < to; operation++) {
+      int header = block.headers[operation];
+      long argument = block.arguments[operation];
+      if (OperationHeader.isRead(header)) {
+        boolean isPrefix = recorder.recordRead(state, rank, header, block.elements, argument);
+        if (isPrefix && ordinal == 0 && operation < lastAppend) {
+          checkLostUpdate(state, rank, TransactionBlock.getReadLength(argument));
+        }
+        if (!isInternallyConsistent(block, from, previousRead, operation)) {
+          findings.addFinding(AnomalyType.INTERNAL, state, rank, 0, operation - from);
+        }
+        previousRead = operation;
+      } else {
+        long append =
+            Append.pack(
+                rank, OperationHeader.getOutcome(header), ordinal++, operation < lastAppend);
+        if (recorder.recordAppend(state, argument, append)
+            && isReadIn(block, from, operation, argument)) {
+          findings.addFinding(AnomalyType.FUTURE_READ, state, rank, 0, argument);
+        }
+      }
+    }
+  }
+
+  private void checkLostUpdate(KeyState state, long rank, int length) {
+    long firstUpdater = state.updaters.getOrDefault(length, rank);
+    if (firstUpdater == rank) {
+      state.updaters.put(length, rank);
+    } else {
+      findings.addFinding(AnomalyType.LOST_UPDATE, state, rank, firstUpdater, 0);
+    }
+  }
+
+  /** Returns whether a read is the previous read, or any list, followed by the appends since. */
+  private static boolean isInternallyConsistent(
+      GroupedBlock block, int from, int previousRead, int read) {
+    int firstAppend = previousRead == NONE ? from : previousRead + 1;
+    int start = TransactionBlock.getReadOffset(block.arguments[read]);
+    int end = start + TransactionBlock.getReadLength(block.arguments[read]);
+    int suffixStart = end - (read - firstAppend);
+    if (suffixStart < start
+        || (suffixStart < end
+            && !Arrays.equals(
+                block.elements, suffixStart, end, block.arguments, firstAppend, read))) {
+      return false;
+    }
+    if (previousRead == NONE) {
+      return true;
+    }
+    int previousStart = TransactionBlock.getReadOffset(block.arguments[previousRead]);
+    int previousLength = TransactionBlock.getReadLength(block.arguments[previousRead]);
+    return previousLength == suffixStart - start
+        && (previousLength == 0
+            || previousStart == start
+            || Arrays.equals(
+                block.elements,
+                start,
+                suffixStart,
+                block.elements,
+                previousStart,
+                previousStart + previousLength));
+  }
+
+  private static boolean isReadIn(GroupedBlock block, int from, int to, long value) {
+    for (int operation = from; operation < to; operation++) {
+      if (OperationHeader.isRead(block.headers[operation])) {
+        int start = TransactionBlock.getReadOffset(block.arguments[operation]);
+        int end = start + TransactionBlock.getReadLength(block.arguments[operation]);
+        for (int index = start; index < end; index++) {
+          if (block.elements[index] == value) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,263 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.checker.CheckStatistics;
+import io.isoproof.checker.graph.Adjacency;
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.GraphPage;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.parallel.WorkerLocal;
+import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.checker.storage.Storage;
+import io.isoproof.history.HistorySource;
+import io.isoproof.proof.OrderScope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Streams a history's blocks into the dependency graph. Each phase decodes one batch of blocks,
+ * analyzes the batch before it by key partition, and builds the pages that lag far enough behind.
+ * The pipeline's thread owns an instance.
+ */
+public final class Inference {
+  /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
+  private static final int MIN_BATCH_SIZE = 16;
+
+  private static final int PHASES_PER_MAINTENANCE = 8;
+
+  private final HistorySource history;
+  private final InferenceSettings settings;
+  private final DependencyGraph graph;
+  private final Timeline timeline;
+  private final WorkerPool pool;
+  private final Storage storage;
+  private final InferenceContext context;
+  private final WorkerLocal<InferenceWorker> workers;
+  private final List<KeyPartition> partitions;
+  private final List<ProcessOrder> processShards;
+  private final List<BlockSummary> summaries = new ArrayList<>();
+  private final LostWriteDetector lostWriteDetector;
+  private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
+  private List<KeyFinisher> finishers = List.of();
+  private int decodedBlockCount;
+  private int builtPageCount;
+  private long phaseCount;
+  private long blockBytes = 4 << 20;
+
+  public Inference(
+      HistorySource history,
+      InferenceSettings settings,
+      DependencyGraph graph,
+      Timeline timeline,
+      WorkerPool pool,
+      Storage storage) {
+    this.history = history;
+    this.settings = settings;
+    this.graph = graph;
+    this.timeline = timeline;
+    this.pool = pool;
+    this.storage = storage;
+    context =
+        new InferenceContext(
+            history, settings, graph, new FindingSampler(), new ConcurrentLinkedQueue<>());
+    workers =
+        new WorkerLocal<>(
+            pool, () -> new InferenceWorker(context, storage.summaryPool(), storage.bulkPool()));
+    partitions =
+        Stream.generate(() -> new KeyPartition(settings, storage.summaryPool()))
+            .limit(settings.partitionCount())
+            .toList();
+    int shardCount =
+        settings.orderScope().includes(OrderScope.PROCESS) ? ProcessOrder.SHARD_COUNT : 0;
+    processShards = IntStream.range(0, shardCount).mapToObj(ProcessOrder::new).toList();
+    lostWriteDetector = new LostWriteDetector(context, summaries);
+  }
+
+  /**
+   * Analyzes the blocks that the history has gained since the last call, and returns false if none.
+   */
+  public boolean consumeBlocks() {
+    int blockCount = history.getBlockCount();
+    boolean hasNewBlocks = decodedBlockCount < blockCount;
+    graph.growTo(history.getBlockBase(blockCount), 0);
+    if (settings.orderScope() == OrderScope.REALTIME) {
+      timeline.growTo(history.getBlockBase(blockCount));
+    }
+    List<GroupedBlock> decoded = List.of();
+    while (decodedBlockCount < blockCount || !decoded.isEmpty()) {
+      List<WorkerPool.Task> tasks = new ArrayList<>();
+      List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
+      addAnalysisTasks(decoded, tasks);
+      addBuildTasks(selectLaggingPages(), tasks);
+      pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
+      decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
+      spareBlocks.addAll(decoded);
+      blockBytes =
+          (long)
+              next.stream()
+                  .mapToLong(GroupedBlock::estimateBytes)
+                  .average()
+                  .orElse((double) blockBytes);
+      decoded = next;
+    }
+    return hasNewBlocks;
+  }
+
+  /** Draws the conclusions that need the whole history. No block may follow. */
+  public void finishHistory() {
+    finishers =
+        pool.mapInputs(
+            partitions,
+            (worker, partition) -> {
+              KeyFinisher finisher =
+                  new KeyFinisher(context, workers.get(worker), lostWriteDetector);
+              partition.finishKeys(finisher, workers.get(worker).archive);
+              return finisher;
+            });
+    List<KeyFinisher.AuxiliaryVertex> vertices =
+        finishers.stream()
+            .flatMap(finisher -> finisher.getAuxiliaryVertices().stream())
+            .sorted(Comparator.comparingLong(KeyFinisher.AuxiliaryVertex::key))
+            .toList();
+    graph.growTo(getAnalyzedCount(), vertices.size());
+    for (int index = 0; index < vertices.size(); index++) {
+      vertices.get(index).addEdges(getAnalyzedCount() + index, workers.get(0).edges);
+    }
+  }
+
+  /** Makes everything that was inferred visible in the graph and the timeline. */
+  public void publishGraph() {
+    workers.listValues().forEach(worker -> worker.edges.flush());
+    pool.runTasks(new EdgeRetractor(context).createTasks(workers));
+    List<WorkerPool.Task> tasks = new ArrayList<>();
+    addBuildTasks(graph.listChangedPages(0, graph.getPageCount()), tasks);
+    pool.runTasks(tasks);
+    timeline.publish(workers.get(0).timePageBuilder);
+  }
+
+  public FindingSampler getFindings() {
+    return context.findings();
+  }
+
+  /** Returns the appends of indeterminate transactions that committed and that the sweep lacks. */
+  public List<Finding> listIndeterminateLostWrites() {
+    return lostWriteDetector.listIndeterminateCandidates();
+  }
+
+  /** Returns what is known about {@code key}. Workers may call this in phases of other stages. */
+  public KeyView loadKey(int workerIndex, long key) {
+    KeyPartition partition = partitions.get(BlockGrouper.findPartition(key, partitions.size()));
+    return new KeyView(partition.loadKey(key, workers.get(workerIndex).archive));
+  }
+
+  /** Returns the statistics of a finished and published history. */
+  public CheckStatistics computeStatistics() {
+    long okCount = sumOver(summaries, BlockSummary::okCount);
+    long indeterminateCount = sumOver(summaries, BlockSummary::indeterminateCount);
+    return new CheckStatistics(
+        getAnalyzedCount(),
+        okCount,
+        getAnalyzedCount() - okCount - indeterminateCount,
+        indeterminateCount,
+        graph.getObservedRanks().countRanks(),
+        sumOver(summaries, BlockSummary::sweepCount),
+        sumOver(partitions, KeyPartition::getKeyCount),
+        sumOver(workers.listValues(), worker -> worker.recorder.getReadCount())
+            + sumOver(partitions, KeyPartition::getArchivedReadCount),
+        sumOver(workers.listValues(), worker -> worker.recorder.getCommittedAppendCount())
+            + sumOver(finishers, KeyFinisher::getUnreadIndeterminateCount),
+        sumOver(finishers, KeyFinisher::getUnreadAppendCount),
+        graph.sumOverPages(Adjacency::dependencyCount),
+        graph.sumOverPages(Adjacency::staleReadCount));
+  }
+
+  private static <T> long sumOver(List<T> items, ToLongFunction<T> counter) {
+    return items.stream().mapToLong(counter).sum();
+  }
+
+  private long getAnalyzedCount() {
+    return history.getBlockBase(summaries.size());
+  }
+
+  private List<GroupedBlock> addDecodeTasks(int blockCount, List<WorkerPool.Task> tasks) {
+    int batchSize =
+        Math.clamp(
+            settings.getBatchBudgetBytes() / blockBytes,
+            1,
+            Math.max(MIN_BATCH_SIZE, pool.getWorkerCount()));
+    List<GroupedBlock> batch = new ArrayList<>();
+    while (batch.size() < batchSize && decodedBlockCount < blockCount) {
+      int blockIndex = decodedBlockCount++;
+      GroupedBlock target = spareBlocks.isEmpty() ? new GroupedBlock() : spareBlocks.removeLast();
+      batch.add(target);
+      tasks.add(worker -> decodeBlock(blockIndex, target, workers.get(worker)));
+    }
+    return batch;
+  }
+
+  private void decodeBlock(int blockIndex, GroupedBlock target, InferenceWorker worker) {
+    long baseRank = history.getBlockBase(blockIndex);
+    history.readBlock(blockIndex, worker.block);
+    worker.grouper.groupBlock(worker.block, baseRank, target);
+    target.summary = BlockSummary.scanBlock(worker.block, baseRank, graph.getIndeterminateRanks());
+    if (settings.orderScope().includes(OrderScope.PROCESS)) {
+      ProcessOrder.linkWithinBlock(worker.block, target, worker.lastRowsByProcess, worker.edges);
+    }
+    if (settings.orderScope() == OrderScope.REALTIME) {
+      timeline.addBlock(worker.block, baseRank, worker.timePageBuilder);
+    }
+  }
+
+  private void addAnalysisTasks(List<GroupedBlock> batch, List<WorkerPool.Task> tasks) {
+    if (batch.isEmpty()) {
+      return;
+    }
+    for (ProcessOrder shard : processShards) {
+      tasks.add(
+          worker ->
+              batch.forEach(block -> shard.linkToEarlierBlocks(block, workers.get(worker).edges)));
+    }
+    for (int index = 0; index < partitions.size(); index++) {
+      int partition = index;
+      tasks.add(worker -> analyzePartition(partition, batch, workers.get(worker)));
+    }
+  }
+
+  private void analyzePartition(int partition, List<GroupedBlock> batch, InferenceWorker worker) {
+    for (GroupedBlock block : batch) {
+      partitions
+          .get(partition)
+          .analyzeGroups(
+              block,
+              block.partitionOffsets[partition],
+              block.partitionOffsets[partition + 1],
+              worker);
+    }
+  }
+
+  /**
+   * Returns the pages to build for the first time, and older ones if late edges fill their budget.
+   */
+  private List<GraphPage> selectLaggingPages() {
+    int fromPage = builtPageCount;
+    builtPageCount = graph.getPageIndex(Math.max(0, getAnalyzedCount() - settings.buildLagRanks()));
+    if (++phaseCount % PHASES_PER_MAINTENANCE == 0) {
+      storage.unloadScratchPages();
+      if (graph.countPendingEdges(fromPage) > settings.getMaxLateEdgeCount()) {
+        fromPage = 0;
+      }
+    }
+    return graph.listChangedPages(fromPage, builtPageCount);
+  }
+
+  private void addBuildTasks(List<GraphPage> pages, List<WorkerPool.Task> tasks) {
+    pages.forEach(page -> tasks.add(worker -> workers.get(worker).pageBuilder.buildPage(page)));
+  }
+}

@@ -1,0 +1,35 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.proof.OrderScope;
+
+/**
+ * Parameters of inference. Only {@code orderScope} can change a verdict.
+ *
+ * @param orderScope the order edges that the search will need
+ * @param heapBudgetBytes the heap for decoded blocks, active keys and queued edges
+ * @param idleRanks the initial number of ranks without an operation after which a key is archived
+ * @param buildLagRanks how far page building stays behind inference, so that few edges come late
+ * @param maxDirectFanOut the number of readers or of unread appenders of a key up to which they are
+ *     linked pairwise and not through an auxiliary vertex
+ */
+public record InferenceSettings(
+    OrderScope orderScope,
+    int partitionCount,
+    long heapBudgetBytes,
+    long idleRanks,
+    long buildLagRanks,
+    int maxDirectFanOut) {
+
+  /** Returns the budget of one batch of blocks. Two batches exist at a time. */
+  long getBatchBudgetBytes() {
+    return heapBudgetBytes / 4;
+  }
+
+  long getPartitionBudgetBytes() {
+    return heapBudgetBytes * 3 / 8 / partitionCount;
+  }
+
+  long getMaxLateEdgeCount() {
+    return heapBudgetBytes / 8 / Long.BYTES;
+  }
+}

@@ -1,0 +1,36 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.checker.graph.EdgeBuffer;
+import io.isoproof.checker.graph.PageBuilder;
+import io.isoproof.checker.graph.TimePageBuilder;
+import io.isoproof.checker.storage.BumpAllocator;
+import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.PackedColumnWriter;
+import io.isoproof.history.TransactionBlock;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/** The buffers and stages that one worker thread owns. */
+final class InferenceWorker {
+  final TransactionBlock block = new TransactionBlock();
+  final Long2IntOpenHashMap lastRowsByProcess = new Long2IntOpenHashMap(4, 0.25f);
+  final BlockGrouper grouper;
+  final EdgeBuffer edges;
+  final ElementRecorder recorder;
+  final DependencyResolver resolver;
+  final GroupAnalyzer analyzer;
+  final KeyArchive archive;
+  final PageBuilder pageBuilder;
+  final TimePageBuilder timePageBuilder;
+
+  InferenceWorker(InferenceContext context, MemoryPool summaryPool, MemoryPool bulkPool) {
+    grouper = new BlockGrouper(context.settings().partitionCount());
+    edges = new EdgeBuffer(context.graph());
+    recorder = new ElementRecorder(context);
+    resolver = new DependencyResolver(edges, context.findings());
+    analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
+    archive = new KeyArchive(new BumpAllocator(summaryPool), new BumpAllocator(bulkPool));
+    PackedColumnWriter columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));
+    pageBuilder = new PageBuilder(context.graph(), columnWriter);
+    timePageBuilder = new TimePageBuilder(columnWriter);
+  }
+}

@@ -1,0 +1,165 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.OffHeapLongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one hash partition: active ones on the heap, idle ones in the {@link KeyArchive}. One
+ * thread at a time modifies a partition.
+ */
+final class KeyPartition {
+  private static final int MIN_EVICTION_GROWTH = 256;
+  private static final int MAX_SPARE_STATES = 64;
+  private static final long MAX_SPARE_STATE_BYTES = 64 << 10;
+
+  private final long budgetBytes;
+  private final Long2ObjectOpenHashMap<KeyState> activeKeys = new Long2ObjectOpenHashMap<>(4, 0.4f);
+  private final List<KeyState> activeStates = new ArrayList<>();
+  private final Deque<KeyState> spareStates = new ArrayDeque<>();
+
+  /** Archive handles. The handle of a key that is active again is stale. */
+  private final OffHeapLongMap archivedKeys;
+
+  private long idleRanks;
+  private long nextEvictionRank;
+  private int nextEvictionSize = MIN_EVICTION_GROWTH;
+  private long recentlyArchivedCount;
+  private long recentlyRestoredCount;
+  private long keyCount;
+  private long archivedReadCount;
+
+  KeyPartition(InferenceSettings settings, MemoryPool summaryPool) {
+    budgetBytes = settings.getPartitionBudgetBytes();
+    idleRanks = settings.idleRanks();
+    archivedKeys = new OffHeapLongMap(summaryPool);
+  }
+
+  long getKeyCount() {
+    return keyCount;
+  }
+
+  /** Returns the number of reads that were recorded without restoring their key. */
+  long getArchivedReadCount() {
+    return archivedReadCount;
+  }
+
+  /** Applies the groups {@code [fromGroup, toGroup)}. Blocks must be passed in order. */
+  void analyzeGroups(GroupedBlock block, int fromGroup, int toGroup, InferenceWorker worker) {
+    for (int group = fromGroup; group < toGroup; group++) {
+      KeyState state = activeKeys.get(block.keys[group]);
+      if (state == null) {
+        state = activateKey(block, group, worker);
+      }
+      if (state != null) {
+        worker.analyzer.analyzeGroup(
+            state, block, block.groupOffsets[group], block.groupOffsets[group + 1]);
+      }
+    }
+    if (block.endRank >= nextEvictionRank || activeStates.size() >= nextEvictionSize) {
+      evictKeys(block.endRank, worker.archive);
+    }
+  }
+
+  /** Passes every key that may need it to {@code finisher}, at the end of the history. */
+  void finishKeys(KeyFinisher finisher, KeyArchive archive) {
+    activeStates.forEach(finisher::finishKey);
+    KeyState restored = new KeyState();
+    archivedKeys.forEach(
+        (key, handle) -> {
+          if (KeyArchive.needsFinishing(handle) && !activeKeys.containsKey(key)) {
+            archive.restoreKey(key, handle, restored, false);
+            finisher.finishKey(restored);
+          }
+        });
+  }
+
+  /** Returns the state of a key for reading. Any thread may call this while none modifies. */
+  KeyState loadKey(long key, KeyArchive archive) {
+    KeyState state = activeKeys.get(key);
+    if (state == null) {
+      state = new KeyState();
+      initializeState(state, key, archivedKeys.get(key), archive, false);
+    }
+    return state;
+  }
+
+  /** Returns the new active state of a group's key, or null if the archive absorbed the group. */
+  private @Nullable KeyState activateKey(GroupedBlock block, int group, InferenceWorker worker) {
+    long key = block.keys[group];
+    long handle = archivedKeys.get(key);
+    int from = block.groupOffsets[group];
+    if (handle != OffHeapLongMap.ABSENT
+        && block.groupOffsets[group + 1] == from + 1
+        && worker.archive.tryRecordRead(handle, block, from, worker.edges)) {
+      archivedReadCount++;
+      return null;
+    }
+    KeyState state = spareStates.isEmpty() ? new KeyState() : spareStates.removeLast();
+    initializeState(state, key, handle, worker.archive, true);
+    if (handle == OffHeapLongMap.ABSENT) {
+      state.firstRank = block.baseRank;
+      keyCount++;
+    } else {
+      recentlyRestoredCount++;
+    }
+    activeKeys.put(key, state);
+    activeStates.add(state);
+    return state;
+  }
+
+  private static void initializeState(
+      KeyState state, long key, long handle, KeyArchive archive, boolean release) {
+    if (handle == OffHeapLongMap.ABSENT) {
+      state.reset(key);
+    } else {
+      archive.restoreKey(key, handle, state, release);
+    }
+  }
+
+  private void evictKeys(long currentRank, KeyArchive archive) {
+    long keptBytes = 0;
+    int keptCount = 0;
+    for (int index = 0; index < activeStates.size(); index++) {
+      KeyState state = activeStates.get(index);
+      if (currentRank - state.endRank >= idleRanks || keptBytes >= budgetBytes) {
+        evictKey(state, archive);
+      } else {
+        keptBytes += state.estimateBytes();
+        activeStates.set(keptCount++, state);
+      }
+    }
+    activeStates.subList(keptCount, activeStates.size()).clear();
+    adaptIdleRanks(keptBytes);
+    nextEvictionRank = currentRank + idleRanks / 2;
+    nextEvictionSize = keptCount + keptCount / 2 + MIN_EVICTION_GROWTH;
+  }
+
+  private void evictKey(KeyState state, KeyArchive archive) {
+    archivedKeys.put(state.key, archive.archiveKey(state));
+    activeKeys.remove(state.key);
+    recentlyArchivedCount++;
+    if (spareStates.size() < MAX_SPARE_STATES && state.estimateBytes() < MAX_SPARE_STATE_BYTES) {
+      spareStates.addLast(state);
+    }
+  }
+
+  /** Keeps keys longer while many come back, and shorter while memory is short. */
+  private void adaptIdleRanks(long keptBytes) {
+    if (recentlyArchivedCount < MIN_EVICTION_GROWTH) {
+      return;
+    }
+    if (keptBytes >= budgetBytes) {
+      idleRanks -= idleRanks / 4;
+    } else if (recentlyRestoredCount * 8 > recentlyArchivedCount) {
+      idleRanks *= 2;
+    }
+    recentlyArchivedCount = 0;
+    recentlyRestoredCount = 0;
+  }
+}

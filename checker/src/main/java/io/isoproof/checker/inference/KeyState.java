@@ -1,0 +1,158 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.history.HistoryFormatException;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Everything that later operations on one key can depend on. Instances are reused for other keys.
+ * The thread that processes the key's partition owns it.
+ */
+final class KeyState {
+  static final long NONE = -1;
+
+  private static final int LENGTH_BITS = 24;
+  private static final int BYTES_PER_ELEMENT = 56;
+  private static final int FIXED_BYTES = 512;
+
+  static final int MAX_LENGTH = (1 << LENGTH_BITS) - 1;
+
+  long key;
+
+  /** The operations seen so far have ranks in {@code [firstRank, endRank)}. */
+  long firstRank;
+
+  long endRank;
+
+  final ElementTable elements = new ElementTable();
+
+  /** The version order: the longest read that is compatible with the earlier ones. */
+  long[] orderValues = new long[8];
+
+  /** The element numbers of {@link #orderValues}. */
+  int[] orderElements = new int[8];
+
+  int length;
+
+  /** The rank of a transaction that read the whole version order. */
+  long witness;
+
+  /** False once reads were incompatible or repeated an element. The key then gives no edges. */
+  boolean ordered;
+
+  /** Whether some writer's consecutive appends are not consecutive in the version order. */
+  boolean interleaved;
+
+  /** The length of the prefix of the version order whose edges have been added. */
+  int resolvedLength;
+
+  /** The rank of the last committed writer in that prefix. */
+  long lastWriter;
+
+  /** Reads that are longer than that prefix, as {@link #packRead}. */
+  final LongArrayList waitingReads = new LongArrayList();
+
+  /** The number of leading {@link #waitingReads} that are longer than {@link #blockedLength}. */
+  int blockedReadCount;
+
+  int blockedLength;
+
+  /**
+   * The ranks of readers that saw {@link #lastWriter}'s version, and so precede the next writer.
+   */
+  final LongArrayList tailReaders = new LongArrayList();
+
+  /** For a list length, the first transaction that read that version and then appended. */
+  final Int2LongOpenHashMap updaters = new Int2LongOpenHashMap(2);
+
+  /** The rank of the first transaction of the final sweep that read the key. */
+  long sweepReader;
+
+  /** The longest prefix of the version order that a read from {@link #sweepReader} on returned. */
+  int sweptLength;
+
+  /** The other elements that those reads returned. */
+  final BitSet sweptElements = new BitSet(0);
+
+  static long packRead(long rank, int length) {
+    return rank << LENGTH_BITS | length;
+  }
+
+  static long getReadRank(long read) {
+    return read >>> LENGTH_BITS;
+  }
+
+  static int getReadLength(long read) {
+    return (int) read & MAX_LENGTH;
+  }
+
+  void reset(long newKey) {
+    key = newKey;
+    firstRank = 0;
+    endRank = 0;
+    blockedReadCount = 0;
+    elements.clear();
+    length = 0;
+    witness = NONE;
+    ordered = true;
+    interleaved = false;
+    resolvedLength = 0;
+    lastWriter = NONE;
+    waitingReads.clear();
+    tailReaders.clear();
+    updaters.clear();
+    sweepReader = NONE;
+    sweptLength = 0;
+    sweptElements.clear();
+  }
+
+  /** Returns the {@link Append} at an index of the version order. */
+  long getAppendAt(int index) {
+    return elements.getAppend(orderElements[index]);
+  }
+
+  void extendOrder(int element, long value) {
+    if (length == orderValues.length) {
+      growOrder();
+    }
+    orderValues[length] = value;
+    orderElements[length++] = element;
+  }
+
+  /** Notes that the transaction at {@code rank} belongs to the final sweep and read the key. */
+  void markSweep(long rank) {
+    if (sweepReader == NONE) {
+      sweepReader = rank;
+    }
+  }
+
+  /** Notes a read of a prefix of the version order, for the durability check. */
+  void markPrefixRead(int readLength) {
+    if (sweepReader != NONE) {
+      sweptLength = Math.max(sweptLength, readLength);
+    }
+  }
+
+  /** Returns whether the key has one version order, in which every writer is known. */
+  boolean isResolved() {
+    return ordered && resolvedLength == length;
+  }
+
+  long estimateBytes() {
+    return FIXED_BYTES
+        + (long) elements.getCapacity() * BYTES_PER_ELEMENT
+        + ((long) waitingReads.elements().length + tailReaders.elements().length) * Long.BYTES;
+  }
+
+  private void growOrder() {
+    if (length == MAX_LENGTH) {
+      throw new HistoryFormatException(
+          "a read returned more than the limit of " + MAX_LENGTH + " elements");
+    }
+    int capacity = Math.min(length * 2, MAX_LENGTH);
+    orderValues = Arrays.copyOf(orderValues, capacity);
+    orderElements = Arrays.copyOf(orderElements, capacity);
+  }
+}

@@ -1,0 +1,37 @@
+package io.isoproof.checker.inference;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.OptionalLong;
+
+/** Read-only access to what inference knows about one key, until inference continues. */
+public final class KeyView {
+  private final KeyState state;
+
+  KeyView(KeyState state) {
+    this.state = state;
+  }
+
+  /** Returns whether all reads of the key are prefixes of one list without duplicates. */
+  public boolean isOrdered() {
+    return state.ordered;
+  }
+
+  /** Returns the longest read of an ordered key. */
+  public LongList getVersionOrder() {
+    return LongArrayList.wrap(state.orderValues, state.length);
+  }
+
+  /** Returns the rank of a transaction that read a non-empty {@link #getVersionOrder}. */
+  public long getWitness() {
+    return state.witness;
+  }
+
+  /** Returns the rank of an ok transaction that read {@code value}. */
+  public OptionalLong findReader(long value) {
+    int element = state.elements.findElement(value);
+    return element < 0 || state.elements.getReader(element) == ElementTable.UNREAD
+        ? OptionalLong.empty()
+        : OptionalLong.of(state.elements.getReader(element));
+  }
+}

@@ -1,0 +1,98 @@
+package io.isoproof.checker.parallel;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs phases of tasks. One thread owns the pool and takes part as worker 0. Everything that a
+ * phase wrote is visible to the owner and to later phases.
+ */
+public final class WorkerPool implements AutoCloseable {
+  private final int workerCount;
+  private final ExecutorService executor;
+
+  /** A unit of work. No two tasks run with the same {@code workerIndex} at the same time. */
+  public interface Task {
+    void run(int workerIndex);
+  }
+
+  /** A task that computes a result from an input. */
+  public interface Mapper<T, R> {
+    R apply(int workerIndex, T input);
+  }
+
+  public WorkerPool(int workerCount) {
+    this.workerCount = workerCount;
+    executor =
+        Executors.newFixedThreadPool(
+            workerCount, Thread.ofPlatform().name("checker-", 1).daemon().factory());
+  }
+
+  public int getWorkerCount() {
+    return workerCount;
+  }
+
+  /**
+   * Starts {@code tasks} in list order and waits. After a failure, it starts no more and rethrows.
+   */
+  public void runTasks(List<Task> tasks) {
+    runTasks(tasks, _ -> {});
+  }
+
+  /** As {@link #runTasks(List)}, and each worker that took part then runs {@code epilogue}. */
+  public void runTasks(List<Task> tasks, Task epilogue) {
+    AtomicInteger nextTask = new AtomicInteger();
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    IntConsumer worker =
+        workerIndex -> {
+          try {
+            for (int index = nextTask.getAndIncrement();
+                index < tasks.size();
+                index = nextTask.getAndIncrement()) {
+              tasks.get(index).run(workerIndex);
+            }
+            epilogue.run(workerIndex);
+          } catch (RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+            nextTask.set(tasks.size());
+          }
+        };
+    List<CompletableFuture<Void>> others =
+        IntStream.range(1, Math.min(workerCount, tasks.size()))
+            .mapToObj(index -> CompletableFuture.runAsync(() -> worker.accept(index), executor))
+            .toList();
+    worker.accept(0);
+    // The wait ignores interrupts, because the caller frees the memory that the tasks use.
+    others.forEach(CompletableFuture::join);
+    if (failure.get() instanceof RuntimeException exception) {
+      throw exception;
+    }
+    if (failure.get() instanceof Error error) {
+      throw error;
+    }
+  }
+
+  /** Applies {@code mapper} to each input in one phase, and returns the results in input order. */
+  public <T, R> List<R> mapInputs(List<T> inputs, Mapper<T, R> mapper) {
+    AtomicReferenceArray<R> results = new AtomicReferenceArray<>(inputs.size());
+    runTasks(
+        IntStream.range(0, inputs.size())
+            .<Task>mapToObj(
+                index -> worker -> results.set(index, mapper.apply(worker, inputs.get(index))))
+            .toList());
+    return IntStream.range(0, inputs.size()).mapToObj(results::get).toList();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}

@@ -1,0 +1,228 @@
+package io.isoproof.checker.search;
+
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.parallel.WorkerLocal;
+import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Decides for each cycle type whether its graph is cyclic, and collects examples.
+ *
+ * <p>Each page is searched on its own, within a budget. Pages that exceed it reach far, and would
+ * repeat each other's work, so they are searched again in groups that share their marks, and at
+ * last all together without a budget. A budget therefore never decides a verdict.
+ *
+ * <p>The pipeline's thread owns an instance.
+ */
+public final class CycleSearch {
+  private static final int PAGES_PER_GROUP = 256;
+
+  /** A long cycle is costly to minimize, because its transactions are in many blocks. */
+  private static final int MAX_LONG_EXAMPLES = 2;
+
+  private final DependencyGraph graph;
+  private final Timeline timeline;
+  private final WorkerPool pool;
+
+  private final List<AnomalyType> searchedTypes;
+  private final long visitsPerPage;
+  private final WorkerLocal<DepthFirstSearch> searches;
+  private final List<PageResult> results = new ArrayList<>();
+
+  private record GroupResult(
+      IntList pageIndexes, DepthFirstSearch.Status status, List<CycleCandidate> cycles) {}
+
+  /** Creates a search for {@code types}, which must contain each type that one of them includes. */
+  public CycleSearch(
+      DependencyGraph graph,
+      Timeline timeline,
+      WorkerPool pool,
+      Set<AnomalyType> types,
+      long visitsPerPage) {
+    this.graph = graph;
+    this.timeline = timeline;
+    this.pool = pool;
+
+    this.visitsPerPage = visitsPerPage;
+    searchedTypes =
+        types.stream()
+            .filter(AnomalyType::isCycle)
+            .map(CycleTypes::getSearchedType)
+            .distinct()
+            .sorted()
+            .toList();
+    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline));
+  }
+
+  /** Searches the pages in {@code [fromPage, toPage)} that are new or that a change affects. */
+  public void updatePages(int fromPage, int toPage) {
+    List<Integer> pageIndexes =
+        IntStream.range(fromPage, toPage)
+            .filter(page -> page >= results.size() || results.get(page).isStale(graph, timeline))
+            .boxed()
+            .toList();
+    List<PageResult> updated =
+        pool.mapInputs(
+            pageIndexes,
+            (worker, page) ->
+                new PageResult(
+                    searches.get(worker), graph, timeline, searchedTypes, page, visitsPerPage));
+    for (int index = 0; index < updated.size(); index++) {
+      if (pageIndexes.get(index) < results.size()) {
+        results.set(pageIndexes.get(index), updated.get(index));
+      } else {
+        results.add(updated.get(index));
+      }
+    }
+  }
+
+  /** Returns the number of pages that own a cycle of the graph for {@code type}. */
+  public int countCyclicPages(AnomalyType type) {
+    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    return listPages(result -> result.isCyclic(searchedType)).size();
+  }
+
+  /**
+   * Returns about {@code count} cycles of {@code type} or of types that it includes, spread over
+   * the pages whose own search found one. For G-single, it may miss them among other cycles.
+   */
+  public List<CycleCandidate> findExamples(AnomalyType type, int count) {
+    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    List<Integer> specificPages = listSpecificPages(searchedType);
+    if (specificPages.isEmpty()) {
+      return findShortCycles(
+          type, selectEvenly(listPages(result -> result.isCyclic(searchedType)), count), count);
+    }
+    List<CycleCandidate> cycles = findShortCycles(type, selectEvenly(specificPages, count), count);
+    if (!cycles.isEmpty()) {
+      return cycles;
+    }
+    if (type != searchedType) {
+      return specificPages.size() > count ? findShortCycles(type, specificPages, count) : cycles;
+    }
+    List<IntList> groups =
+        selectEvenly(specificPages, MAX_LONG_EXAMPLES).stream()
+            .map(page -> IntList.of(page))
+            .toList();
+    return selectLongCycles(searchGroups(type, groups, visitsPerPage));
+  }
+
+  /**
+   * Returns cycles that {@link #findExamples} cannot see. If a cycle of {@code type} exists, then
+   * the two methods return one between them, for this type or for one that it includes. G-single is
+   * exempt when G-nonadjacent is searched too, unless {@code exact} is set.
+   */
+  public List<CycleCandidate> findRemainingCycles(AnomalyType type, boolean exact) {
+    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    if (type != searchedType) {
+      return exact ? findSingleCycles(type, searchedType) : List.of();
+    }
+    if (!listSpecificPages(type).isEmpty()) {
+      return List.of();
+    }
+    Map<Integer, IntList> groups = new TreeMap<>();
+    for (int page :
+        listPages(result -> result.isUndecided(type) && !result.hasNarrowerCycle(type))) {
+      groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
+    }
+    List<GroupResult> groupResults =
+        searchGroups(type, List.copyOf(groups.values()), visitsPerPage * PAGES_PER_GROUP);
+    List<CycleCandidate> cycles = selectLongCycles(groupResults);
+    IntList undecidedPages = new IntArrayList();
+    groupResults.stream()
+        .filter(result -> result.status() == DepthFirstSearch.Status.OVER_BUDGET)
+        .forEach(result -> undecidedPages.addAll(result.pageIndexes()));
+    return cycles.isEmpty() && !undecidedPages.isEmpty()
+        ? selectLongCycles(searchGroups(type, List.of(undecidedPages), Long.MAX_VALUE))
+        : cycles;
+  }
+
+  /** Returns the pages with a cycle that needs the graph for {@code type}, and no narrower one. */
+  private List<Integer> listSpecificPages(AnomalyType type) {
+    return listPages(result -> result.isCyclic(type) && !result.hasNarrowerCycle(type));
+  }
+
+  private List<Integer> listPages(Predicate<PageResult> filter) {
+    return IntStream.range(0, results.size())
+        .filter(page -> filter.test(results.get(page)))
+        .boxed()
+        .toList();
+  }
+
+  private List<CycleCandidate> findShortCycles(
+      AnomalyType type, List<Integer> pageIndexes, int count) {
+    int countPerPage = Math.ceilDiv(count, Math.max(1, pageIndexes.size()));
+    return selectEvenly(
+        pool
+            .mapInputs(
+                pageIndexes,
+                (worker, page) ->
+                    createFinder(worker).findShortCycles(type, page, visitsPerPage).stream()
+                        .limit(countPerPage)
+                        .toList())
+            .stream()
+            .flatMap(List::stream)
+            .toList(),
+        count);
+  }
+
+  private List<CycleCandidate> findSingleCycles(AnomalyType type, AnomalyType searchedType) {
+    List<Integer> pageIndexes =
+        listPages(result -> result.isCyclic(searchedType) || result.isUndecided(searchedType));
+    return selectEvenly(
+        pool
+            .mapInputs(
+                pageIndexes,
+                (worker, page) -> createFinder(worker).findSingleCycleExhaustively(type, page))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList(),
+        MAX_LONG_EXAMPLES);
+  }
+
+  private ExampleFinder createFinder(int workerIndex) {
+    return new ExampleFinder(graph, timeline, searches.get(workerIndex));
+  }
+
+  private List<GroupResult> searchGroups(AnomalyType type, List<IntList> groups, long visitBudget) {
+    return pool.mapInputs(
+        groups, (worker, group) -> searchGroup(searches.get(worker), type, group, visitBudget));
+  }
+
+  private GroupResult searchGroup(
+      DepthFirstSearch search, AnomalyType type, IntList pageIndexes, long visitBudget) {
+    List<CycleCandidate> cycles = new ArrayList<>();
+    DepthFirstSearch.CycleListener listener =
+        node -> {
+          cycles.add(CycleCandidate.fromVertices(type, search.extractCycle(node), graph));
+          return false;
+        };
+    return new GroupResult(
+        pageIndexes, search.searchPages(type, pageIndexes, visitBudget, listener), cycles);
+  }
+
+  private static List<CycleCandidate> selectLongCycles(List<GroupResult> groupResults) {
+    return selectEvenly(
+        groupResults.stream().flatMap(result -> result.cycles().stream()).toList(),
+        MAX_LONG_EXAMPLES);
+  }
+
+  private static <T> List<T> selectEvenly(List<T> items, int count) {
+    return items.size() <= count
+        ? items
+        : IntStream.range(0, count)
+            .mapToObj(index -> items.get((int) ((long) index * items.size() / count)))
+            .toList();
+  }
+}

@@ -1,0 +1,202 @@
+package io.isoproof.checker.search;
+
+import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
+import static io.isoproof.checker.search.CycleAutomaton.getState;
+import static io.isoproof.checker.search.CycleAutomaton.getVertex;
+import static io.isoproof.checker.search.CycleAutomaton.packNode;
+
+import io.isoproof.checker.graph.Adjacency;
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+
+/**
+ * Finds the cycles that some pages own, depth-first over predecessors.
+ *
+ * <p>A cycle belongs to its lowest-ranked ok transaction. Roots are taken in rank order, and the
+ * search from a root ignores all ok transactions below it, so it stays within the root's
+ * concurrency window. Indeterminate transactions are never ignored, because they may commit long
+ * after their rank. A second pass covers the cycles that consist of them alone.
+ *
+ * <p>One thread owns an instance.
+ */
+final class DepthFirstSearch {
+  enum Status {
+    ACYCLIC,
+    CYCLIC,
+    OVER_BUDGET
+  }
+
+  /** Receives a node on a cycle, and returns whether the search should go on. */
+  interface CycleListener {
+    boolean acceptCycle(long node);
+  }
+
+  // A stack entry is a node with one of these actions.
+  private static final int VISIT = 0;
+  private static final int VISIT_REALTIME_PREDECESSORS = 1;
+  private static final int FINISH = 2;
+  private static final int ACTION_BITS = 2;
+  private static final int ACTION_MASK = (1 << ACTION_BITS) - 1;
+
+  private final DependencyGraph graph;
+  private final RankSet indeterminateRanks;
+  private final Timeline timeline;
+  private final NodeMarks marks;
+  private final RealtimeCursor cursor;
+  private final RootSelector rootSelector;
+  private final LongArrayList stack = new LongArrayList();
+  private CycleAutomaton automaton = new CycleAutomaton(AnomalyType.G0);
+  private CycleListener listener = _ -> false;
+  private boolean indeterminateOnly;
+  private boolean usesRealtime;
+  private long root;
+  private long remainingVisits;
+  private Status status = Status.ACYCLIC;
+
+  DepthFirstSearch(DependencyGraph graph, Timeline timeline) {
+    this.graph = graph;
+    this.timeline = timeline;
+    indeterminateRanks = graph.getIndeterminateRanks();
+    marks = new NodeMarks(graph);
+    cursor = new RealtimeCursor(graph, timeline, marks);
+    rootSelector = new RootSelector(graph, timeline);
+  }
+
+  /** Searches ascending {@code pageIndexes}, visiting at most {@code visitBudget} nodes. */
+  Status searchPages(
+      AnomalyType type, IntList pageIndexes, long visitBudget, CycleListener newListener) {
+    automaton = new CycleAutomaton(type);
+    listener = newListener;
+    remainingVisits = visitBudget;
+    status = Status.ACYCLIC;
+    stack.clear();
+    marks.clear();
+    cursor.resetToPage(pageIndexes.getInt(0));
+    indeterminateOnly = false;
+    usesRealtime = automaton.usesRealtime();
+    LongList indeterminateRoots = new LongArrayList();
+    LongPredicate okPass =
+        vertex ->
+            indeterminateRanks.contains(vertex)
+                ? indeterminateRoots.add(vertex)
+                : searchFrom(vertex);
+    if (pageIndexes
+        .intStream()
+        .allMatch(page -> rootSelector.visitRoots(page, automaton, okPass))) {
+      indeterminateOnly = true;
+      usesRealtime = false;
+      boolean _ = indeterminateRoots.longStream().allMatch(this::searchFrom);
+    }
+    return status;
+  }
+
+  /** Returns the pages with nodes that the last search visited. */
+  IntList getTouchedPages() {
+    return marks.getTouchedPages();
+  }
+
+  /** Returns the current root, during a call of the listener. */
+  long getRoot() {
+    return root;
+  }
+
+  /** Returns the vertices of the cycle through {@code node} in edge order, during that call. */
+  LongList extractCycle(long node) {
+    LongList vertices = new LongArrayList();
+    for (int index = stack.size() - 1; ; index--) {
+      long entry = stack.getLong(index);
+      if ((entry & ACTION_MASK) == FINISH) {
+        vertices.add(getVertex(entry >>> ACTION_BITS));
+        if (entry >>> ACTION_BITS == node) {
+          return vertices;
+        }
+      }
+    }
+  }
+
+  /** Returns whether the search should go on. So do the methods that it calls. */
+  private boolean searchFrom(long vertex) {
+    root = vertex;
+    boolean proceed = visitNode(packNode(vertex, UNRESTRICTED));
+    while (proceed && !stack.isEmpty()) {
+      long entry = stack.popLong();
+      long node = entry >>> ACTION_BITS;
+      switch ((int) entry & ACTION_MASK) {
+        case VISIT -> proceed = visitNode(node);
+        case FINISH -> marks.setMark(node, NodeMarks.FINISHED);
+        default -> proceed = visitRealtimePredecessor(node);
+      }
+    }
+    return proceed;
+  }
+
+  private boolean visitNode(long node) {
+    int mark = marks.getMark(node);
+    if (mark != NodeMarks.UNVISITED) {
+      return mark == NodeMarks.FINISHED || reportCycle(node);
+    }
+    if (--remainingVisits < 0) {
+      status = status == Status.CYCLIC ? Status.CYCLIC : Status.OVER_BUDGET;
+      return false;
+    }
+    marks.setMark(node, NodeMarks.ON_PATH);
+    stack.add(node << ACTION_BITS | FINISH);
+    pushPredecessors(getVertex(node), getState(node));
+    if (usesRealtime) {
+      stack.add(node << ACTION_BITS | VISIT_REALTIME_PREDECESSORS);
+    }
+    return true;
+  }
+
+  private boolean visitRealtimePredecessor(long node) {
+    long predecessor = cursor.findPredecessor(timeline.getStart(getVertex(node)), root);
+    if (predecessor == RealtimeCursor.NONE) {
+      return true;
+    }
+    if (marks.getMark(predecessor) == NodeMarks.UNVISITED) {
+      stack.add(node << ACTION_BITS | VISIT_REALTIME_PREDECESSORS);
+    }
+    return visitNode(predecessor);
+  }
+
+  private boolean reportCycle(long node) {
+    status = Status.CYCLIC;
+    return listener.acceptCycle(node);
+  }
+
+  private void pushPredecessors(long vertex, int state) {
+    Adjacency adjacency = graph.getPage(graph.getPageIndex(vertex)).getAdjacency();
+    int row = graph.getRow(vertex);
+    int firstPushed = stack.size();
+    int end = adjacency.getFirstEdge(row + 1);
+    for (int index = adjacency.getFirstEdge(row); index < end; index++) {
+      long edge = adjacency.edges().get(index);
+      long source = Adjacency.getSource(edge, vertex);
+      if (isInSubgraph(source)) {
+        int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
+        if (nextState != CycleAutomaton.REJECTED) {
+          stack.add(packNode(source, nextState) << ACTION_BITS | VISIT);
+        }
+      }
+    }
+    // Lowest rank first makes the search deterministic, and heads toward the root in long steps.
+    if (stack.size() - firstPushed > 1) {
+      Arrays.sort(stack.elements(), firstPushed, stack.size());
+      LongArrays.reverse(stack.elements(), firstPushed, stack.size());
+    }
+  }
+
+  private boolean isInSubgraph(long vertex) {
+    return vertex >= root
+        ? !indeterminateOnly || indeterminateRanks.contains(vertex)
+        : !indeterminateOnly && indeterminateRanks.contains(vertex);
+  }
+}

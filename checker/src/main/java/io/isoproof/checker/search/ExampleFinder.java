@@ -1,0 +1,94 @@
+package io.isoproof.checker.search;
+
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.CycleClass;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds short cycles in a page that is known to own some. Every cycle contains a node at which the
+ * depth-first search reports one, so those nodes start the breadth-first searches. One thread owns
+ * an instance.
+ */
+final class ExampleFinder {
+  private static final int VISITS_PER_START = 2048;
+  private static final int VISITS_PER_PAGE = 16 * VISITS_PER_START;
+  private static final int REALTIME_WINDOW_RANKS = 1024;
+
+  /** What preparing the real-time edges for one start costs, in visits. */
+  private static final int REALTIME_SETUP_VISITS = 512;
+
+  private final DependencyGraph graph;
+  private final Timeline timeline;
+  private final DepthFirstSearch depthFirst;
+  private final BreadthFirstSearch breadthFirst = new BreadthFirstSearch();
+  private long remainingVisits;
+
+  ExampleFinder(DependencyGraph graph, Timeline timeline, DepthFirstSearch depthFirst) {
+    this.graph = graph;
+    this.timeline = timeline;
+    this.depthFirst = depthFirst;
+  }
+
+  /** Returns the cycles of {@code type} that a bounded effort finds, shortest first. */
+  List<CycleCandidate> findShortCycles(AnomalyType type, int pageIndex, long depthFirstBudget) {
+    Map<LongSet, CycleCandidate> cycles = new LinkedHashMap<>();
+    remainingVisits = VISITS_PER_PAGE;
+    depthFirst.searchPages(
+        CycleTypes.getSearchedType(type),
+        IntList.of(pageIndex),
+        depthFirstBudget,
+        node -> {
+          findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
+              .ifPresent(cycle -> cycles.putIfAbsent(new LongOpenHashSet(cycle.ranks()), cycle));
+          return remainingVisits > 0;
+        });
+    return cycles.values().stream()
+        .sorted(Comparator.comparingInt(cycle -> cycle.ranks().size()))
+        .toList();
+  }
+
+  /**
+   * Returns a cycle with at most one rw edge if the page owns one. This can take quadratic time.
+   */
+  Optional<CycleCandidate> findSingleCycleExhaustively(AnomalyType type, int pageIndex) {
+    List<CycleCandidate> cycles = new ArrayList<>();
+    depthFirst.searchPages(
+        CycleTypes.getSearchedType(type),
+        IntList.of(pageIndex),
+        Long.MAX_VALUE,
+        node -> {
+          findCycleThrough(type, node, Long.MAX_VALUE / 2, Integer.MAX_VALUE)
+              .ifPresent(cycles::add);
+          return cycles.isEmpty();
+        });
+    return cycles.stream().findFirst();
+  }
+
+  private Optional<CycleCandidate> findCycleThrough(
+      AnomalyType type, long node, long realtimeWindow, int visitBudget) {
+    CycleAutomaton automaton = new CycleAutomaton(type);
+    long root = depthFirst.getRoot();
+    RankedSubgraph subgraph =
+        RankedSubgraph.create(
+            graph, timeline, root, automaton.usesRealtime() ? root + realtimeWindow : -1);
+    long startNode =
+        type.getCycleClass() == CycleClass.G_SINGLE ? node | CycleAutomaton.UNRESTRICTED : node;
+    LongList vertices = breadthFirst.findCycle(subgraph, automaton, startNode, visitBudget);
+    remainingVisits -=
+        breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
+    return vertices.isEmpty()
+        ? Optional.empty()
+        : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
+  }
+}

@@ -1,0 +1,92 @@
+package io.isoproof.checker.search;
+
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The types of cycle that one page owns, and what that result depends on. It is immutable once the
+ * constructing worker has returned.
+ */
+final class PageResult {
+  private final Set<AnomalyType> cyclicTypes = EnumSet.noneOf(AnomalyType.class);
+  private final Set<AnomalyType> undecidedTypes = EnumSet.noneOf(AnomalyType.class);
+  private final int fullTimePageCount;
+  private final long versionSum;
+  private int minPage;
+  private int maxPage;
+
+  /** Searches a page for {@code types}, widest first, so that an acyclic graph settles others. */
+  PageResult(
+      DepthFirstSearch search,
+      DependencyGraph graph,
+      Timeline timeline,
+      List<AnomalyType> types,
+      int pageIndex,
+      long visitBudget) {
+    minPage = pageIndex;
+    maxPage = pageIndex;
+    List<AnomalyType> acyclicTypes = new ArrayList<>();
+    for (AnomalyType type : types.reversed()) {
+      if (acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
+        continue;
+      }
+      switch (search.searchPages(type, IntList.of(pageIndex), visitBudget, _ -> false)) {
+        case ACYCLIC -> acyclicTypes.add(type);
+        case CYCLIC -> cyclicTypes.add(type);
+        case OVER_BUDGET -> undecidedTypes.add(type);
+      }
+      search.getTouchedPages().forEach(this::includePage);
+    }
+    fullTimePageCount = timeline.getFullPageCount();
+    versionSum = sumVersions(graph);
+  }
+
+  boolean isCyclic(AnomalyType type) {
+    return cyclicTypes.contains(type);
+  }
+
+  /** Returns whether the search for {@code type} ran out of budget. */
+  boolean isUndecided(AnomalyType type) {
+    return undecidedTypes.contains(type);
+  }
+
+  /** Returns whether the page owns a cycle of a type that {@code type} strictly includes. */
+  boolean hasNarrowerCycle(AnomalyType type) {
+    for (AnomalyType other : cyclicTypes) {
+      if (other != type && CycleTypes.includes(type, other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a visited vertex may have gained or lost a predecessor since the search. */
+  boolean isStale(DependencyGraph graph, Timeline timeline) {
+    long minNewEnd = timeline.getMinEndFrom(fullTimePageCount);
+    for (int page = minPage; page <= maxPage; page++) {
+      if (minNewEnd < timeline.getPage(page).maxStart()) {
+        return true;
+      }
+    }
+    return sumVersions(graph) != versionSum || (timeline.isUsed() && maxPage >= fullTimePageCount);
+  }
+
+  private void includePage(int pageIndex) {
+    minPage = Math.min(minPage, pageIndex);
+    maxPage = Math.max(maxPage, pageIndex);
+  }
+
+  private long sumVersions(DependencyGraph graph) {
+    long sum = 0;
+    for (int page = minPage; page <= maxPage; page++) {
+      sum += graph.getPage(page).getVersion();
+    }
+    return sum;
+  }
+}

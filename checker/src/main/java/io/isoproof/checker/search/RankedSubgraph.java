@@ -1,0 +1,75 @@
+package io.isoproof.checker.search;
+
+import io.isoproof.checker.graph.Adjacency;
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.TimePage;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.history.Timing;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * The transactions from {@code minRank} on, and the indeterminate ones, for a breadth-first search.
+ *
+ * @param realtimeSources the ranks, by ascending end, whose real-time edges are included
+ * @param realtimeEnds their ends
+ */
+record RankedSubgraph(
+    DependencyGraph graph,
+    Timeline timeline,
+    long minRank,
+    LongList realtimeSources,
+    LongList realtimeEnds)
+    implements BreadthFirstSearch.PredecessorSource {
+
+  /** Returns the subgraph with the real-time edges from the ranks {@code [minRank, maxRank]}. */
+  static RankedSubgraph create(
+      DependencyGraph graph, Timeline timeline, long minRank, long maxRank) {
+    LongArrayList ranks = new LongArrayList();
+    LongArrayList ends = new LongArrayList();
+    for (int pageIndex = graph.getPageIndex(minRank);
+        minRank <= maxRank && pageIndex < graph.getPageCount();
+        pageIndex++) {
+      long baseRank = graph.getPage(pageIndex).getBaseVertex();
+      if (baseRank > maxRank) {
+        break;
+      }
+      TimePage page = timeline.getPage(pageIndex);
+      for (int index = 0; index < page.sortedRows().size(); index++) {
+        long rank = baseRank + page.sortedRows().get(index);
+        if (rank >= minRank && rank <= maxRank) {
+          ranks.add(rank);
+          ends.add(timeline.getEnd(rank));
+        }
+      }
+    }
+    LongArrays.quickSort(ends.elements(), ranks.elements(), 0, ranks.size());
+    return new RankedSubgraph(graph, timeline, minRank, ranks, ends);
+  }
+
+  @Override
+  public void listPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
+    long vertex = CycleAutomaton.getVertex(node);
+    int state = CycleAutomaton.getState(node);
+    Adjacency adjacency = graph.getPage(graph.getPageIndex(vertex)).getAdjacency();
+    int end = adjacency.getFirstEdge(graph.getRow(vertex) + 1);
+    for (int index = adjacency.getFirstEdge(graph.getRow(vertex)); index < end; index++) {
+      long edge = adjacency.edges().get(index);
+      long source = Adjacency.getSource(edge, vertex);
+      int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
+      if (nextState != CycleAutomaton.REJECTED
+          && (source >= minRank || graph.getIndeterminateRanks().contains(source))) {
+        predecessors.add(CycleAutomaton.packNode(source, nextState));
+      }
+    }
+    long start = automaton.usesRealtime() ? timeline.getStart(vertex) : Timing.NO_START;
+    for (int index = 0;
+        index < realtimeEnds.size() && realtimeEnds.getLong(index) < start;
+        index++) {
+      predecessors.add(
+          CycleAutomaton.packNode(
+              realtimeSources.getLong(index), automaton.getStateAfterRealtime(state)));
+    }
+  }
+}

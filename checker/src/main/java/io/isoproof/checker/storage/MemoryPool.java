@@ -1,0 +1,101 @@
+package io.isoproof.checker.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out off-heap extents: from native memory up to a limit, and from mapped scratch files after
+ * that. Addresses stay valid until {@link #close}. Any thread may use an instance.
+ */
+public final class MemoryPool implements AutoCloseable {
+  private static final long MIN_REUSED_BYTES = 2048;
+
+  private final long residentLimitBytes;
+  private final Path scratchDirectory;
+  private final Arena arena = Arena.ofShared();
+  private final AtomicLong requestedBytes = new AtomicLong();
+  private final Queue<ScratchFile> files = new ConcurrentLinkedQueue<>();
+
+  /** Files with free space that no thread is extending. Writes to one file would serialize. */
+  private final Deque<ScratchFile> idleFiles = new ConcurrentLinkedDeque<>();
+
+  private final NavigableSet<Extent> freeExtents =
+      new TreeSet<>(Comparator.comparingLong(Extent::byteCount).thenComparingLong(Extent::address));
+
+  public MemoryPool(long residentLimitBytes, Path scratchDirectory) {
+    this.residentLimitBytes = residentLimitBytes;
+    this.scratchDirectory = scratchDirectory;
+  }
+
+  /** Returns a released extent of at least {@code minBytes}, or a new one of {@code newBytes}. */
+  Extent allocateExtent(long minBytes, long newBytes) {
+    Extent reused = pollFreeExtent(minBytes);
+    if (reused != null) {
+      return reused;
+    }
+    long address =
+        requestedBytes.addAndGet(newBytes) <= residentLimitBytes
+            ? arena.allocate(newBytes, Long.BYTES).address()
+            : allocateInFile(newBytes);
+    return new Extent(address, newBytes);
+  }
+
+  /** Makes a range available for reuse. */
+  public void releaseRange(long address, long byteCount) {
+    if (byteCount >= MIN_REUSED_BYTES) {
+      synchronized (this) {
+        freeExtents.add(new Extent(address, byteCount));
+      }
+    }
+  }
+
+  /** Removes the scratch files' pages from the resident set. Their contents stay accessible. */
+  public void unloadScratchPages() {
+    files.forEach(ScratchFile::unloadPages);
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+    files.forEach(ScratchFile::close);
+  }
+
+  private synchronized @Nullable Extent pollFreeExtent(long minBytes) {
+    return freeExtents.tailSet(new Extent(0, minBytes), true).pollFirst();
+  }
+
+  private long allocateInFile(long byteCount) {
+    try {
+      ScratchFile file = idleFiles.pollFirst();
+      if (file == null || file.getFreeBytes() < byteCount) {
+        if (file != null) {
+          file.close();
+        }
+        file = new ScratchFile(scratchDirectory, byteCount, arena);
+        files.add(file);
+      }
+      long address = file.allocateBytes(byteCount);
+      idleFiles.addFirst(file);
+      return address;
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot write a scratch file in "
+              + scratchDirectory
+              + ": "
+              + e.getMessage()
+              + "; free disk space there or raise the memory limit",
+          e);
+    }
+  }
+}
