@@ -37,8 +37,22 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // The JVM's own exit code for an uncaught error is 1, which would read as an invalid history.
+    int exitCode = ExitCode.INTERNAL_ERROR;
+    try {
+      exitCode = createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+    } catch (RuntimeException | Error e) {
+      e.printStackTrace(System.err);
+    } finally {
+      System.exit(exitCode);
+    }
+  }
+
+  /** Loads only the subcommand called {@code commandName}, if there is one, to start faster. */
+  private static CommandLine createCommandLine(String commandName) {
     CommandLine commandLine = new CommandLine(new Main());
-    for (String name : COMMAND_NAMES) {
+    List<String> matches = COMMAND_NAMES.stream().filter(commandName::equalsIgnoreCase).toList();
+    for (String name : matches.isEmpty() ? COMMAND_NAMES : matches) {
       Class<?> command =
           Class.forName(Main.class.getModule(), "io.isoproof.cli." + name + "Command");
       if (command != null) {
@@ -48,7 +62,7 @@ public final class Main {
     commandLine.setCaseInsensitiveEnumValuesAllowed(true);
     commandLine.setExecutionExceptionHandler(
         (exception, command, _) -> reportException(exception, command));
-    System.exit(commandLine.execute(arguments));
+    return commandLine;
   }
 
   private static int reportException(Exception exception, CommandLine command) {
