@@ -74,6 +74,16 @@ final class BlockPlanner {
     return planned;
   }
 
+  /** Returns whether batches were planned early that the seal then left out. */
+  boolean hasPassedSeal() {
+    return frontier.int2LongEntrySet().stream()
+        .anyMatch(entry -> entry.getLongValue() > getLimit(entry.getIntKey()));
+  }
+
+  private long getLimit(int stream) {
+    return seal == null ? Long.MAX_VALUE : seal.batchCounts().getOrDefault(stream, 0L);
+  }
+
   private List<Segment> planSegments(List<Deque<Segment>> queues) {
     List<Segment> planned = new ArrayList<>();
     Segment segment;
@@ -183,9 +193,9 @@ final class BlockPlanner {
       return pending;
     }
     for (StreamRange range : segment.getSummary().ranges()) {
-      long limit = seal == null ? range.to() : seal.batchCounts().getOrDefault(range.stream(), 0L);
+
       long from = Math.max(range.from(), frontier.get(range.stream()));
-      long to = Math.min(range.to(), limit);
+      long to = Math.min(range.to(), getLimit(range.stream()));
       if (from < to) {
         pending.add(new StreamRange(range.stream(), from, to));
       }

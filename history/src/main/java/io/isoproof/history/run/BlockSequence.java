@@ -12,6 +12,8 @@ import io.isoproof.history.batch.Request;
 import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentRows;
+import io.isoproof.history.segment.SegmentSummary;
+import io.isoproof.history.segment.StreamRange;
 import io.isoproof.history.segment.WallTimes;
 import io.isoproof.history.time.StampMapper;
 import io.isoproof.history.time.Timeline;
@@ -19,8 +21,10 @@ import io.isoproof.history.time.TimelineBuilder;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -45,6 +49,9 @@ final class BlockSequence {
   private final List<Publication> publications = new CopyOnWriteArrayList<>();
   private final TimelineBuilder timelineBuilder = new TimelineBuilder(this::readSamplesAround);
   private final ConcurrentLinkedQueue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
+
+  /** For each stream with a row that got no latest end, the block at which the search stopped. */
+  private final Map<Integer, Integer> firstUnsearchedBlocks = new ConcurrentHashMap<>();
 
   /**
    * What was known when a block was published.
@@ -78,6 +85,27 @@ final class BlockSequence {
     publishBlocks(blocks.size(), sharedClock ? null : timelineBuilder.buildTimeline(true));
   }
 
+  /**
+   * Returns whether publishing all blocks at once would give the rows read so far the same times.
+   */
+  boolean hasFinalTimes() {
+    Timeline published = publications.isEmpty() ? null : publications.getLast().timeline();
+    if (published == null) {
+      return true;
+    }
+    TimelineBuilder builder = new TimelineBuilder(this::readSamplesAround);
+    for (int index = 0; index < blocks.size(); index++) {
+      SegmentSummary summary = blocks.get(index).getSummary();
+      builder.addSegment(index, summary);
+      for (StreamRange range : summary.ranges()) {
+        if (index >= firstUnsearchedBlocks.getOrDefault(range.stream(), Integer.MAX_VALUE)) {
+          return false;
+        }
+      }
+    }
+    return builder.buildTimeline(true).hasSameSpans(published);
+  }
+
   /** Returns all planned blocks, published or not. */
   List<StoredBlock> getPlannedBlocks() {
     return List.copyOf(blocks);
@@ -104,7 +132,12 @@ final class BlockSequence {
               return decoder.getRowStreams();
             });
     if (publications.get(blockIndex).timeline() != null) {
-      openWindow(blockIndex).convertStamps(target, rowStreams);
+      SampleWindow window = openWindow(blockIndex);
+      window.convertStamps(target, rowStreams);
+      int knownBlockCount = publications.get(blockIndex).knownBlockCount();
+      window
+          .getExhaustedStreams()
+          .forEach(stream -> firstUnsearchedBlocks.merge(stream, knownBlockCount, Math::min));
     }
     idleDecoders.add(decoder);
     appendLostRows(target, block.getSummary().rowCount());

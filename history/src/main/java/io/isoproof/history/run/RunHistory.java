@@ -115,6 +115,16 @@ public final class RunHistory implements HistorySource {
     }
   }
 
+  /**
+   * Returns whether a followed history, once complete and read in full, gave the same transactions
+   * and times as {@link #open} would. If not, what it gave is still true, but evidence arrived
+   * after its block was published, as when a worker is paused for seconds. Check the run again
+   * then.
+   */
+  public boolean matchesColdReading() {
+    return !planner.hasPassedSeal() && blocks.hasFinalTimes();
+  }
+
   @Override
   public boolean isComplete() {
     return complete;

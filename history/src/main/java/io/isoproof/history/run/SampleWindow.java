@@ -10,8 +10,10 @@ import io.isoproof.history.time.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +32,8 @@ final class SampleWindow {
   private final Timeline timeline;
   private final int blockIndex;
   private final Map<Integer, ClockSamples> decodedSections = new HashMap<>();
+
+  private final Set<Integer> exhaustedStreams = new HashSet<>();
 
   /** Creates a window around {@code blockIndex} that uses the first {@code blockCount} blocks. */
   SampleWindow(List<StoredBlock> blocks, int blockCount, Timeline timeline, int blockIndex) {
@@ -63,6 +67,11 @@ final class SampleWindow {
     }
   }
 
+  /** Returns the streams that had a row which no sample in the window follows. */
+  Set<Integer> getExhaustedStreams() {
+    return exhaustedStreams;
+  }
+
   /** Returns a mapper for a stream's starts from {@code minStart} and ends to {@code maxEnd}. */
   StampMapper createMapper(int stream, long minStart, long maxEnd) {
     List<ClockSample> samples = new ArrayList<>();
@@ -94,6 +103,9 @@ final class SampleWindow {
         found = samples.stream().anyMatch(isPastRows);
         skippedCount += Math.max(sampleCount, MIN_BLOCK_COST);
       }
+    }
+    if (!found && step > 0) {
+      exhaustedStreams.add(stream);
     }
     return samplesByBlock;
   }

@@ -45,6 +45,11 @@ public final class Timeline {
     return spans.size();
   }
 
+  /** Returns whether the two timelines give every sample the same time. */
+  public boolean hasSameSpans(Timeline other) {
+    return spans.equals(other.spans);
+  }
+
   /** Returns the time of the reading of {@code sample}, or {@link #NO_TIME}. */
   public long getTime(ClockSample sample) {
     return getTime(ClockId.of(sample), sample.reading());

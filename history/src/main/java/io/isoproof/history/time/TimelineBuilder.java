@@ -33,7 +33,7 @@ public final class TimelineBuilder {
   private static final long UNSETTLED_MICROS = 2_000_000;
 
   /** The samples that follow a segment's rows are settled once a clock is this far past it. */
-  private static final long SEGMENT_SETTLE_MICROS = UNSETTLED_MICROS + 500_000;
+  private static final long SEGMENT_SETTLE_MICROS = UNSETTLED_MICROS + OUTLIVE_MICROS + 500_000;
 
   private static final Comparator<Handover> EXIT_ORDER =
       Comparator.comparingLong((Handover exit) -> exit.from().reading())
