@@ -1,5 +1,6 @@
 package io.isoproof.recorder;
 
+import io.isoproof.recorder.network.NetworkControlClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,8 @@ public interface ControlClient extends AutoCloseable {
   record Takeover(int epoch, List<String> records, boolean workerStreamsClosed) {}
 
   /** Opens a client without waiting for connections. */
-  @SuppressWarnings("DoNotCallSuggester")
   static ControlClient open(RecorderGroup group) {
-    throw new UnsupportedOperationException("not implemented");
+    return new NetworkControlClient(group);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.isoproof.recorder;
 
+import io.isoproof.recorder.network.NetworkStreamWriter;
 import java.time.Duration;
 
 /**
@@ -31,9 +32,8 @@ public interface StreamWriter extends AutoCloseable {
    *
    * @param streamId at least 0 for a worker process, and never used before in this run
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static StreamWriter open(RecorderGroup group, int streamId, StampClock clock, Listener listener) {
-    throw new UnsupportedOperationException("not implemented");
+    return new NetworkStreamWriter(group, streamId, clock, listener);
   }
 
   /**

@@ -1,0 +1,95 @@
+package io.isoproof.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.network.RecorderServer;
+import io.isoproof.recorder.storage.DamagedFileException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one recorder until the process is terminated. */
+@Command(
+    name = "recorder",
+    description = "Runs one recorder of a run. Agents start recorders with this command.",
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  isoproof recorder --run-id night-42 --index 0 --directory recorders/r0 \\",
+      "    --addresses 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403"
+    })
+public final class RecorderCommand implements Callable<Integer> {
+  private static final Duration RESTART_DELAY = Duration.ofMillis(200);
+
+  @Option(names = "--run-id", required = true, description = "The ID of the run.")
+  private String runId = "";
+
+  @Option(
+      names = "--addresses",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "All recorders of the run, in the same order everywhere.")
+  private List<String> addresses = List.of();
+
+  @Option(
+      names = "--index",
+      required = true,
+      description = "This recorder's index in --addresses, from 0.")
+  private int index;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      description = "The data directory, created if missing.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIRECTORY",
+      description = "Mutual TLS credentials; required unless all addresses are loopback.")
+  private @Nullable String credentialsDirectory;
+
+  @Option(names = "--max-bytes", description = "Limit on the size of the data directory.")
+  private long maxBytes = RecorderConfiguration.UNLIMITED_BYTES;
+
+  @Option(
+      names = "--clock-fault",
+      paramLabel = "JSON",
+      description = "Distorts this recorder's clock, for example {\"driftPpm\":500}.")
+  private String clockFault = "{}";
+
+  /** Starts a new incarnation after each storage failure; it repairs the directory from peers. */
+  @Override
+  public Integer call() throws InterruptedException {
+    while (true) {
+      try (RecorderServer server = startServer()) {
+        Throwable failure = server.awaitFailure();
+        if (!(failure instanceof DamagedFileException || failure instanceof UncheckedIOException)) {
+          throw new IllegalStateException("recorder " + index + " failed", failure);
+        }
+        System.err.println("Restarting recorder " + index + ": " + failure.getMessage());
+      }
+      Thread.sleep(RESTART_DELAY);
+    }
+  }
+
+  private RecorderServer startServer() {
+    try {
+      RecorderGroup group = new RecorderGroup(runId, addresses, credentialsDirectory);
+      ClockFault fault = new ObjectMapper().readValue(clockFault, ClockFault.class);
+      return RecorderServer.start(
+          new RecorderConfiguration(group, index, directory, maxBytes, fault));
+    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+      throw new BadInputException(
+          "cannot start the recorder in " + directory + ": " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.isoproof.recorder.network;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.codec.ByteReader;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.StampClock;
+import io.isoproof.recorder.control.ControlSession;
+import io.isoproof.recorder.protocol.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A {@link ControlSession} on an event loop of its own, with a timeout on each operation. */
+public final class NetworkControlClient implements ControlClient {
+  private final ProtocolLoop loop;
+  private final ControlSession session;
+  private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
+
+  public NetworkControlClient(RecorderGroup group) {
+    loop = new ProtocolLoop(group);
+    session =
+        new ControlSession(
+            loop.getLinks(), Environment.createSystem(new StampClock(ClockFault.NONE)));
+    var _ = loop.getFailure().thenRun(this::failPendingResults);
+    loop.start(session);
+  }
+
+  @Override
+  public CompletableFuture<Takeover> acquireEpoch(Duration timeout) {
+    return startOperation(
+        "acquiring an epoch",
+        timeout,
+        () -> session.acquireEpoch().thenApply(NetworkControlClient::decodeRecords));
+  }
+
+  @Override
+  public CompletableFuture<Void> appendRecord(String json, Duration timeout) {
+    byte[] payload = BatchEncoder.encodeControlRecord(json);
+    ByteReader.checkBound("control record length", payload.length, Batch.MAX_PAYLOAD_BYTES);
+    return startOperation("appending a control record", timeout, () -> session.append(payload));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> sealRun(Duration timeout) {
+    return startOperation(
+        "sealing the run",
+        timeout,
+        () -> session.sealRun().thenApply(seal -> seal.lengths().toMap()));
+  }
+
+  @Override
+  public CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout) {
+    return startOperation(
+        () -> {
+          List<CompletableFuture<RecorderStatus>> statuses =
+              IntStream.range(0, loop.getLinks().size())
+                  .mapToObj(index -> requestStatus(index, timeout))
+                  .toList();
+          return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
+              .thenApply(_ -> statuses.stream().map(CompletableFuture::join).toList());
+        });
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private CompletableFuture<RecorderStatus> requestStatus(int index, Duration timeout) {
+    return loop.getLinks()
+        .get(index)
+        .getConnection()
+        .thenCompose(connection -> connection.sendRequest(new GetStatus(), timeout))
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(_ -> RecorderStatus.createUnreachable(index));
+  }
+
+  private static Takeover decodeRecords(ControlSession.Acquisition acquisition) {
+    List<String> records =
+        acquisition.batches().stream()
+            .flatMap(batch -> batch.readControlRecords().stream())
+            .toList();
+    return new Takeover(acquisition.epoch(), records, acquisition.workerStreamsClosed());
+  }
+
+  private <T> CompletableFuture<T> startOperation(
+      String description, Duration timeout, Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = startOperation(operation);
+    String message =
+        "%s: no majority of the %d recorders answered within %d ms"
+            .formatted(description, loop.getLinks().size(), timeout.toMillis());
+    Runnable expire =
+        () -> result.completeExceptionally(new RecordingException(Reason.NO_MAJORITY, message));
+    loop.execute(() -> loop.schedule(timeout, expire));
+    return result;
+  }
+
+  private <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    CompletableFuture<T> result = started.thenCompose(_ -> operation.get());
+    pendingResults.removeIf(CompletableFuture::isDone);
+    pendingResults.add(result);
+    loop.execute(() -> started.complete(true));
+    failPendingResults();
+    return result;
+  }
+
+  private void failPendingResults() {
+    if (loop.getFailure().isDone()) {
+      pendingResults.forEach(result -> result.completeExceptionally(loop.getFailure().join()));
+    }
+  }
+}

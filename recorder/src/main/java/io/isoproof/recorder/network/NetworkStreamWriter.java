@@ -1,0 +1,120 @@
+package io.isoproof.recorder.network;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.codec.ByteReader;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.RoundTrip;
+import io.isoproof.recorder.StampClock;
+import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.recorder.writer.BufferLimits;
+import io.isoproof.recorder.writer.QuorumWriter;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link QuorumWriter} on an event loop of its own. The counters are guarded by {@code this}. */
+public final class NetworkStreamWriter implements StreamWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NetworkStreamWriter.class);
+
+  private final ProtocolLoop loop;
+  private final QuorumWriter writer;
+  private final Listener listener;
+  private final LatencyTracker latencies = new LatencyTracker();
+  private long appendedCount;
+  private long acknowledgedCount;
+
+  public NetworkStreamWriter(
+      RecorderGroup group, int streamId, StampClock clock, Listener listener) {
+    if (StreamIds.isControl(streamId)) {
+      throw new IllegalArgumentException("streamId must be at least 0, got " + streamId);
+    }
+    this.listener = listener;
+    loop = new ProtocolLoop(group);
+    InjectedDelays delays = new InjectedDelays(loop, clock.getFault());
+    writer =
+        new QuorumWriter(
+            streamId,
+            loop.getLinks().stream().map(delays::delaySending).toList(),
+            BufferLimits.DEFAULT,
+            Environment.createSystem(clock),
+            new WriterEvents());
+    var _ = loop.getFailure().thenAccept(this::reportFailure);
+    loop.start(delays.delayReceiving(writer));
+  }
+
+  @Override
+  public synchronized long append(byte[] batch, int invocationCount) {
+    ByteReader.checkBound("batch length", batch.length, Batch.MAX_PAYLOAD_BYTES);
+    latencies.recordAppend(System.nanoTime());
+    loop.execute(() -> writer.append(batch, invocationCount));
+    return appendedCount++;
+  }
+
+  @Override
+  public synchronized boolean awaitAcknowledged(Duration timeout) throws InterruptedException {
+    long expectedCount = appendedCount;
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (acknowledgedCount < expectedCount) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0 || loop.getFailure().isDone()) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
+  }
+
+  @Override
+  public synchronized WriterStatistics takeStatistics() {
+    return latencies.takeStatistics(System.nanoTime());
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private synchronized void recordAcknowledgement(long batchCount) {
+    latencies.recordAcknowledgement(batchCount - acknowledgedCount, System.nanoTime());
+    acknowledgedCount = batchCount;
+    notifyAll();
+  }
+
+  private void reportFailure(Throwable cause) {
+    synchronized (this) {
+      notifyAll();
+    }
+    if (!(cause instanceof RecordingException exception)) {
+      LOGGER.error("The stream writer failed", cause);
+      listener.onFailed(
+          new RecordingException(Reason.CLOSED, "the stream writer failed: " + cause));
+    } else if (exception.getReason() != Reason.CLOSED) {
+      listener.onFailed(exception);
+    }
+  }
+
+  /** Calls {@code listener} without holding the lock, so that it may take locks of its own. */
+  private final class WriterEvents implements Listener {
+    @Override
+    public void onAcknowledged(long batchCount, long invocationTotal) {
+      listener.onAcknowledged(batchCount, invocationTotal);
+      recordAcknowledgement(batchCount);
+    }
+
+    @Override
+    public void onRoundTrip(RoundTrip roundTrip) {
+      listener.onRoundTrip(roundTrip);
+    }
+
+    @Override
+    public void onFailed(RecordingException exception) {
+      loop.getFailure().complete(exception);
+    }
+  }
+}

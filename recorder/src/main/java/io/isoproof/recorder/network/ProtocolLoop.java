@@ -1,0 +1,184 @@
+package io.isoproof.recorder.network;
+
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.MessageCodec;
+import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.transport.Addresses;
+import io.isoproof.transport.Connection;
+import io.isoproof.transport.ConnectionHandler;
+import io.isoproof.transport.Protocol;
+import io.isoproof.transport.Request;
+import io.isoproof.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link StateMachine} on one event loop, with a link to each recorder. The machine is
+ * flushed once after all ready sockets have been read, which is what batches writes.
+ */
+final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
+  /** Detects a peer that lost power, whose connection would otherwise stay open for minutes. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Transport transport;
+  private final EventLoop eventLoop;
+  private final Protocol protocol;
+  private final List<RecorderLink> links;
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private @Nullable StateMachine machine;
+  private boolean flushScheduled;
+
+  ProtocolLoop(RecorderGroup group) {
+    String credentials = group.credentialsDirectory();
+    try {
+      transport = new Transport(1, credentials == null ? null : Path.of(credentials));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    eventLoop = transport.getEventLoops().next();
+    protocol = new Protocol("recorder/" + group.runId(), List.of(GetStatus.class), IDLE_TIMEOUT);
+    links =
+        group.addresses().stream()
+            .map(address -> new RecorderLink(address, eventLoop, this::connect))
+            .toList();
+  }
+
+  List<RecorderLink> getLinks() {
+    return links;
+  }
+
+  /** Completes with the first exception that the machine throws, after which it is not called. */
+  CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  void start(StateMachine startedMachine) {
+    execute(
+        () -> {
+          machine = startedMachine;
+          links.forEach(RecorderLink::connect);
+        });
+    scheduleRepeatedly(
+        StateMachine.TICK_INTERVAL,
+        () -> {
+          links.forEach(RecorderLink::reconnectIfLost);
+          startedMachine.onTick();
+        });
+  }
+
+  /** Accepts connections whose messages go to the machine, until this loop is closed. */
+  void listen(String address, Supplier<RecorderStatus> getStatus) throws IOException {
+    transport.listen(
+        Addresses.parse(address),
+        protocol,
+        new ConnectionHandler() {
+          @Override
+          public void onOpen(Connection connection) {
+            ProtocolLoop.this.onOpen(connection);
+          }
+
+          @Override
+          public void onFrame(Connection connection, ByteBuf payload) {
+            ProtocolLoop.this.onFrame(connection, payload);
+          }
+
+          @Override
+          public Object onRequest(Connection connection, Request<?> request) {
+            return CompletableFuture.supplyAsync(getStatus, eventLoop).join();
+          }
+        });
+  }
+
+  /** Runs {@code event} on the event loop, unless it is closed. Any thread may call this. */
+  void execute(Runnable event) {
+    try {
+      eventLoop.execute(() -> runEvent(event));
+    } catch (RejectedExecutionException e) {
+      failure.complete(e);
+    }
+  }
+
+  void schedule(Duration delay, Runnable event) {
+    var _ = eventLoop.schedule(() -> runEvent(event), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  void scheduleRepeatedly(Duration interval, Runnable event) {
+    long nanos = interval.toNanos();
+    var _ =
+        eventLoop.scheduleWithFixedDelay(() -> runEvent(event), nanos, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    connection.getChannel().config().setWriteBufferWaterMark(ConnectionEndpoint.BUFFER_LIMITS);
+  }
+
+  /** A malformed message throws before it reaches the machine, which closes its connection only. */
+  @Override
+  public void onFrame(Connection connection, ByteBuf payload) {
+    Message message = MessageCodec.decode(payload, links.size());
+    runEvent(() -> getMachine().onMessage(message, new ConnectionEndpoint(connection)));
+  }
+
+  /** Stops the machine with {@link Reason#CLOSED}, and closes all sockets. */
+  @Override
+  public void close() {
+    failure.complete(
+        new RecordingException(Reason.CLOSED, "the connections to the recorders are closed"));
+    if (eventLoop.inEventLoop()) {
+      Thread.startVirtualThread(transport::close);
+    } else {
+      transport.close();
+    }
+  }
+
+  private CompletableFuture<Connection> connect(InetSocketAddress address) {
+    return transport.connect(address, protocol, this);
+  }
+
+  private void runEvent(Runnable event) {
+    runUnlessFailed(event);
+    if (!flushScheduled && !failure.isDone()) {
+      flushScheduled = true;
+      eventLoop.execute(this::flushMachine);
+    }
+  }
+
+  private void flushMachine() {
+    flushScheduled = false;
+    if (machine != null) {
+      runUnlessFailed(machine::flush);
+    }
+  }
+
+  private void runUnlessFailed(Runnable action) {
+    if (failure.isDone()) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      failure.complete(e);
+    }
+  }
+
+  private StateMachine getMachine() {
+    return Objects.requireNonNull(machine);
+  }
+}

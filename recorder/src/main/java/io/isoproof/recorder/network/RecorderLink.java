@@ -1,0 +1,75 @@
+package io.isoproof.recorder.network;
+
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.transport.Addresses;
+import io.isoproof.transport.Connection;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection to one recorder that is reopened whenever it is lost. Owned by the event loop. */
+final class RecorderLink implements Endpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecorderLink.class);
+  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final String address;
+  private final EventLoop eventLoop;
+  private final Function<InetSocketAddress, CompletableFuture<Connection>> connector;
+  private @Nullable Connection connection;
+  private CompletableFuture<Connection> attempt = new CompletableFuture<>();
+  private long attemptNanos;
+  private boolean refusalLogged;
+
+  RecorderLink(
+      String address,
+      EventLoop eventLoop,
+      Function<InetSocketAddress, CompletableFuture<Connection>> connector) {
+    this.address = address;
+    this.eventLoop = eventLoop;
+    this.connector = connector;
+  }
+
+  @Override
+  public void send(Message message) {
+    if (connection != null) {
+      new ConnectionEndpoint(connection).send(message);
+    }
+  }
+
+  /** Returns the latest connection attempt. */
+  CompletableFuture<Connection> getConnection() {
+    return attempt;
+  }
+
+  void reconnectIfLost() {
+    if ((connection == null || !connection.isOpen())
+        && attempt.isDone()
+        && System.nanoTime() - attemptNanos >= RECONNECT_INTERVAL_NANOS) {
+      connect();
+    }
+  }
+
+  void connect() {
+    attemptNanos = System.nanoTime();
+    // Name resolution blocks, so it must not run on the event loop.
+    attempt =
+        CompletableFuture.supplyAsync(() -> Addresses.parse(address), Thread::startVirtualThread)
+            .thenCompose(connector)
+            .whenCompleteAsync(this::finishAttempt, eventLoop);
+  }
+
+  private void finishAttempt(@Nullable Connection opened, @Nullable Throwable failure) {
+    connection = opened;
+    if (failure != null && !(failure.getCause() instanceof SocketException) && !refusalLogged) {
+      refusalLogged = true;
+      LOGGER.warn("Cannot connect to the recorder at {}: {}", address, failure.getMessage());
+    }
+  }
+}

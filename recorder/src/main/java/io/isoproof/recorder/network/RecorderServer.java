@@ -1,0 +1,125 @@
+package io.isoproof.recorder.network;
+
+import io.isoproof.history.storage.Membership;
+import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.StampClock;
+import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.replica.Replica;
+import io.isoproof.recorder.storage.FileDisk;
+import io.isoproof.recorder.storage.RecorderStore;
+import io.isoproof.recorder.storage.StoreOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One incarnation of a recorder on real sockets and a real directory. Its event loop reads
+ * messages, writes and syncs the log, and replies; while it syncs, the next group accumulates in
+ * the sockets.
+ */
+public final class RecorderServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecorderServer.class);
+  private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
+  private static final int COMPACTION_PARALLELISM =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  private final FileDisk disk;
+  private final ProtocolLoop loop;
+
+  /** One thread more than compaction uses, so that peers' reads never wait for it. */
+  private final ExecutorService backgroundThreads =
+      Executors.newFixedThreadPool(
+          COMPACTION_PARALLELISM + 1, Thread.ofPlatform().name("storage-", 0).daemon().factory());
+
+  private @Nullable RecorderStore store;
+  private State loggedState = State.UNREACHABLE;
+
+  private RecorderServer(RecorderConfiguration configuration) throws IOException {
+    loop = new ProtocolLoop(configuration.group());
+    try {
+      disk = new FileDisk(configuration.directory());
+    } catch (IOException e) {
+      loop.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Loads the directory and starts listening.
+   *
+   * @throws IllegalArgumentException if the directory belongs to another recorder or run
+   */
+  public static RecorderServer start(RecorderConfiguration configuration) throws IOException {
+    RecorderServer server = new RecorderServer(configuration);
+    try {
+      server.startReplica(configuration);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  /** Blocks until this incarnation ends, and returns the cause. */
+  public Throwable awaitFailure() {
+    return loop.getFailure().join();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    backgroundThreads.close();
+    if (store != null) {
+      store.close();
+    }
+    disk.close();
+  }
+
+  private void startReplica(RecorderConfiguration configuration) throws IOException {
+    RecorderGroup group = configuration.group();
+    int index = configuration.index();
+    StoreOptions options =
+        new StoreOptions(
+            group.runId(),
+            new Membership(index, group.addresses().size()),
+            configuration.maxBytes(),
+            StoreOptions.DEFAULT_LOG_BYTES,
+            COMPACTION_PARALLELISM);
+    store = new RecorderStore(disk, options, this::executeInBackground);
+    Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
+    Replica replica = new Replica(index, loop.getLinks(), store, environment);
+    loop.start(replica);
+    loop.execute(store::resumeCompaction);
+    loop.scheduleRepeatedly(StateMachine.TICK_INTERVAL, store::measureSpace);
+    loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFile);
+    loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> logStateChange(replica.getStatus()));
+    loop.listen(group.addresses().get(index), replica::getStatus);
+  }
+
+  private void executeInBackground(Supplier<Runnable> task) {
+    backgroundThreads.execute(
+        () -> {
+          try {
+            loop.execute(task.get());
+          } catch (RuntimeException | Error e) {
+            loop.getFailure().complete(e);
+          }
+        });
+  }
+
+  private void logStateChange(RecorderStatus status) {
+    if (status.state() != loggedState) {
+      loggedState = status.state();
+      LOGGER.info("{}", status);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.isoproof.recorder.protocol;
+
+import io.isoproof.history.batch.Batch;
+import java.util.List;
+
+/** A message of the recording protocol. Handling any message twice, or late, is safe. */
+public sealed interface Message {
+  /**
+   * Writer to recorder: consecutive batches. Without batches it is a probe.
+   *
+   * @param attempt counts the writer's retransmissions to this recorder; echoed
+   * @param invocationCount the number of invocations that the writer has appended so far
+   * @param sendStamp the writer's clock; echoed
+   */
+  record Append(
+      CrashVector vector,
+      int stream,
+      long firstSequence,
+      List<byte[]> batches,
+      int attempt,
+      long invocationCount,
+      long sendStamp)
+      implements Message {}
+
+  /**
+   * Active recorder to writer: the reply to an {@link Append}.
+   *
+   * @param length the number of the stream's batches on the recorder's disk
+   */
+  record Acknowledgement(
+      int recorder,
+      CrashVector vector,
+      AppendResult result,
+      long length,
+      int attempt,
+      long invocationTotal,
+      long sendStamp,
+      long arrivalReading,
+      long replyReading)
+      implements Message {}
+
+  /** What a recorder did with an {@link Append}. */
+  enum AppendResult {
+    STORED,
+    /** The recorder lacks batches before {@code firstSequence}. */
+    GAP,
+    FENCED
+  }
+
+  /**
+   * Recorder to its peers, periodically, and to a coordinator: what is on its disk.
+   *
+   * @param complete the disk has been caught up at some time and has shown no damage since
+   * @param active this incarnation has caught up; only then is the summary a vote
+   * @param sealStored the disk holds the seal of {@code group} and every batch that it names
+   */
+  record Summary(
+      int recorder,
+      GroupState group,
+      boolean complete,
+      boolean active,
+      boolean sealStored,
+      StreamCounts lengths,
+      StreamCounts invocationCounts)
+      implements Message {
+    /** Returns whether {@code known} shows no later incarnation of the sender. */
+    public boolean isCurrent(CrashVector known) {
+      return group.vector().getIncarnation(recorder) >= known.getIncarnation(recorder);
+    }
+  }
+
+  /** Coordinator to recorder: merge {@code group}, then reply with a {@link Summary}. */
+  record ControlRequest(GroupState group) implements Message {}
+
+  /** Asks a recorder for batches of the listed streams, from the given sequence numbers on. */
+  record Fetch(long requestId, StreamCounts firstSequences) implements Message {}
+
+  /**
+   * Some of the requested batches. An empty reply is no claim that the batches do not exist.
+   *
+   * @param segment a whole segment file that holds requested batches, or empty
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Segments are megabytes long and are not copied.
+  record FetchReply(long requestId, List<Batch> batches, byte[] segment) implements Message {
+    public FetchReply(long requestId, List<Batch> batches) {
+      this(requestId, batches, new byte[0]);
+    }
+  }
+}

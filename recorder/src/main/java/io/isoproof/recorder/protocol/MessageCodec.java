@@ -1,0 +1,152 @@
+package io.isoproof.recorder.protocol;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.batch.Batch;
+import io.isoproof.recorder.protocol.Message.Acknowledgement;
+import io.isoproof.recorder.protocol.Message.Append;
+import io.isoproof.recorder.protocol.Message.ControlRequest;
+import io.isoproof.recorder.protocol.Message.Fetch;
+import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.Message.Summary;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** The wire format of a {@link Message}: a type code, then the record's components in order. */
+public final class MessageCodec {
+  private static final int APPEND = 1;
+  private static final int ACKNOWLEDGEMENT = 2;
+  private static final int SUMMARY = 3;
+  private static final int CONTROL_REQUEST = 4;
+  private static final int FETCH = 5;
+  private static final int FETCH_REPLY = 6;
+  private static final List<Message.AppendResult> RESULTS_BY_CODE =
+      List.of(Message.AppendResult.STORED, Message.AppendResult.GAP, Message.AppendResult.FENCED);
+
+  private MessageCodec() {}
+
+  public static void encode(Message message, ByteBuf output) {
+    WireWriter writer = new WireWriter(output);
+    switch (message) {
+      case Append append -> writeAppend(writer.writeInt(APPEND), append);
+      case Acknowledgement reply -> writeAcknowledgement(writer.writeInt(ACKNOWLEDGEMENT), reply);
+      case Summary summary -> writeSummary(writer.writeInt(SUMMARY), summary);
+      case ControlRequest request -> writer.writeInt(CONTROL_REQUEST).writeGroup(request.group());
+      case Fetch fetch ->
+          writer.writeInt(FETCH).writeLong(fetch.requestId()).writeCounts(fetch.firstSequences());
+      case FetchReply reply -> writeFetchReply(writer.writeInt(FETCH_REPLY), reply);
+    }
+  }
+
+  /**
+   * Decodes all of {@code input} as one message.
+   *
+   * @throws HistoryFormatException if it is malformed
+   */
+  public static Message decode(ByteBuf input, int recorderCount) {
+    WireReader reader = new WireReader(input, recorderCount);
+    int type = reader.readInt();
+    Message message =
+        switch (type) {
+          case APPEND -> readAppend(reader);
+          case ACKNOWLEDGEMENT -> readAcknowledgement(reader);
+          case SUMMARY -> readSummary(reader);
+          case CONTROL_REQUEST -> new ControlRequest(reader.readGroup());
+          case FETCH -> new Fetch(reader.readLong(), reader.readCounts());
+          case FETCH_REPLY -> readFetchReply(reader);
+          default -> throw new HistoryFormatException("unknown message type " + type);
+        };
+    reader.requireEnd();
+    return message;
+  }
+
+  private static void writeAppend(WireWriter writer, Append append) {
+    writer
+        .writeVector(append.vector())
+        .writeInt(append.stream())
+        .writeLong(append.firstSequence())
+        .writeList(append.batches(), writer::writeBytes)
+        .writeInt(append.attempt())
+        .writeLong(append.invocationCount())
+        .writeLong(append.sendStamp());
+  }
+
+  private static Append readAppend(WireReader reader) {
+    return new Append(
+        reader.readVector(),
+        reader.readInt(),
+        reader.readCount(),
+        reader.readList(reader::readPayload),
+        reader.readInt(),
+        reader.readCount(),
+        reader.readLong());
+  }
+
+  private static void writeAcknowledgement(WireWriter writer, Acknowledgement reply) {
+    writer
+        .writeInt(reply.recorder())
+        .writeVector(reply.vector())
+        .writeInt(RESULTS_BY_CODE.indexOf(reply.result()))
+        .writeLong(reply.length())
+        .writeInt(reply.attempt())
+        .writeLong(reply.invocationTotal())
+        .writeLong(reply.sendStamp())
+        .writeLong(reply.arrivalReading())
+        .writeLong(reply.replyReading());
+  }
+
+  private static Acknowledgement readAcknowledgement(WireReader reader) {
+    return new Acknowledgement(
+        reader.readRecorderIndex(),
+        reader.readVector(),
+        RESULTS_BY_CODE.get(reader.readIndex(RESULTS_BY_CODE.size())),
+        reader.readCount(),
+        reader.readInt(),
+        reader.readCount(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong());
+  }
+
+  private static void writeSummary(WireWriter writer, Summary summary) {
+    writer
+        .writeInt(summary.recorder())
+        .writeGroup(summary.group())
+        .writeBoolean(summary.complete())
+        .writeBoolean(summary.active())
+        .writeBoolean(summary.sealStored())
+        .writeCounts(summary.lengths())
+        .writeCounts(summary.invocationCounts());
+  }
+
+  private static Summary readSummary(WireReader reader) {
+    return new Summary(
+        reader.readRecorderIndex(),
+        reader.readGroup(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readCounts(),
+        reader.readCounts());
+  }
+
+  private static void writeFetchReply(WireWriter writer, FetchReply reply) {
+    writer
+        .writeLong(reply.requestId())
+        .writeList(
+            reply.batches(),
+            batch ->
+                writer
+                    .writeInt(batch.stream())
+                    .writeLong(batch.sequence())
+                    .writeBytes(batch.payload()))
+        .writeBytes(reply.segment());
+  }
+
+  private static FetchReply readFetchReply(WireReader reader) {
+    return new FetchReply(
+        reader.readLong(),
+        reader.readList(
+            () -> new Batch(reader.readInt(), reader.readCount(), reader.readPayload())),
+        reader.readBytes());
+  }
+}

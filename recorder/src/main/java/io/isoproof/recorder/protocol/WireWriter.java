@@ -1,0 +1,65 @@
+package io.isoproof.recorder.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Writes the protocol's values in big-endian, fixed-width form. Confined to one thread. */
+public final class WireWriter {
+  private final ByteBuf output;
+
+  public WireWriter(ByteBuf output) {
+    this.output = output;
+  }
+
+  public WireWriter writeBoolean(boolean value) {
+    output.writeBoolean(value);
+    return this;
+  }
+
+  public WireWriter writeInt(int value) {
+    output.writeInt(value);
+    return this;
+  }
+
+  WireWriter writeLong(long value) {
+    output.writeLong(value);
+    return this;
+  }
+
+  public WireWriter writeBytes(byte[] bytes) {
+    output.writeInt(bytes.length).writeBytes(bytes);
+    return this;
+  }
+
+  <T> WireWriter writeList(List<T> elements, Consumer<T> writeElement) {
+    writeInt(elements.size());
+    elements.forEach(writeElement);
+    return this;
+  }
+
+  WireWriter writeVector(CrashVector vector) {
+    for (int recorder = 0; recorder < vector.size(); recorder++) {
+      writeLong(vector.getIncarnation(recorder));
+    }
+    return this;
+  }
+
+  public WireWriter writeCounts(StreamCounts counts) {
+    writeInt(counts.size());
+    for (int i = 0; i < counts.size(); i++) {
+      writeInt(counts.getStreamAt(i)).writeLong(counts.getCountAt(i));
+    }
+    return this;
+  }
+
+  public WireWriter writeGroup(GroupState group) {
+    return writeVector(group.vector())
+        .writeInt(group.fence().epoch())
+        .writeLong(group.fence().owner())
+        .writeInt(group.fence().sealEpoch())
+        .writeInt(group.seal().epoch())
+        .writeCounts(group.seal().lengths())
+        .writeBoolean(group.established());
+  }
+}

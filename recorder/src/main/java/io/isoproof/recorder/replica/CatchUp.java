@@ -1,0 +1,139 @@
+package io.isoproof.recorder.replica;
+
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.Message.Fetch;
+import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.Message.Summary;
+import io.isoproof.recorder.protocol.StreamCounts;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Copies from peers the batches that this recorder lacks, whether it restarted, was slow or cannot
+ * be reached by a writer. One request is outstanding at a time, which bounds the load on peers, and
+ * the source changes only when necessary, because consecutive segments of one peer can be stored
+ * without decoding. Owned by the replica's thread.
+ */
+final class CatchUp {
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long MAX_SILENCE_NANOS = 4 * Replica.SUMMARY_INTERVAL_NANOS;
+
+  private enum Phase {
+    IDLE,
+    FETCHING,
+    INSTALLING
+  }
+
+  /** A peer's last two summaries. Batches newer than {@code previous} are probably in transit. */
+  private record PeerLengths(StreamCounts previous, StreamCounts latest, long receiveNanos) {}
+
+  private final List<? extends Endpoint> recorders;
+  private final Storage storage;
+  private final Environment environment;
+  private final Map<Integer, PeerLengths> peers = new TreeMap<>();
+  private Phase phase = Phase.IDLE;
+  private int source;
+  private long requestId;
+  private long requestNanos;
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
+
+  CatchUp(int index, List<? extends Endpoint> recorders, Storage storage, Environment environment) {
+    this.source = index;
+    this.recorders = recorders;
+    this.storage = storage;
+    this.environment = environment;
+  }
+
+  /**
+   * Notes what a peer holds.
+   *
+   * @param urgent whether to fetch without first giving writers one summary interval to deliver
+   */
+  void onSummary(Summary summary, boolean urgent) {
+    PeerLengths known = peers.get(summary.recorder());
+    StreamCounts previous = urgent || known == null ? summary.lengths() : known.latest();
+    peers.put(
+        summary.recorder(),
+        new PeerLengths(previous, summary.lengths(), environment.readTimerNanos()));
+    requestMissingBatches();
+  }
+
+  void onReply(FetchReply reply, Runnable onInstalled) {
+    if (phase != Phase.FETCHING || reply.requestId() != requestId) {
+      return;
+    }
+    timeoutNanos = MIN_TIMEOUT_NANOS;
+    if (reply.batches().isEmpty() && reply.segment().length == 0) {
+      abandonSource();
+      return;
+    }
+    phase = Phase.INSTALLING;
+    storage.install(
+        reply,
+        () -> {
+          phase = Phase.IDLE;
+          requestMissingBatches();
+          onInstalled.run();
+        });
+  }
+
+  void onTick() {
+    if (phase == Phase.FETCHING && environment.readTimerNanos() - requestNanos > timeoutNanos) {
+      timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+      abandonSource();
+    }
+  }
+
+  /**
+   * Returns the number of batches by which this recorder trails the peer that is furthest ahead.
+   */
+  long countMissing() {
+    return peers.values().stream()
+        .filter(this::isReachable)
+        .mapToLong(peer -> storage.countMissing(peer.previous()))
+        .max()
+        .orElse(0);
+  }
+
+  private void abandonSource() {
+    peers.remove(source);
+    source = (source + 1) % recorders.size();
+    phase = Phase.IDLE;
+    requestMissingBatches();
+  }
+
+  private void requestMissingBatches() {
+    for (int i = 0; i < recorders.size() && phase == Phase.IDLE; i++) {
+      int candidate = (source + i) % recorders.size();
+      PeerLengths peer = peers.get(candidate);
+      if (peer != null && isReachable(peer) && findMissing(peer.previous()).size() > 0) {
+        source = candidate;
+        phase = Phase.FETCHING;
+        requestId = environment.random().nextLong();
+        requestNanos = environment.readTimerNanos();
+        recorders.get(source).send(new Fetch(requestId, findMissing(peer.latest())));
+      }
+    }
+  }
+
+  private boolean isReachable(PeerLengths peer) {
+    return environment.readTimerNanos() - peer.receiveNanos() < MAX_SILENCE_NANOS;
+  }
+
+  /** Returns the local length of each stream that is shorter than in {@code peerLengths}. */
+  private StreamCounts findMissing(StreamCounts peerLengths) {
+    Map<Integer, Long> firstSequences = new TreeMap<>();
+    for (int i = 0; i < peerLengths.size(); i++) {
+      int stream = peerLengths.getStreamAt(i);
+      long length = storage.getLength(stream);
+      if (length < peerLengths.getCountAt(i) && storage.hasSpaceFor(stream)) {
+        firstSequences.put(stream, length);
+      }
+    }
+    return StreamCounts.copyOf(firstSequences);
+  }
+}

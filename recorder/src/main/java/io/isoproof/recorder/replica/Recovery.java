@@ -1,0 +1,91 @@
+package io.isoproof.recorder.replica;
+
+import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.protocol.CrashVector;
+import io.isoproof.recorder.protocol.GroupState;
+import io.isoproof.recorder.protocol.Message.Summary;
+import io.isoproof.recorder.protocol.Quorums;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides when a started recorder holds everything that its earlier incarnations may have voted
+ * for. Owned by the replica's thread.
+ *
+ * <p>Only summaries that name this incarnation count. A peer sends one after it has stored the
+ * incarnation, so each of that peer's acknowledgements is either covered by the summary or
+ * invalidates the votes of the earlier incarnations.
+ */
+final class Recovery {
+  private final int index;
+  private final int recorderCount;
+  private final Storage storage;
+
+  /** For each peer, its first summary with its current vector and flags: a target that is fixed. */
+  private final Map<Integer, Summary> targets = new TreeMap<>();
+
+  Recovery(int index, int recorderCount, Storage storage) {
+    this.index = index;
+    this.recorderCount = recorderCount;
+    this.storage = storage;
+  }
+
+  void onSummary(Summary summary) {
+    Summary target = targets.get(summary.recorder());
+    if (target == null
+        || target.active() != summary.active()
+        || target.complete() != summary.complete()
+        || !target.group().vector().equals(summary.group().vector())) {
+      targets.put(summary.recorder(), summary);
+    }
+  }
+
+  /** Returns {@code ACTIVE} if the recorder has caught up, and otherwise what it waits for. */
+  State evaluateProgress(GroupState group, boolean complete) {
+    List<Summary> activePeers =
+        targets.values().stream().filter(peer -> isVote(peer, group.vector())).toList();
+    if (isMajority(activePeers.stream().filter(this::isCovered).count())) {
+      return State.ACTIVE;
+    }
+    if (!haveAllPeersAnswered(group.vector())) {
+      return isMajority(activePeers.size()) ? State.CATCHING_UP : State.WAITING_FOR_PEERS;
+    }
+    if (group.established() && isMajority(recorderCount - countCompleteDisks(complete))) {
+      return State.MAJORITY_LOST;
+    }
+    return targets.values().stream().allMatch(this::isCovered) ? State.ACTIVE : State.CATCHING_UP;
+  }
+
+  /** Returns whether the complete disks, this recorder's included, form a majority. */
+  boolean isMajorityComplete(boolean complete) {
+    return isMajority(countCompleteDisks(complete));
+  }
+
+  private boolean isVote(Summary peer, CrashVector known) {
+    return peer.active()
+        && peer.isCurrent(known)
+        && peer.group().vector().getIncarnation(index) == known.getIncarnation(index);
+  }
+
+  /**
+   * Equal vectors prove that every summary was sent after the last restart of any recorder, so the
+   * summaries together cover all that the disks held at that instant.
+   */
+  private boolean haveAllPeersAnswered(CrashVector known) {
+    return targets.size() == recorderCount - 1
+        && targets.values().stream().allMatch(peer -> peer.group().vector().equals(known));
+  }
+
+  private long countCompleteDisks(boolean complete) {
+    return targets.values().stream().filter(Summary::complete).count() + (complete ? 1 : 0);
+  }
+
+  private boolean isCovered(Summary peer) {
+    return storage.countMissing(peer.lengths()) == 0;
+  }
+
+  private boolean isMajority(long count) {
+    return count >= Quorums.getMajoritySize(recorderCount);
+  }
+}

@@ -1,0 +1,263 @@
+package io.isoproof.recorder.replica;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.GroupState;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.Message.Acknowledgement;
+import io.isoproof.recorder.protocol.Message.Append;
+import io.isoproof.recorder.protocol.Message.ControlRequest;
+import io.isoproof.recorder.protocol.Message.Fetch;
+import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.Message.Summary;
+import io.isoproof.recorder.protocol.SealedLengths;
+import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.protocol.StreamCounts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The protocol of one recorder. Events change the storage and queue replies; {@link #flush} is the
+ * group commit, which syncs the storage once and only then sends them. Owned by one thread.
+ */
+public final class Replica implements StateMachine {
+  static final long SUMMARY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long COUNT_SAVE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private record PendingAppend(
+      Endpoint writer, Append append, Message.AppendResult result, long arrivalReading) {}
+
+  private final int index;
+  private final List<? extends Endpoint> recorders;
+  private final Storage storage;
+  private final Environment environment;
+  private final Recovery recovery;
+  private final CatchUp catchUp;
+  private final InvocationCounter invocations = new InvocationCounter();
+  private final List<PendingAppend> pendingAppends = new ArrayList<>();
+  private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
+  private GroupState group;
+  private boolean complete;
+  private State progress = State.WAITING_FOR_PEERS;
+  private long progressNanos;
+  private int requestedSealEpoch;
+  private int storedSealEpoch;
+  private long summaryNanos;
+  private long saveNanos;
+
+  /** Starts a new incarnation. The endpoint at {@code index} in {@code recorders} is not used. */
+  public Replica(
+      int index, List<? extends Endpoint> recorders, Storage storage, Environment environment) {
+    this.index = index;
+    this.recorders = recorders;
+    this.storage = storage;
+    this.environment = environment;
+    recovery = new Recovery(index, recorders.size(), storage);
+    catchUp = new CatchUp(index, recorders, storage, environment);
+    group = storage.getState().group();
+    complete = storage.getState().complete();
+    invocations.updateAll(storage.getState().invocationCounts());
+    startIncarnation();
+  }
+
+  @Override
+  public void onMessage(Message message, Endpoint sender) {
+    switch (message) {
+      case Append append -> onAppend(append, sender);
+      case Summary summary -> onSummary(summary);
+      case ControlRequest request -> onControlRequest(request, sender);
+      case Fetch fetch -> storage.read(fetch, sender::send);
+      case FetchReply reply -> catchUp.onReply(reply, this::updateProgress);
+      case Acknowledgement _ -> {}
+    }
+  }
+
+  @Override
+  public void onTick() {
+    catchUp.onTick();
+    updateProgress();
+    if (environment.readTimerNanos() - summaryNanos >= SUMMARY_INTERVAL_NANOS) {
+      queueSummaryForPeers();
+    }
+  }
+
+  @Override
+  public void flush() {
+    storage.sync();
+    saveStateIfChanged();
+    pendingAppends.forEach(this::sendAcknowledgement);
+    pendingAppends.clear();
+    if (!summaryRecipients.isEmpty()) {
+      Summary summary = createSummary();
+      summaryRecipients.forEach(recipient -> recipient.send(summary));
+      summaryRecipients.clear();
+    }
+  }
+
+  public RecorderStatus getStatus() {
+    Storage.Usage usage = storage.getUsage();
+    StreamCounts lengths = storage.getLengths();
+    return new RecorderStatus(
+        index,
+        getReportedState(),
+        group.vector().getIncarnation(index),
+        group.fence().epoch(),
+        isSealStored(),
+        lengths.size(),
+        lengths.getTotal(),
+        catchUp.countMissing(),
+        invocations.getTotal(),
+        usage.usedBytes(),
+        usage.freeBytes(),
+        usage.lowSpace());
+  }
+
+  /** During a first start, outdated summaries can briefly look like a lost majority. */
+  private State getReportedState() {
+    boolean confirmed =
+        switch (progress) {
+          case ACTIVE -> isActive();
+          case MAJORITY_LOST ->
+              environment.readTimerNanos() - progressNanos > 6 * SUMMARY_INTERVAL_NANOS;
+          default -> true;
+        };
+    return confirmed ? progress : State.WAITING_FOR_PEERS;
+  }
+
+  private void onAppend(Append append, Endpoint writer) {
+    if (!append.vector().equals(group.vector())) {
+      mergeGroup(group.withVector(append.vector()));
+    }
+    if (isActive() && storage.hasSpaceFor(append.stream())) {
+      long arrivalReading = environment.readStamp();
+      pendingAppends.add(new PendingAppend(writer, append, storeBatches(append), arrivalReading));
+    }
+  }
+
+  private Message.AppendResult storeBatches(Append append) {
+    if (group.fence().isClosed(append.stream())) {
+      return Message.AppendResult.FENCED;
+    }
+    if (append.firstSequence() > storage.getLength(append.stream())) {
+      return Message.AppendResult.GAP;
+    }
+    long sequence = append.firstSequence();
+    for (byte[] payload : append.batches()) {
+      storage.append(new Batch(append.stream(), sequence++, payload));
+    }
+    invocations.update(append.stream(), append.invocationCount());
+    return Message.AppendResult.STORED;
+  }
+
+  private void onSummary(Summary summary) {
+    mergeGroup(summary.group());
+    invocations.updateAll(summary.invocationCounts());
+    if (summary.recorder() != index && summary.isCurrent(group.vector())) {
+      recovery.onSummary(summary);
+      catchUp.onSummary(summary, !isActive() || group.fence().sealEpoch() > 0);
+      updateProgress();
+    }
+  }
+
+  private void onControlRequest(ControlRequest request, Endpoint coordinator) {
+    mergeGroup(request.group());
+    updateProgress();
+    summaryRecipients.add(coordinator);
+  }
+
+  private void mergeGroup(GroupState other) {
+    GroupState previous = group;
+    group = previous.merge(other);
+    if (group.vector().getIncarnation(index) > previous.vector().getIncarnation(index)) {
+      // The disk had forgotten an earlier start, so this incarnation's number is too low.
+      startIncarnation();
+    } else if (!group.equals(previous)) {
+      queueSummaryForPeers();
+    }
+  }
+
+  private void queueSummaryForPeers() {
+    summaryNanos = environment.readTimerNanos();
+    summaryRecipients.addAll(recorders);
+    summaryRecipients.remove(recorders.get(index));
+  }
+
+  private void startIncarnation() {
+    group = group.withVector(group.vector().withNextIncarnation(index, environment.random()));
+    progress = State.WAITING_FOR_PEERS;
+    pendingAppends.clear();
+    queueSummaryForPeers();
+  }
+
+  private void updateProgress() {
+    State current =
+        progress == State.ACTIVE ? progress : recovery.evaluateProgress(group, complete);
+    if (current != progress) {
+      progress = current;
+      progressNanos = environment.readTimerNanos();
+      complete |= progress == State.ACTIVE;
+      queueSummaryForPeers();
+    }
+    if (!group.established() && recovery.isMajorityComplete(complete)) {
+      mergeGroup(group.withEstablished());
+    }
+    SealedLengths seal = group.seal();
+    if (seal.epoch() > requestedSealEpoch && storage.countMissing(seal.lengths()) == 0) {
+      requestedSealEpoch = seal.epoch();
+      storage.storeSeal(seal, () -> storedSealEpoch = seal.epoch());
+    }
+  }
+
+  /** Returns whether this incarnation has caught up, and so acknowledges and votes. */
+  public boolean isActive() {
+    return progress == State.ACTIVE && group.established();
+  }
+
+  private boolean isSealStored() {
+    return storedSealEpoch > 0 && storedSealEpoch == group.seal().epoch();
+  }
+
+  private void saveStateIfChanged() {
+    DurableState saved = storage.getState();
+    boolean areCountsDue =
+        environment.readTimerNanos() - saveNanos > COUNT_SAVE_INTERVAL_NANOS
+            && invocations.getTotal() != saved.invocationCounts().getTotal();
+    if (areCountsDue || complete != saved.complete() || !group.equals(saved.group())) {
+      storage.saveState(new DurableState(group, complete, invocations.getCounts()));
+      saveNanos = environment.readTimerNanos();
+    }
+  }
+
+  private void sendAcknowledgement(PendingAppend pending) {
+    Append append = pending.append();
+    Acknowledgement acknowledgement =
+        new Acknowledgement(
+            index,
+            group.vector(),
+            pending.result(),
+            storage.getLength(append.stream()),
+            append.attempt(),
+            invocations.getTotal(),
+            append.sendStamp(),
+            pending.arrivalReading(),
+            environment.readStamp());
+    pending.writer().send(acknowledgement);
+  }
+
+  private Summary createSummary() {
+    return new Summary(
+        index,
+        group,
+        complete,
+        isActive(),
+        isSealStored(),
+        storage.getLengths(),
+        invocations.getCounts());
+  }
+}

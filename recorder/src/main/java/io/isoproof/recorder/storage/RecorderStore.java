@@ -1,0 +1,183 @@
+package io.isoproof.recorder.storage;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.Segments;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.history.storage.Seal;
+import io.isoproof.recorder.protocol.Message.Fetch;
+import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.SealedLengths;
+import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.recorder.replica.DurableState;
+import io.isoproof.recorder.replica.Storage;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The {@link Storage} of one recorder incarnation. All worker streams share one log, so one fsync
+ * commits them all. Control streams have files of their own, so a coordinator that takes over reads
+ * them without touching the workers' segments. Owned by the replica's thread.
+ */
+public final class RecorderStore implements Storage, AutoCloseable {
+  private final Disk disk;
+  private final BackgroundExecutor executor;
+  private final SpaceMonitor space;
+  private final StateFile stateFile;
+  private final FileCatalog catalog;
+  private final Compactor compactor;
+  private final RollingLog workerLog;
+  private final RollingLog controlLog;
+  private final FetchReader fetchReader;
+  private final Scrubber scrubber;
+  private final StreamIndex index = new StreamIndex();
+
+  /**
+   * Loads the directory.
+   *
+   * @throws IllegalArgumentException if it belongs to another recorder or run
+   */
+  public RecorderStore(Disk disk, StoreOptions options, BackgroundExecutor executor) {
+    this.disk = disk;
+    this.executor = executor;
+    space = new SpaceMonitor(disk, options.maxBytes());
+    stateFile = new StateFile(disk, options.runId(), options.membership());
+    catalog = new FileCatalog(disk, stateFile, executor);
+    compactor = new Compactor(disk, catalog, options.compactionParallelism());
+    workerLog = new RollingLog(disk, catalog, compactor, options);
+    controlLog = new RollingLog(disk, catalog, compactor, options);
+    fetchReader = new FetchReader(disk, catalog, executor, List.of(controlLog, workerLog));
+    scrubber = new Scrubber(disk, catalog, stateFile, List.of(controlLog, workerLog));
+    loadDirectory();
+  }
+
+  private void loadDirectory() {
+    new DirectoryLoader(disk, catalog).loadFiles();
+    catalog.getFiles().forEach(file -> index.addRanges(file.ranges()));
+    if (index.hasGap()) {
+      stateFile.markDamaged();
+    }
+    measureSpace();
+    space.createReserve();
+  }
+
+  /** Compacts the logs of earlier incarnations. Call it once, before the first append. */
+  public void resumeCompaction() {
+    catalog.getFiles().stream().filter(file -> !file.isSegment()).forEach(compactor::addLog);
+  }
+
+  @Override
+  public DurableState getState() {
+    return stateFile.getState();
+  }
+
+  @Override
+  public void saveState(DurableState state) {
+    stateFile.saveState(state);
+  }
+
+  @Override
+  public long getLength(int stream) {
+    return index.getLength(stream);
+  }
+
+  @Override
+  public StreamCounts getLengths() {
+    return index.getLengths();
+  }
+
+  @Override
+  public boolean hasSpaceFor(int stream) {
+    return StreamIds.isControl(stream)
+        || space.hasSpaceForWorkers()
+        // Sealing makes a majority of the copies equally long, for which the reserve is meant.
+        || (space.getFreeBytes() > 0 && getState().group().fence().isClosed(stream));
+  }
+
+  @Override
+  public Usage getUsage() {
+    return new Usage(getUsedBytes(), space.getFreeBytes(), space.isLow());
+  }
+
+  @Override
+  public void append(Batch batch) {
+    if (batch.sequence() == index.getLength(batch.stream())) {
+      (StreamIds.isControl(batch.stream()) ? controlLog : workerLog).append(batch);
+      index.addRange(batch.stream(), batch.sequence(), batch.sequence() + 1);
+    }
+  }
+
+  @Override
+  public void sync() {
+    workerLog.sync();
+    controlLog.sync();
+  }
+
+  @Override
+  public void read(Fetch fetch, Consumer<FetchReply> onRead) {
+    fetchReader.read(fetch, onRead);
+  }
+
+  @Override
+  public void install(FetchReply reply, Runnable onInstalled) {
+    byte[] segment = reply.segment();
+    if (segment.length == 0) {
+      reply.batches().forEach(this::append);
+      onInstalled.run();
+      return;
+    }
+    StreamRanges ranges = StreamRanges.ofVerifiedSegment(segment);
+    if (index.isExactContinuation(ranges)) {
+      storeSegment(segment, ranges);
+      onInstalled.run();
+      return;
+    }
+    executor.execute(
+        () -> {
+          FetchReply decoded = new FetchReply(reply.requestId(), Segments.decode(segment));
+          return () -> install(decoded, onInstalled);
+        });
+  }
+
+  @Override
+  public void storeSeal(SealedLengths seal, Runnable onStored) {
+    workerLog.finishLog();
+    controlLog.finishLog();
+    compactor.runWhenIdle(
+        () -> {
+          space.releaseReserve();
+          disk.writeFile(
+              RunLayout.SEAL_FILE, new Seal(seal.epoch(), seal.lengths().toMap()).toBytes());
+          onStored.run();
+        });
+  }
+
+  /** Updates what {@link #hasSpaceFor} and {@link #getUsage} report. Call it periodically. */
+  public void measureSpace() {
+    space.measureSpace(getUsedBytes());
+  }
+
+  /** Verifies one more file in the background. Call it periodically. */
+  public void verifyNextFile() {
+    scrubber.verifyNextFile();
+  }
+
+  /** Closes files without syncing them. */
+  @Override
+  public void close() {
+    workerLog.close();
+    controlLog.close();
+  }
+
+  private void storeSegment(byte[] segment, StreamRanges ranges) {
+    workerLog.finishLog();
+    DataFile file = new DataFile(catalog.allocateNumber(), true, ranges, segment.length);
+    disk.writeFile(file.getName(), segment);
+    catalog.put(file);
+    index.addRanges(ranges);
+  }
+
+  private long getUsedBytes() {
+    return catalog.getByteCount() + workerLog.getOpenByteCount() + controlLog.getOpenByteCount();
+  }
+}

@@ -1,0 +1,54 @@
+package io.isoproof.recorder.storage;
+
+/**
+ * Keeps room for control records and the seal. As space runs out it first signals low space, then
+ * refuses worker batches and releases a reserve file, which helps even if another program filled
+ * the file system. Owned by the replica's thread.
+ */
+final class SpaceMonitor {
+  static final long RESERVE_FILE_BYTES = 4 << 20;
+  private static final String RESERVE_FILE = "reserve";
+  private static final long LOW_SPACE_BYTES = 512 << 20;
+
+  private final Disk disk;
+  private final long maxBytes;
+  private final long lowSpaceBytes;
+  private long freeBytes;
+
+  SpaceMonitor(Disk disk, long maxBytes) {
+    this.disk = disk;
+    this.maxBytes = maxBytes;
+    lowSpaceBytes = Math.min(LOW_SPACE_BYTES, maxBytes / 4);
+    measureSpace(0);
+  }
+
+  void measureSpace(long usedBytes) {
+    freeBytes = Math.max(0, Math.min(disk.getFreeBytes(), maxBytes - usedBytes));
+    if (!hasSpaceForWorkers()) {
+      releaseReserve();
+    }
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  boolean isLow() {
+    return freeBytes < lowSpaceBytes;
+  }
+
+  boolean hasSpaceForWorkers() {
+    return freeBytes > lowSpaceBytes / 8;
+  }
+
+  void createReserve() {
+    if (hasSpaceForWorkers() && disk.getLength(RESERVE_FILE).isEmpty()) {
+      disk.writeFile(
+          RESERVE_FILE, new byte[(int) Math.min(RESERVE_FILE_BYTES, lowSpaceBytes / 128)]);
+    }
+  }
+
+  void releaseReserve() {
+    disk.deleteFile(RESERVE_FILE);
+  }
+}

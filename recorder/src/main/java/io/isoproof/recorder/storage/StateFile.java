@@ -1,0 +1,112 @@
+package io.isoproof.recorder.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.history.codec.Checksums;
+import io.isoproof.history.storage.Membership;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.protocol.WireReader;
+import io.isoproof.recorder.protocol.WireWriter;
+import io.isoproof.recorder.replica.DurableState;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the {@link DurableState} with the directory's identity, and keeps the membership file
+ * present exactly while the state is complete. Owned by the replica's thread.
+ */
+final class StateFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
+  private static final String NAME = "state";
+  private static final int VERSION = 1;
+
+  private final Disk disk;
+  private final Membership membership;
+  private final String identity;
+  private DurableState state;
+
+  /**
+   * Loads the state. A missing or damaged file gives the state of an empty disk.
+   *
+   * @throws IllegalArgumentException if the directory belongs to another recorder or run
+   */
+  StateFile(Disk disk, String runId, Membership membership) {
+    this.disk = disk;
+    this.membership = membership;
+    identity =
+        "recorder %d of %d of run '%s' (format %d)"
+            .formatted(membership.recorderIndex(), membership.recorderCount(), runId, VERSION);
+    state =
+        disk.readFile(NAME)
+            .filter(StateFile::hasValidChecksum)
+            .map(this::decodeState)
+            .orElseGet(() -> DurableState.createInitial(membership.recorderCount()));
+    updateMembershipFile();
+  }
+
+  DurableState getState() {
+    return state;
+  }
+
+  void saveState(DurableState newState) {
+    ByteBuf buffer = Unpooled.buffer();
+    new WireWriter(buffer)
+        .writeBytes(identity.getBytes(UTF_8))
+        .writeGroup(newState.group())
+        .writeBoolean(newState.complete())
+        .writeCounts(newState.invocationCounts());
+    buffer.writeInt(Checksums.computeChecksum(buffer.array(), 0, buffer.writerIndex()));
+    disk.writeFile(NAME, ByteBufUtil.getBytes(buffer));
+    boolean wasComplete = state.complete();
+    state = newState;
+    if (state.complete() != wasComplete) {
+      updateMembershipFile();
+    }
+  }
+
+  /** Rewrites the file from memory if it is missing or corrupt. */
+  void repairIfDamaged() {
+    if (disk.readFile(NAME).filter(StateFile::hasValidChecksum).isEmpty()) {
+      saveState(state);
+    }
+  }
+
+  /** Records that the disk has lost batches, until the recorder has caught up again. */
+  void markDamaged() {
+    if (state.complete()) {
+      saveState(state.withDamage());
+    }
+  }
+
+  private void updateMembershipFile() {
+    if (state.complete()) {
+      disk.writeFile(RunLayout.MEMBERSHIP_FILE, membership.toBytes());
+    } else {
+      disk.deleteFile(RunLayout.MEMBERSHIP_FILE);
+    }
+  }
+
+  private static boolean hasValidChecksum(byte[] bytes) {
+    int length = bytes.length - Checksums.BYTES;
+    if (length > 0
+        && ByteBuffer.wrap(bytes).getInt(length) == Checksums.computeChecksum(bytes, 0, length)) {
+      return true;
+    }
+    LOGGER.warn("The state file is damaged and will be rebuilt");
+    return false;
+  }
+
+  private DurableState decodeState(byte[] bytes) {
+    WireReader reader = new WireReader(Unpooled.wrappedBuffer(bytes), membership.recorderCount());
+    String storedIdentity = new String(reader.readBytes(), UTF_8);
+    if (!storedIdentity.equals(identity)) {
+      throw new IllegalArgumentException(
+          "the directory belongs to " + storedIdentity + ", not to " + identity);
+    }
+    return new DurableState(reader.readGroup(), reader.readBoolean(), reader.readCounts());
+  }
+}

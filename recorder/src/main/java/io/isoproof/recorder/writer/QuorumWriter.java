@@ -1,0 +1,180 @@
+package io.isoproof.recorder.writer;
+
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.RoundTrip;
+import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.protocol.CrashVector;
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.Message.Acknowledgement;
+import io.isoproof.recorder.protocol.Message.Append;
+import io.isoproof.recorder.protocol.Quorums;
+import io.isoproof.recorder.protocol.StateMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Sends a stream's batches to every recorder and reports those that a majority of current
+ * incarnations confirmed. It never waits for a particular recorder. Owned by one thread.
+ */
+public final class QuorumWriter implements StateMachine {
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final int stream;
+  private final BufferLimits limits;
+  private final Environment environment;
+  private final StreamWriter.Listener listener;
+  private final List<RecorderProgress> recorders;
+  private final BatchQueue batches = new BatchQueue();
+  private final long[] sortedLengths;
+  private CrashVector vector;
+  private long recordedLength;
+  private long invocationCount;
+  private long invocationTotal;
+  private boolean failed;
+
+  public QuorumWriter(
+      int stream,
+      List<? extends Endpoint> endpoints,
+      BufferLimits limits,
+      Environment environment,
+      StreamWriter.Listener listener) {
+    this.stream = stream;
+    this.limits = limits;
+    this.environment = environment;
+    this.listener = listener;
+    long sendNanos = environment.readTimerNanos() - PROBE_INTERVAL_NANOS;
+    recorders =
+        endpoints.stream().map(endpoint -> new RecorderProgress(endpoint, sendNanos)).toList();
+    sortedLengths = new long[recorders.size()];
+    vector = CrashVector.createInitial(recorders.size());
+  }
+
+  /** Queues a batch for the next {@link #flush} and returns its sequence number. */
+  public long append(byte[] payload, int batchInvocationCount) {
+    batches.add(payload);
+    invocationCount += batchInvocationCount;
+    return batches.getEndSequence() - 1;
+  }
+
+  /** Returns the memory occupied by batches, recorded or not. */
+  public long getRetainedBytes() {
+    return batches.countBytes(0, batches.getEndSequence());
+  }
+
+  @Override
+  public void onMessage(Message message, Endpoint sender) {
+    if (failed || !(message instanceof Acknowledgement reply)) {
+      return;
+    }
+    if (reply.result() == Message.AppendResult.FENCED) {
+      reportFailure(Reason.FENCED, reply, "it was fenced by a takeover or by the seal");
+    } else if (reply.length() > batches.getEndSequence()) {
+      reportFailure(
+          Reason.STREAM_IN_USE, reply, "another writer appended " + reply.length() + " batches");
+    } else {
+      onAcknowledgement(reply);
+    }
+  }
+
+  /** Probes idle recorders, which detects lost messages and measures clocks. */
+  @Override
+  public void onTick() {
+    for (RecorderProgress recorder : recorders) {
+      if (environment.readTimerNanos() - recorder.sendNanos >= PROBE_INTERVAL_NANOS) {
+        sendAppend(recorder, List.of());
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    for (RecorderProgress recorder : recorders) {
+      List<byte[]> payloads = new ArrayList<>();
+      for (long sequence = recorder.nextSequence; canSend(recorder, sequence); sequence++) {
+        payloads.add(batches.getPayload(sequence));
+      }
+      if (!payloads.isEmpty()) {
+        sendAppend(recorder, payloads);
+      }
+    }
+  }
+
+  private boolean canSend(RecorderProgress recorder, long sequence) {
+    return sequence < batches.getEndSequence()
+        && sequence >= batches.getFirstSequence()
+        && recorder.reportedLength >= batches.getFirstSequence()
+        && batches.countBytes(recorder.reportedLength, sequence) < limits.windowBytes();
+  }
+
+  private void sendAppend(RecorderProgress recorder, List<byte[]> payloads) {
+    if (failed) {
+      return;
+    }
+    recorder.endpoint.send(
+        new Append(
+            vector,
+            stream,
+            recorder.nextSequence,
+            payloads,
+            recorder.attempt,
+            invocationCount,
+            environment.readStamp()));
+    recorder.nextSequence += payloads.size();
+    recorder.sendNanos = environment.readTimerNanos();
+  }
+
+  private void onAcknowledgement(Acknowledgement reply) {
+    long incarnation = reply.vector().getIncarnation(reply.recorder());
+    listener.onRoundTrip(
+        new RoundTrip(
+            reply.recorder(),
+            incarnation,
+            reply.sendStamp(),
+            reply.arrivalReading(),
+            reply.replyReading(),
+            environment.readStamp()));
+    invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
+    discardVotesOfRestartedRecorders(reply.vector());
+    if (incarnation == vector.getIncarnation(reply.recorder())) {
+      recorders.get(reply.recorder()).update(reply);
+      advanceRecordedLength();
+    }
+  }
+
+  private void discardVotesOfRestartedRecorders(CrashVector received) {
+    for (int i = 0; i < recorders.size(); i++) {
+      if (received.getIncarnation(i) > vector.getIncarnation(i)) {
+        recorders.get(i).confirmedLength = 0;
+      }
+    }
+    vector = vector.merge(received);
+  }
+
+  private void advanceRecordedLength() {
+    Arrays.setAll(sortedLengths, i -> recorders.get(i).confirmedLength);
+    Arrays.sort(sortedLengths);
+    long majorityLength =
+        sortedLengths[recorders.size() - Quorums.getMajoritySize(recorders.size())];
+    if (majorityLength > recordedLength) {
+      recordedLength = majorityLength;
+      listener.onAcknowledged(recordedLength, invocationTotal);
+    }
+    while (batches.getFirstSequence() < sortedLengths[0]
+        || batches.countBytes(0, recordedLength) > limits.retainedBytes()) {
+      batches.removeFirst();
+    }
+  }
+
+  private void reportFailure(Reason reason, Acknowledgement reply, String cause) {
+    failed = true;
+    listener.onFailed(
+        new RecordingException(
+            reason,
+            "recorder %d refused stream %d: %s".formatted(reply.recorder(), stream, cause)));
+  }
+}

@@ -1,0 +1,37 @@
+package io.isoproof.recorder.writer;
+
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.Message.Acknowledgement;
+
+/** How much of a stream one recorder was sent and has confirmed. Owned by the writer's thread. */
+final class RecorderProgress {
+  final Endpoint endpoint;
+
+  /** The stream's length on the disk of the recorder's latest known incarnation. */
+  long confirmedLength;
+
+  long nextSequence;
+  int attempt;
+  long sendNanos;
+
+  /** The start of the send window, which survives the recorder's restart. */
+  long reportedLength;
+
+  RecorderProgress(Endpoint endpoint, long sendNanos) {
+    this.endpoint = endpoint;
+    this.sendNanos = sendNanos;
+  }
+
+  /** Applies a reply of the latest known incarnation. */
+  void update(Acknowledgement reply) {
+    confirmedLength = Math.max(confirmedLength, reply.length());
+    reportedLength = confirmedLength;
+    nextSequence = Math.max(nextSequence, confirmedLength);
+    // All messages behind a lost one report the same gap; only the first causes a retransmission.
+    if (reply.result() == Message.AppendResult.GAP && reply.attempt() == attempt) {
+      attempt++;
+      nextSequence = confirmedLength;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.isoproof.recorder.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.RoundTrip;
+import io.isoproof.recorder.StampClock;
+import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.TestBatches;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The public clients against recorders on real sockets and directories, in one JVM. */
+@Timeout(120)
+final class RecorderServerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
+
+  @TempDir Path directory;
+  private final Map<Integer, RecorderServer> servers = new HashMap<>();
+  private final List<AutoCloseable> clients = new ArrayList<>();
+  private final Events events = new Events();
+  private RecorderGroup group;
+  private ControlClient control;
+
+  private static final class Events implements StreamWriter.Listener {
+    final CompletableFuture<RecordingException> failure = new CompletableFuture<>();
+    final CompletableFuture<RoundTrip> roundTrip = new CompletableFuture<>();
+    volatile long invocationTotal;
+
+    @Override
+    public void onAcknowledged(long batchCount, long total) {
+      invocationTotal = total;
+    }
+
+    @Override
+    public void onRoundTrip(RoundTrip trip) {
+      roundTrip.complete(trip);
+    }
+
+    @Override
+    public void onFailed(RecordingException exception) {
+      failure.complete(exception);
+    }
+  }
+
+  @BeforeEach
+  void createGroup() throws IOException {
+    Set<String> addresses = new LinkedHashSet<>();
+    while (addresses.size() < 3) {
+      // Outgoing connections use 127.0.0.1, so they cannot take a port of this address.
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
+        addresses.add("127.0.0.2:" + socket.getLocalPort());
+      }
+    }
+    group = new RecorderGroup("test", List.copyOf(addresses), null);
+    control = openControlClient(group);
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable client : clients) {
+      client.close();
+    }
+    servers.values().forEach(RecorderServer::close);
+  }
+
+  @Test
+  void recordsAndSealsWhileOneRecorderIsDown() throws Exception {
+    startAllServers();
+    servers.remove(1).close();
+    control.acquireEpoch(TIMEOUT).get();
+    control.appendRecord("{}", TIMEOUT).get();
+    StreamWriter writer = appendBatches(7, 1000);
+
+    assertThat(writer.awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(writer.takeStatistics().latencyMicros().getTotalCount()).isEqualTo(1000);
+    assertThat(control.sealRun(TIMEOUT).get()).isEqualTo(Map.of(-1, 1L, 7, 1000L));
+    assertThat(events.failure.get().getReason()).isEqualTo(Reason.FENCED);
+    assertThat(control.getStatuses(TIMEOUT).get())
+        .extracting(RecorderStatus::sealed)
+        .containsExactly(true, false, true);
+  }
+
+  @Test
+  void takeoverReadsEarlierRecordsAndFencesTheirWriter() throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    control.appendRecord("[1]", TIMEOUT).get();
+    control.appendRecord("[2]", TIMEOUT).get();
+
+    assertThat(openControlClient(group).acquireEpoch(TIMEOUT).get())
+        .isEqualTo(new ControlClient.Takeover(2, List.of("[1]", "[2]"), false));
+    assertFails(control.appendRecord("[3]", TIMEOUT), Reason.FENCED);
+    assertFails(control.sealRun(TIMEOUT), Reason.FENCED);
+  }
+
+  @Test
+  void writerKeepsBatchesUntilTheMajorityReturns() throws Exception {
+    startAllServers();
+    servers.remove(0).close();
+    servers.remove(1).close();
+    StreamWriter writer = appendBatches(0, 10);
+
+    assertThat(writer.awaitAcknowledged(SHORT_TIMEOUT)).isFalse();
+    assertFails(control.acquireEpoch(SHORT_TIMEOUT), Reason.NO_MAJORITY);
+
+    startServer(0);
+    startServer(1);
+    assertThat(writer.awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(control.acquireEpoch(TIMEOUT).get().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void acknowledgementsCarryTheInvocationTotalOfAllStreams() throws Exception {
+    startAllServers();
+    appendBatches(0, 30);
+    awaitStatuses(status -> status.invocationTotal() == 30);
+
+    assertThat(appendBatches(1, 12).awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(events.invocationTotal).isEqualTo(42);
+  }
+
+  @Test
+  void secondWriterOfAStreamIsRefused() throws Exception {
+    startAllServers();
+    appendBatches(0, 5);
+    awaitStatuses(status -> status.batchCount() == 5);
+
+    assertThat(appendBatches(0, 1).awaitAcknowledged(TIMEOUT)).isFalse();
+    assertThat(events.failure.get().getReason()).isEqualTo(Reason.STREAM_IN_USE);
+  }
+
+  @Test
+  void roundTripIncludesInjectedDelaysAndOffset() throws Exception {
+    startAllServers();
+    StampClock clock = new StampClock(new ClockFault(3_600_000, 0, 0, 0, 0, 30, 10));
+    clients.add(StreamWriter.open(group, 0, clock, events));
+
+    RoundTrip trip = events.roundTrip.get();
+    assertThat(Duration.ofNanos(trip.localReceiveNanos() - trip.localSendNanos()))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(40));
+    assertThat(trip.localSendNanos()).isGreaterThan(trip.recorderReplyNanos());
+  }
+
+  @Test
+  void clientOfAnotherRunIsRefused() throws Exception {
+    startAllServers();
+    ControlClient otherRun = openControlClient(new RecorderGroup("other", group.addresses(), null));
+
+    assertFails(otherRun.acquireEpoch(SHORT_TIMEOUT), Reason.NO_MAJORITY);
+    assertThat(control.getStatuses(TIMEOUT).get())
+        .extracting(RecorderStatus::epoch)
+        .containsOnly(0);
+  }
+
+  @Test
+  void closingAClientFailsItsOperations() {
+    CompletableFuture<?> pending = control.acquireEpoch(TIMEOUT);
+    control.close();
+
+    assertFails(pending, Reason.CLOSED);
+    assertFails(control.getStatuses(TIMEOUT), Reason.CLOSED);
+  }
+
+  private void startAllServers() throws Exception {
+    for (int index = 0; index < group.addresses().size(); index++) {
+      startServer(index);
+    }
+    awaitStatuses(status -> status.state() == State.ACTIVE);
+  }
+
+  private void startServer(int index) throws IOException {
+    servers.put(
+        index,
+        RecorderServer.start(
+            new RecorderConfiguration(group, index, directory.resolve("r" + index))));
+  }
+
+  private void awaitStatuses(Predicate<RecorderStatus> condition) throws Exception {
+    while (!control.getStatuses(TIMEOUT).get().stream().allMatch(condition)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private ControlClient openControlClient(RecorderGroup target) {
+    ControlClient client = ControlClient.open(target);
+    clients.add(client);
+    return client;
+  }
+
+  private StreamWriter appendBatches(int stream, int batchCount) {
+    StreamWriter writer = StreamWriter.open(group, stream, new StampClock(ClockFault.NONE), events);
+    clients.add(writer);
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      writer.append(TestBatches.createBatch(stream, sequence).payload(), 1);
+    }
+    return writer;
+  }
+
+  private static void assertFails(CompletableFuture<?> operation, Reason reason) {
+    assertThatThrownBy(operation::get).cause().hasFieldOrPropertyWithValue("reason", reason);
+  }
+}

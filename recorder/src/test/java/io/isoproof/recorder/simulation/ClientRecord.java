@@ -1,0 +1,129 @@
+package io.isoproof.recorder.simulation;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.Segments;
+import io.isoproof.history.storage.LogFormat;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.control.ControlSession;
+import io.isoproof.recorder.protocol.SealedLengths;
+import io.isoproof.recorder.storage.Disk;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/** What the clients sent and were told, and the promises that follow from it. */
+final class ClientRecord {
+  private final Map<Integer, List<Batch>> sentBatches = new TreeMap<>();
+  private final Map<Integer, Long> acknowledgedLengths = new TreeMap<>();
+  private final Map<Integer, ControlSession.Acquisition> acquisitions = new TreeMap<>();
+  private final List<SealedLengths> seals = new ArrayList<>();
+
+  /** A promise that a schedule broke. */
+  static final class Violation extends AssertionError {
+    Violation(String message) {
+      super(message);
+    }
+  }
+
+  void addSent(Batch batch) {
+    sentBatches.computeIfAbsent(batch.stream(), _ -> new ArrayList<>()).add(batch);
+  }
+
+  void addAcknowledged(int stream, long length) {
+    acknowledgedLengths.merge(stream, length, Math::max);
+  }
+
+  void addAcquisition(ControlSession.Acquisition acquisition) {
+    if (acquisitions.put(acquisition.epoch(), acquisition) != null) {
+      throw new Violation("two coordinators acquired epoch " + acquisition.epoch());
+    }
+    acquisition.batches().forEach(this::checkWasSent);
+  }
+
+  void addSeal(SealedLengths seal) {
+    seals.add(seal);
+  }
+
+  long countAcknowledged() {
+    return acknowledgedLengths.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** No majority of active recorders may lack an acknowledged batch, at any instant. */
+  void checkEveryMajorityHasAcknowledged(List<SimulatedRecorder> recorders) {
+    acknowledgedLengths.forEach(
+        (stream, length) -> {
+          int lackingCount = 0;
+          for (SimulatedRecorder recorder : recorders) {
+            lackingCount += recorder.isActive() && recorder.getLength(stream) < length ? 1 : 0;
+          }
+          if (2 * lackingCount > recorders.size()) {
+            throw new Violation(
+                "%d active recorders lack acknowledged batch %d of stream %d"
+                    .formatted(lackingCount, length - 1, stream));
+          }
+        });
+  }
+
+  /** Takeovers and seals must include every acknowledgement, even one that arrived after them. */
+  void checkFencesHeld() {
+    for (ControlSession.Acquisition takeover : acquisitions.values()) {
+      Map<Integer, Long> readLengths =
+          takeover.batches().stream()
+              .collect(Collectors.groupingBy(Batch::stream, Collectors.counting()));
+      checkLengths(
+          "the takeover of epoch " + takeover.epoch(),
+          readLengths,
+          stream -> stream < 0 && -stream < takeover.epoch());
+    }
+    for (SealedLengths seal : seals) {
+      checkLengths(
+          "the seal of epoch " + seal.epoch(),
+          seal.lengths().toMap(),
+          stream -> -stream <= seal.epoch());
+    }
+  }
+
+  /** Reads the files as a checker does, without the recorder's index. */
+  void checkDiskIsWhole(Disk disk, SealedLengths seal) {
+    Set<Batch> stored = new HashSet<>();
+    for (String name : disk.listFiles()) {
+      if (name.endsWith(RunLayout.SEGMENT_SUFFIX)) {
+        stored.addAll(Segments.decode(disk.readFile(name).orElseThrow()));
+      } else if (name.endsWith(RunLayout.LOG_SUFFIX)) {
+        stored.addAll(LogFormat.scanLog(disk.readFile(name).orElseThrow()).batches());
+      }
+    }
+    stored.forEach(this::checkWasSent);
+    sentBatches.forEach(
+        (stream, batches) -> {
+          for (Batch batch : batches.subList(0, (int) seal.lengths().getCount(stream))) {
+            if (!stored.contains(batch)) {
+              throw new Violation("a sealed directory lacks " + batch);
+            }
+          }
+        });
+  }
+
+  private void checkLengths(String subject, Map<Integer, Long> lengths, IntPredicate isClosed) {
+    acknowledgedLengths.forEach(
+        (stream, length) -> {
+          if (isClosed.test(stream) && lengths.getOrDefault(stream, 0L) < length) {
+            throw new Violation(
+                "%s lacks acknowledged batch %d of stream %d"
+                    .formatted(subject, length - 1, stream));
+          }
+        });
+  }
+
+  private void checkWasSent(Batch batch) {
+    List<Batch> sent = sentBatches.getOrDefault(batch.stream(), List.of());
+    if (batch.sequence() >= sent.size() || !sent.get((int) batch.sequence()).equals(batch)) {
+      throw new Violation("no client sent " + batch);
+    }
+  }
+}

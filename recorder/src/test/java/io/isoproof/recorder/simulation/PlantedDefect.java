@@ -1,0 +1,93 @@
+package io.isoproof.recorder.simulation;
+
+import io.isoproof.recorder.protocol.Fence;
+import io.isoproof.recorder.protocol.GroupState;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.Message.Acknowledgement;
+import io.isoproof.recorder.protocol.TestVectors;
+import io.isoproof.recorder.replica.DurableState;
+import io.isoproof.recorder.replica.Storage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.function.UnaryOperator;
+
+/** Defects that the simulation must detect. Each wraps a real component. */
+enum PlantedDefect {
+  NONE,
+
+  /** The disk is created with {@code syncsLate}: each group is synced after it is acknowledged. */
+  ACKNOWLEDGEMENT_BEFORE_FSYNC,
+
+  /** A starting recorder believes that it lacks none of its peers' batches. */
+  VOTE_BEFORE_CATCH_UP {
+    @Override
+    Storage wrapStorage(Storage storage) {
+      return replaceResult(
+          storage,
+          "countMissing",
+          count -> storage.getState().group().fence().sealEpoch() == 0 ? (Object) 0L : count);
+    }
+  },
+
+  /** The fence does not survive a restart. */
+  FORGOTTEN_FENCE {
+    @Override
+    Storage wrapStorage(Storage storage) {
+      DurableState state = storage.getState();
+      GroupState group = state.group();
+      storage.saveState(
+          new DurableState(
+              new GroupState(group.vector(), Fence.NONE, group.seal(), group.established()),
+              state.complete(),
+              state.invocationCounts()));
+      return storage;
+    }
+  },
+
+  /** An acknowledgement reveals the incarnation of its sender only. */
+  NO_CRASH_VECTOR {
+    @Override
+    Message alterReply(Message message) {
+      Acknowledgement reply = (Acknowledgement) message;
+      long[] incarnations = new long[reply.vector().size()];
+      incarnations[reply.recorder()] = reply.vector().getIncarnation(reply.recorder());
+      return new Acknowledgement(
+          reply.recorder(),
+          TestVectors.createVector(incarnations),
+          reply.result(),
+          reply.length(),
+          reply.attempt(),
+          reply.invocationTotal(),
+          reply.sendStamp(),
+          reply.arrivalReading(),
+          reply.replyReading());
+    }
+  };
+
+  /** Applied each time a recorder starts. */
+  Storage wrapStorage(Storage storage) {
+    return storage;
+  }
+
+  /** Applied to each message that a worker receives. */
+  Message alterReply(Message message) {
+    return message;
+  }
+
+  private static Storage replaceResult(
+      Storage storage, String methodName, UnaryOperator<Object> replace) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          try {
+            Object result = method.invoke(storage, arguments);
+            return method.getName().equals(methodName) ? replace.apply(result) : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
+  }
+}

@@ -1,0 +1,96 @@
+package io.isoproof.recorder.simulation;
+
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.storage.DamagedFileException;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** A network address at which one state machine at a time runs, with a timer that drifts. */
+final class SimulatedProcess {
+  private static final long MAX_TICK_INTERVAL_MILLIS = 100;
+
+  final int id;
+  private final Scheduler scheduler;
+  private final Consumer<RuntimeException> onStorageFailure;
+  private StateMachine machine;
+  private boolean paused;
+  private boolean flushScheduled;
+
+  SimulatedProcess(int id, Scheduler scheduler, Consumer<RuntimeException> onStorageFailure) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.onStorageFailure = onStorageFailure;
+  }
+
+  Environment createEnvironment() {
+    long offsetNanos = scheduler.random.nextLong();
+    double rate = scheduler.random.nextDouble(0.5, 2);
+    LongSupplier timer = () -> offsetNanos + (long) (rate * scheduler.getNanos());
+    return new Environment(timer, scheduler::getNanos, scheduler.random.split());
+  }
+
+  void start(StateMachine startedMachine) {
+    machine = startedMachine;
+    flushScheduled = false;
+    scheduleTick();
+  }
+
+  void kill() {
+    machine = null;
+  }
+
+  boolean isRunning() {
+    return machine != null;
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+  }
+
+  /** Delivers to whichever incarnation runs now, even if the message was sent to an earlier one. */
+  void deliver(Message message, Endpoint sender) {
+    runEvent(machine, () -> machine.onMessage(message, sender));
+  }
+
+  /** Runs {@code event} on this process's thread, unless the process is killed first. */
+  void scheduleWithin(long maxMillis, Runnable event) {
+    StateMachine owner = machine;
+    scheduler.scheduleWithin(maxMillis, () -> runEvent(owner, event));
+  }
+
+  private void scheduleTick() {
+    scheduleWithin(
+        MAX_TICK_INTERVAL_MILLIS,
+        () -> {
+          scheduleTick();
+          machine.onTick();
+        });
+  }
+
+  private void runEvent(StateMachine owner, Runnable event) {
+    if (owner == null || !owner.equals(machine)) {
+      return;
+    }
+    if (paused) {
+      scheduleWithin(200, event);
+      return;
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      scheduleWithin(5, this::flushMachine);
+    }
+    try {
+      event.run();
+    } catch (SimulatedDisk.InterruptedOperation | DamagedFileException e) {
+      onStorageFailure.accept(e);
+    }
+  }
+
+  private void flushMachine() {
+    flushScheduled = false;
+    machine.flush();
+  }
+}

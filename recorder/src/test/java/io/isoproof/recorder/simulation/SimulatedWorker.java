@@ -1,0 +1,107 @@
+package io.isoproof.recorder.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.history.batch.Batch;
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.RoundTrip;
+import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.TestBatches;
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.writer.BufferLimits;
+import io.isoproof.recorder.writer.QuorumWriter;
+import java.util.List;
+
+/** A worker process that appends batches through the real {@link QuorumWriter}. */
+final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
+  private static final int MAX_PENDING_BATCHES = 8;
+
+  private final int stream;
+  private final ClientRecord clientRecord;
+  private final PlantedDefect defect;
+  private final SimulatedProcess process;
+  private final QuorumWriter writer;
+  private long appendedCount;
+  private long acknowledgedCount;
+  private boolean stopped;
+
+  SimulatedWorker(
+      int stream,
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      ClientRecord clientRecord,
+      PlantedDefect defect) {
+    this.stream = stream;
+    this.clientRecord = clientRecord;
+    this.defect = defect;
+    process = network.addProcess(_ -> {});
+    BufferLimits limits =
+        scheduler.drawElement(
+            List.of(new BufferLimits(1, 0), new BufferLimits(300, 500), BufferLimits.DEFAULT));
+    writer =
+        new QuorumWriter(
+            stream,
+            network.getRecorderEndpoints(process),
+            limits,
+            process.createEnvironment(),
+            this);
+    process.start(this);
+  }
+
+  void stopAppending() {
+    stopped = true;
+  }
+
+  void kill() {
+    process.kill();
+  }
+
+  boolean isFinished() {
+    return !process.isRunning() || acknowledgedCount == appendedCount;
+  }
+
+  @Override
+  public void onTick() {
+    if (!stopped && appendedCount - acknowledgedCount < MAX_PENDING_BATCHES) {
+      Batch batch = TestBatches.createBatch(stream, appendedCount++);
+      clientRecord.addSent(batch);
+      writer.append(batch.payload(), 1);
+    }
+    writer.onTick();
+  }
+
+  @Override
+  public void onMessage(Message message, Endpoint sender) {
+    writer.onMessage(defect.alterReply(message), sender);
+  }
+
+  @Override
+  public void flush() {
+    writer.flush();
+  }
+
+  @Override
+  public void onAcknowledged(long batchCount, long invocationTotal) {
+    acknowledgedCount = batchCount;
+    clientRecord.addAcknowledged(stream, batchCount);
+  }
+
+  /** All stamp clocks show the simulated time, so the four readings must be in order. */
+  @Override
+  public void onRoundTrip(RoundTrip trip) {
+    if (trip.localSendNanos() > trip.recorderArrivalNanos()
+        || trip.recorderArrivalNanos() > trip.recorderReplyNanos()
+        || trip.recorderReplyNanos() > trip.localReceiveNanos()) {
+      throw new ClientRecord.Violation("readings out of order in " + trip);
+    }
+  }
+
+  @Override
+  public void onFailed(RecordingException exception) {
+    assertThat(exception.getReason()).isEqualTo(Reason.FENCED);
+    kill();
+  }
+}

@@ -1,0 +1,188 @@
+package io.isoproof.recorder.simulation;
+
+import io.isoproof.history.storage.Membership;
+import io.isoproof.recorder.protocol.SealedLengths;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One seeded schedule. Random faults hit recorders, workers and coordinators; then the faults stop,
+ * and the run must finish, seal, and hold every acknowledged batch on every recorder.
+ *
+ * <p>Any number of recorders may crash or lose power. At most a minority may have lost synced data
+ * and not yet recovered it.
+ */
+final class Simulation {
+  private static final long FAULT_PERIOD_MILLIS = 5000;
+  private static final long CHECK_INTERVAL_MILLIS = 10;
+  private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
+
+  /** Counts that identify an execution. */
+  record Result(long eventCount, long acknowledgedCount, long faultCount) {}
+
+  private enum Fault {
+    CRASH,
+    CRASH_DURING_DISK_OPERATION,
+    POWER_LOSS_OF_SEVERAL,
+    EMPTY_DISK,
+    COPY_DISK,
+    OLD_DISK,
+    DELETED_FILE,
+    CORRUPTION,
+    CUT_LINKS,
+    SLOW_LINKS,
+    PAUSE,
+    REPLACED_WORKER,
+    SECOND_COORDINATOR,
+    EARLY_SEAL
+  }
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final PlantedDefect defect;
+  private final ClientRecord clientRecord = new ClientRecord();
+  private final List<SimulatedRecorder> recorders = new ArrayList<>();
+  private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
+  private long faultCount;
+
+  Simulation(long seed, PlantedDefect defect) {
+    this.defect = defect;
+    scheduler = new Scheduler(seed);
+    int recorderCount = scheduler.drawElement(List.of(1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 7));
+    network = new SimulatedNetwork(scheduler, recorderCount);
+    for (int index = 0; index < recorderCount; index++) {
+      recorders.add(
+          new SimulatedRecorder(new Membership(index, recorderCount), scheduler, network, defect));
+    }
+  }
+
+  Result run() {
+    startWorker();
+    startWorker();
+    startCoordinator();
+    runWithFaults();
+    network.heal();
+    recorders.forEach(recorder -> recorder.getDisk().interruptAfter(-1));
+    workers.forEach(SimulatedWorker::stopAppending);
+    runUntil(
+        "all batches are acknowledged",
+        () -> workers.stream().allMatch(SimulatedWorker::isFinished));
+    SealedLengths seal = sealRun();
+    clientRecord.checkFencesHeld();
+    for (SimulatedRecorder recorder : recorders) {
+      runUntil(
+          "each recorder is whole",
+          () -> recorder.hasSeal(seal.epoch()) && !recorder.hasLostData());
+      clientRecord.checkDiskIsWhole(recorder.getDisk(), seal);
+    }
+    return new Result(scheduler.getEventCount(), clientRecord.countAcknowledged(), faultCount);
+  }
+
+  /** Each schedule uses a random subset of the faults, which makes rare combinations likelier. */
+  private void runWithFaults() {
+    List<Fault> faults = new ArrayList<>(List.of(scheduler.drawElement(List.of(Fault.values()))));
+    Arrays.stream(Fault.values()).filter(_ -> scheduler.drawChance(0.5)).forEach(faults::add);
+    double faultProbability = scheduler.drawElement(List.of(0.02, 0.06, 0.15));
+    for (long millis = 0; millis < FAULT_PERIOD_MILLIS; millis += CHECK_INTERVAL_MILLIS) {
+      runOneInterval();
+      if (scheduler.drawChance(faultProbability)) {
+        faultCount++;
+        injectFault(scheduler.drawElement(faults), scheduler.drawElement(recorders));
+      }
+    }
+  }
+
+  private void injectFault(Fault fault, SimulatedRecorder recorder) {
+    switch (fault) {
+      case CRASH -> recorder.crash(scheduler.drawChance(0.5));
+      case CRASH_DURING_DISK_OPERATION ->
+          recorder.getDisk().interruptAfter(scheduler.random.nextInt(12));
+      case POWER_LOSS_OF_SEVERAL ->
+          recorders.stream()
+              .filter(_ -> scheduler.drawChance(0.85))
+              .forEach(each -> each.crash(true));
+      case EMPTY_DISK -> loseDataIfMinority(recorder, recorder::restartWithEmptyDisk);
+      case COPY_DISK -> recorders.forEach(SimulatedRecorder::copyDisk);
+      case OLD_DISK -> loseDataIfMinority(recorder, recorder::restartWithOldDisk);
+      case DELETED_FILE -> loseDataIfMinority(recorder, recorder::restartWithoutOneFile);
+      case CORRUPTION -> loseDataIfMinority(recorder, recorder::corruptDisk);
+      case CUT_LINKS -> network.cutRandomLinks();
+      case SLOW_LINKS -> network.slowRandomLinks();
+      case PAUSE -> pauseTemporarily(network.drawProcess());
+      case REPLACED_WORKER -> {
+        workers.get(workers.size() - 2).kill();
+        startWorker();
+      }
+      case SECOND_COORDINATOR -> {
+        do {
+          startCoordinator();
+        } while (scheduler.drawChance(0.3));
+      }
+      case EARLY_SEAL -> {
+        if (scheduler.drawChance(0.2)) {
+          coordinators.getLast().requestSeal();
+        }
+      }
+    }
+  }
+
+  private void loseDataIfMinority(SimulatedRecorder recorder, Runnable loseData) {
+    long lostCount =
+        recorders.stream().filter(other -> other.hasLostData() || other.equals(recorder)).count();
+    if (2 * lostCount < recorders.size()) {
+      loseData.run();
+    }
+  }
+
+  private void pauseTemporarily(SimulatedProcess process) {
+    process.setPaused(true);
+    scheduler.scheduleWithin(1500, () -> process.setPaused(false));
+  }
+
+  private void startWorker() {
+    workers.add(new SimulatedWorker(workers.size(), scheduler, network, clientRecord, defect));
+  }
+
+  /** Leaves up to two predecessors running. */
+  private SimulatedCoordinator startCoordinator() {
+    if (coordinators.size() > 2) {
+      coordinators.removeFirst().kill();
+    }
+    coordinators.add(new SimulatedCoordinator(network, clientRecord));
+    return coordinators.getLast();
+  }
+
+  /** A delayed claim of an earlier coordinator can still fence the one that seals. */
+  private SealedLengths sealRun() {
+    startCoordinator().requestSeal();
+    runUntil(
+        "the run is sealed",
+        () -> {
+          SimulatedCoordinator last = coordinators.getLast();
+          if (!last.isRunning() && last.getSeal().isEmpty()) {
+            startCoordinator().requestSeal();
+          }
+          return last.getSeal().isPresent();
+        });
+    coordinators.forEach(SimulatedCoordinator::kill);
+    return coordinators.getLast().getSeal().orElseThrow();
+  }
+
+  private void runUntil(String description, BooleanSupplier condition) {
+    for (long millis = 0; !condition.getAsBoolean(); millis += CHECK_INTERVAL_MILLIS) {
+      if (millis > LIVENESS_TIMEOUT_MILLIS) {
+        throw new IllegalStateException(
+            "timed out waiting until " + description + ": " + recorders);
+      }
+      runOneInterval();
+    }
+  }
+
+  private void runOneInterval() {
+    scheduler.runFor(CHECK_INTERVAL_MILLIS);
+    clientRecord.checkEveryMajorityHasAcknowledged(recorders);
+  }
+}
