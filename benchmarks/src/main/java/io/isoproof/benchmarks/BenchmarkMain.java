@@ -1,0 +1,30 @@
+package io.isoproof.benchmarks;
+
+import io.isoproof.benchmarks.check.CheckBenchmark;
+import io.isoproof.benchmarks.check.TimeoutBenchmark;
+import io.isoproof.cli.ExitCode;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** Entry point of {@code bin/benchmark}. */
+@Command(
+    name = "benchmark",
+    description = "Measures Isoproof.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    exitCodeOnInvalidInput = ExitCode.BAD_INPUT,
+    subcommands = {
+      CheckBenchmark.class,
+      TimeoutBenchmark.class,
+    })
+public final class BenchmarkMain {
+  private BenchmarkMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new BenchmarkMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+}

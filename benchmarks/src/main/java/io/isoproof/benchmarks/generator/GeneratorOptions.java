@@ -1,0 +1,51 @@
+package io.isoproof.benchmarks.generator;
+
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.workload.WorkloadOptions;
+import java.util.List;
+
+/**
+ * Everything that determines a generated history. Distances are counted in transactions.
+ *
+ * @param transactionCount excludes planted transactions and the final sweep
+ * @param streamCount the number of worker processes
+ */
+public record GeneratorOptions(
+    long seed,
+    long transactionCount,
+    int workerCount,
+    int streamCount,
+    WorkloadOptions workload,
+    Keys keys,
+    Isolation isolation,
+    Delay staleSnapshots,
+    double timeoutFraction,
+    Delay lateCommits,
+    Planting planting) {
+
+  ProcessIds getProcessIds() {
+    return new ProcessIds(workerCount, streamCount);
+  }
+
+  /**
+   * Deviations from the workload's key choice.
+   *
+   * @param permanentCount the number of additional keys that never retire
+   * @param permanentFraction the fraction of micro-operations on those keys
+   * @param sparse whether keys and elements are spread over all 64 bits
+   */
+  public record Keys(int permanentCount, double permanentFraction, boolean sparse) {}
+
+  /**
+   * Delays {@code fraction} of the snapshots, or of the timed-out requests, by {@code distance}.
+   */
+  public record Delay(double fraction, long distance) {}
+
+  /**
+   * The anomalies to plant, one of each type, spread over the history.
+   *
+   * @param minCycleLength the least number of transactions in each planted cycle
+   * @param spacing the distance between consecutive transactions of one anomaly
+   */
+  public record Planting(List<AnomalyType> types, int minCycleLength, long spacing) {}
+}

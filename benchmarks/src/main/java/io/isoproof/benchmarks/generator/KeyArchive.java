@@ -1,0 +1,71 @@
+package io.isoproof.benchmarks.generator;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Keeps the final list of every key in a temporary file until the final sweep, so that memory does
+ * not grow with the history. The simulation thread owns it.
+ */
+final class KeyArchive implements Closeable {
+  private static final int COMPRESSION_LEVEL = -1;
+
+  private final Path file;
+  private final DataOutputStream output;
+  private long keyCount;
+
+  KeyArchive(Path scratchDirectory) throws IOException {
+    file = Files.createTempFile(scratchDirectory, "final-lists", ".zst");
+    output =
+        new DataOutputStream(
+            new BufferedOutputStream(
+                new ZstdOutputStream(Files.newOutputStream(file), COMPRESSION_LEVEL)
+                    .setWorkers(1)));
+  }
+
+  void addList(long key, long[] elements, int length) {
+    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + length * Long.BYTES);
+    buffer.putLong(key).putInt(length).asLongBuffer().put(elements, 0, length);
+    try {
+      output.write(buffer.array());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    keyCount++;
+  }
+
+  /** Passes each list and its key to {@code consumer}. No list can be added afterwards. */
+  void readLists(ObjLongConsumer<long[]> consumer) throws IOException {
+    output.close();
+    try (var input =
+        new DataInputStream(
+            new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file))))) {
+      for (long index = 0; index < keyCount; index++) {
+        long key = input.readLong();
+        long[] elements = new long[input.readInt()];
+        ByteBuffer.wrap(input.readNBytes(elements.length * Long.BYTES))
+            .asLongBuffer()
+            .get(elements);
+        consumer.accept(elements, key);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (output) {
+      Files.delete(file);
+    }
+  }
+}

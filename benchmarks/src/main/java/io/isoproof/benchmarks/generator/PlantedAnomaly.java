@@ -1,0 +1,99 @@
+package io.isoproof.benchmarks.generator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.proof.OrderScope;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/**
+ * Writes the transactions of one anomaly as the simulation reaches them, on keys and processes of
+ * its own. The simulation thread owns it.
+ */
+final class PlantedAnomaly {
+  /** Bounds the number of transactions, and so of keys, in one anomaly. */
+  static final int MAX_STEP_COUNT = 1 << 14;
+
+  private static final int LIVE_KEY_READ_COUNT = 4;
+
+  private final int ordinal;
+  private final AnomalyTemplate template;
+  private final long firstIndex;
+  private final long spacing;
+  private final KeyTable keyTable;
+  private int stepIndex;
+  private long firstStartMicros;
+
+  PlantedAnomaly(int ordinal, GeneratorOptions options, KeyTable keyTable) {
+    GeneratorOptions.Planting planting = options.planting();
+    this.ordinal = ordinal;
+    this.keyTable = keyTable;
+    template = AnomalyTemplate.of(planting.types().get(ordinal), planting.minCycleLength());
+    spacing = planting.spacing();
+    long span = spacing * (template.steps().size() - 1);
+    if (span >= options.transactionCount() || template.steps().size() > MAX_STEP_COUNT) {
+      throw new IllegalArgumentException(
+          "an anomaly of %d transactions (at most %d), %d apart, does not fit in %d transactions"
+              .formatted(
+                  template.steps().size(), MAX_STEP_COUNT, spacing, options.transactionCount()));
+    }
+    firstIndex =
+        (options.transactionCount() - span) * (ordinal + 1) / (planting.types().size() + 1);
+  }
+
+  /** Returns the transaction index at which the next step is due. */
+  long getNextIndex() {
+    return stepIndex < template.steps().size() ? firstIndex + stepIndex * spacing : Long.MAX_VALUE;
+  }
+
+  /** Writes a transaction that ends now. It overlaps the first one unless it must follow it. */
+  void writeNextStep(BlockPipeline pipeline, long nowMicros) {
+    AnomalyTemplate.Step step = template.steps().get(stepIndex);
+    if (stepIndex == 0) {
+      firstStartMicros = nowMicros;
+    }
+    int processIndex =
+        ordinal * MAX_STEP_COUNT + (step.order() == OrderScope.PROCESS ? stepIndex - 1 : stepIndex);
+    long startMicros = step.order() == OrderScope.NONE ? firstStartMicros : nowMicros;
+    RowBuffer rows =
+        pipeline.beginRow(
+            step.outcome(),
+            ProcessIds.getPlantedId(processIndex),
+            false,
+            startMicros,
+            nowMicros + 1);
+    step.operations().forEach(operation -> writeOperation(rows, operation));
+    if (stepIndex == 0 && step.outcome() == Outcome.OK) {
+      // These reads connect the anomaly to the dependency graph of the surrounding workload.
+      for (int count = 0; count < LIVE_KEY_READ_COUNT; count++) {
+        SimulatedKey key = keyTable.chooseKey(firstIndex);
+        rows.addRead(key.getId(), key.getElements(), key.getLength());
+      }
+    }
+    stepIndex++;
+  }
+
+  void archiveKeys(KeyArchive archive) {
+    for (int key = 0; key < template.finalLists().size(); key++) {
+      long[] elements = template.finalLists().get(key);
+      archive.addList(mapKey(key), elements, elements.length);
+    }
+  }
+
+  private void writeOperation(RowBuffer rows, MicroOperation operation) {
+    switch (operation) {
+      case MicroOperation.Append(long key, long element) -> rows.addAppend(mapKey(key), element);
+      case MicroOperation.Read(long key, List<Long> values) -> {
+        long[] elements = new LongArrayList(requireNonNull(values)).toLongArray();
+        rows.addRead(mapKey(key), elements, elements.length);
+      }
+    }
+  }
+
+  /** The workload's keys are not negative before scrambling. */
+  private long mapKey(long templateKey) {
+    return keyTable.scrambleIfSparse(-1 - ((long) ordinal * MAX_STEP_COUNT + templateKey));
+  }
+}

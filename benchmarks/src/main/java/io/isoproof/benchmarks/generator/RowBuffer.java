@@ -1,0 +1,95 @@
+package io.isoproof.benchmarks.generator;
+
+import io.isoproof.history.Outcome;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.TransactionBlockBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Completed transactions whose reads reference the database's lists instead of copying them, so
+ * that the costly part of building a block is off the simulation thread. That thread fills an
+ * instance and then hands it to one other thread.
+ */
+final class RowBuffer {
+  private static final int MAX_ROW_COUNT = 1 << 16;
+  private static final int MAX_OPERATION_COUNT = 1 << 18;
+  private static final int ROW_FIELD_COUNT = 6;
+  private static final int OPERATION_FIELD_COUNT = 3;
+
+  private final LongArrayList rows = new LongArrayList();
+  private final LongArrayList operations = new LongArrayList();
+  private final List<long[]> readLists = new ArrayList<>();
+  private final TransactionBlockBuilder builder = new TransactionBlockBuilder();
+
+  boolean isFull() {
+    return rows.size() >= MAX_ROW_COUNT * ROW_FIELD_COUNT
+        || operations.size() >= MAX_OPERATION_COUNT * OPERATION_FIELD_COUNT;
+  }
+
+  void beginRow(Outcome outcome, long process, boolean sweep, long startMicros, long endMicros) {
+    rows.add(operations.size());
+    rows.add(outcome.getCode());
+    rows.add(process);
+    rows.add(sweep ? 1 : 0);
+    rows.add(startMicros);
+    rows.add(endMicros);
+  }
+
+  void addAppend(long key, long element) {
+    addOperation(TransactionBlock.APPEND, key, element);
+  }
+
+  void addRead(long key, long[] elements, int length) {
+    addOperation(TransactionBlock.READ, key, length);
+    readLists.add(elements);
+  }
+
+  void addReadWithoutResult(long key) {
+    addOperation(TransactionBlock.READ_WITHOUT_RESULT, key, 0);
+  }
+
+  /** Moves the rows into {@code target}, with their times as stamps of {@code clocks}. */
+  void drainInto(TransactionBlock target, SimulatedClocks clocks) {
+    Iterator<long[]> lists = readLists.iterator();
+    for (int row = 0; row < rows.size(); row += ROW_FIELD_COUNT) {
+      long process = rows.getLong(row + 2);
+      long start = clocks.readProcessStamp(process, rows.getLong(row + 4));
+      long end = clocks.readProcessStamp(process, rows.getLong(row + 5));
+      builder.beginTransaction(
+          Outcome.fromCode((int) rows.getLong(row + 1)),
+          process,
+          rows.getLong(row + 3) != 0,
+          start,
+          end);
+      builder.setWallTimes(start, end - start);
+      int nextRow = row + ROW_FIELD_COUNT;
+      long limit = nextRow < rows.size() ? rows.getLong(nextRow) : operations.size();
+      for (int offset = (int) rows.getLong(row); offset < limit; offset += OPERATION_FIELD_COUNT) {
+        copyOperation(offset, lists);
+      }
+    }
+    builder.buildInto(target);
+    rows.clear();
+    operations.clear();
+    readLists.clear();
+  }
+
+  private void addOperation(byte kind, long key, long argument) {
+    operations.add(kind);
+    operations.add(key);
+    operations.add(argument);
+  }
+
+  private void copyOperation(int offset, Iterator<long[]> lists) {
+    long key = operations.getLong(offset + 1);
+    long argument = operations.getLong(offset + 2);
+    switch ((int) operations.getLong(offset)) {
+      case TransactionBlock.APPEND -> builder.addAppend(key, argument);
+      case TransactionBlock.READ -> builder.addRead(key, lists.next(), 0, (int) argument);
+      default -> builder.addReadWithoutResult(key);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.isoproof.benchmarks.generator;
+
+import java.util.Arrays;
+
+/**
+ * One list of the simulated database. The simulation thread owns it; other threads may read a
+ * prefix of an array that {@link #getElements} returned, because committed elements never change.
+ */
+final class SimulatedKey {
+  private static final int INITIAL_CAPACITY = 32;
+
+  private final long id;
+  private final long retirementIndex;
+  private final int[] appendCountsByStream;
+  private long[] elements = new long[INITIAL_CAPACITY];
+  private long[] commitIndexes = new long[INITIAL_CAPACITY];
+  private int length;
+  private int referenceCount = 1;
+
+  SimulatedKey(long id, long retirementIndex, int streamCount) {
+    this.id = id;
+    this.retirementIndex = retirementIndex;
+    appendCountsByStream = new int[streamCount];
+  }
+
+  long getId() {
+    return id;
+  }
+
+  boolean isRetiredAt(long transactionIndex) {
+    return transactionIndex >= retirementIndex;
+  }
+
+  long[] getElements() {
+    return elements;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  /** Returns the number of elements committed at or before {@code transactionIndex}. */
+  int getLengthAt(long transactionIndex) {
+    int visibleLength = length;
+    while (visibleLength > 0 && commitIndexes[visibleLength - 1] > transactionIndex) {
+      visibleLength--;
+    }
+    return visibleLength;
+  }
+
+  int incrementAppendCount(int stream) {
+    return ++appendCountsByStream[stream];
+  }
+
+  void appendElement(long element, long transactionIndex) {
+    if (length == elements.length) {
+      elements = Arrays.copyOf(elements, 2 * length);
+      commitIndexes = Arrays.copyOf(commitIndexes, 2 * length);
+    }
+    elements[length] = element;
+    commitIndexes[length++] = transactionIndex;
+  }
+
+  void addReference() {
+    referenceCount++;
+  }
+
+  /** Returns whether that was the last reference, after which the list is final. */
+  boolean removeReference() {
+    return --referenceCount == 0;
+  }
+}
