@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.config;
 
 /** A mistake in a test file, its options or the fleet's set-up, which the user has to correct. */
-public final class ConfigurationException extends RuntimeException {
+public final class ConfigurationException extends IllegalArgumentException {
   public ConfigurationException(String message) {
     super(message);
   }

@@ -13,20 +13,20 @@ public record SecretSource(boolean fromFile, String location) {
   /**
    * Reads the secret. A file's trailing line break is not part of it.
    *
-   * @throws IllegalArgumentException if the variable is not set or the file is unreadable
+   * @throws ConfigurationException if the variable is not set or the file is unreadable
    */
   public String readSecret() {
     if (!fromFile) {
       String value = System.getenv(location);
       if (value == null) {
-        throw new IllegalArgumentException("environment variable " + location + " is not set.");
+        throw new ConfigurationException("environment variable " + location + " is not set.");
       }
       return value;
     }
     try {
       return Files.readString(Path.of(location)).replaceAll("\\A\\uFEFF|[\\r\\n]+\\z", "");
     } catch (IOException e) {
-      throw new IllegalArgumentException("cannot read the secret file " + location + ".", e);
+      throw new ConfigurationException("cannot read the secret file " + location + ".", e);
     }
   }
 }

@@ -109,8 +109,9 @@ record YamlValue(Node node, String path, Map<String, Node> overrides) {
 
   /** Converts the text with a parser that throws {@link IllegalArgumentException}. */
   <T> T parseText(Function<String, T> parser) {
+    String text = asText();
     try {
-      return parser.apply(asText());
+      return parser.apply(text);
     } catch (IllegalArgumentException e) {
       throw createError(String.valueOf(e.getMessage()));
     }

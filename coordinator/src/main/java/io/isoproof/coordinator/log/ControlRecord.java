@@ -57,8 +57,14 @@ public sealed interface ControlRecord
   record PhaseStarted(long timeMillis, RunPhase phase, @Nullable String reason)
       implements ControlRecord {}
 
-  /** Reserves a stream for a new incarnation of a worker process, before that process starts. */
-  record WorkerAssigned(long timeMillis, int processIndex, int streamId, String agent)
+  /**
+   * Reserves a stream for a new incarnation of a worker process, before that process starts.
+   *
+   * @param previousRecordedCount the acknowledged completions that the previous incarnation
+   *     reported
+   */
+  record WorkerAssigned(
+      long timeMillis, int processIndex, int streamId, String agent, long previousRecordedCount)
       implements ControlRecord {}
 
   /** A process exited, or its agent became unreachable, and no fault of the schedule caused it. */

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +23,8 @@ public final class RunLog {
   /** A workload with fewer commits than this, or than one in 100 attempts, tested nothing. */
   static final long MIN_COMMIT_COUNT = 10;
 
+  private static final long MAX_TAKEOVER_MILLIS = 60_000;
+
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
@@ -30,6 +33,7 @@ public final class RunLog {
   private final List<MetricsSample> workloadSamples = new ArrayList<>();
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
   private @Nullable SweepEnded sweep;
+  private long workloadMillis;
 
   /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
   public RunLog(List<? extends ControlRecord> records) {
@@ -83,6 +87,9 @@ public final class RunLog {
       case MetricsSample sample -> {
         samples.add(sample);
         if (getLastPhase() == RunPhase.RUNNING) {
+          workloadMillis = sample.elapsedMillis();
+        }
+        if (getLastPhase().compareTo(RunPhase.SWEEPING) < 0) {
           workloadSamples.add(sample);
         }
       }
@@ -118,6 +125,17 @@ public final class RunLog {
 
   public List<MetricsSample> getSamples() {
     return Collections.unmodifiableList(samples);
+  }
+
+  /**
+   * Returns how long the workload has run at {@code wallTimeMillis}. The time since the last sample
+   * is bounded, because it compares the wall clocks of two machines.
+   */
+  public long estimateElapsedMillis(long wallTimeMillis) {
+    return samples.isEmpty()
+        ? 0
+        : samples.getLast().elapsedMillis()
+            + Math.clamp(wallTimeMillis - samples.getLast().timeMillis(), 0, MAX_TAKEOVER_MILLIS);
   }
 
   public Optional<SweepEnded> findSweep() {
@@ -163,6 +181,13 @@ public final class RunLog {
               }
               findIneffectiveSchedule(start.configuration()).ifPresent(reasons::add);
             });
+    if (!reasons.isEmpty()) {
+      phases.stream()
+          .map(PhaseStarted::reason)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(reason -> reasons.addFirst("The run ended early: " + reason + "."));
+    }
     return reasons;
   }
 
@@ -193,7 +218,7 @@ public final class RunLog {
     if (faultsById.values().stream().anyMatch(FaultRecord::effective)) {
       return Optional.empty();
     }
-    long workloadMillis = workloadSamples.isEmpty() ? 0 : workloadSamples.getLast().elapsedMillis();
+
     long dueCount =
         configuration.generateSchedule().stream()
             .filter(fault -> fault.startMillis() < workloadMillis)

@@ -9,6 +9,7 @@ public enum FaultKind {
   /** A clean stop. Healing starts the process again. */
   RESTART,
   PAUSE,
+  /** Cuts links between nodes, or cuts worker processes from the recorders. */
   PARTITION,
   PACKET_LOSS,
   CLOCK_OFFSET;

@@ -15,7 +15,8 @@ public enum TargetRole {
   public boolean supportsKind(FaultKind kind) {
     return switch (this) {
       case DATABASE -> true;
-      case RECORDER, WORKER, CHECKER -> kind.suspendsProcess();
+      case RECORDER, CHECKER -> kind.suspendsProcess();
+      case WORKER -> kind.suspendsProcess() || kind == FaultKind.PARTITION;
       case AGENT, COORDINATOR -> kind == FaultKind.CRASH;
     };
   }

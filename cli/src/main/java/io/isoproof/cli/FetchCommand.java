@@ -1,0 +1,47 @@
+package io.isoproof.cli;
+
+import io.isoproof.coordinator.launch.FleetMaintenance;
+import io.isoproof.coordinator.status.RunFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "fetch",
+    description =
+        "Copies a fleet run's history from the recorders' machines into its run directory. Run it on the coordinator's machine, between runs.",
+    footerHeading = "%nExamples:%n",
+    footer = {"  isoproof fetch", "  isoproof fetch --all runs/20270108T020000.000Z"})
+final class FetchCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "RUN",
+      description = "The run directory. Default: the latest under runs/.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--all",
+      description = "Copies every recorder's files, even if one copy is whole.")
+  boolean allCopies;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    return RunLauncher.translateErrors(directory, this::fetchHistory);
+  }
+
+  private int fetchHistory() throws IOException {
+    RunFiles files = RunFiles.openRun(directory);
+    if (files.readManifest().usesFleet()) {
+      files.requireInactive();
+      try (FleetMaintenance fleet = new FleetMaintenance(files)) {
+        fleet.fetchHistory(allCopies);
+      }
+    }
+    System.out.println("The history is in " + files.directory());
+    return 0;
+  }
+}

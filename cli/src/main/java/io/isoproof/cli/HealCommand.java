@@ -1,0 +1,97 @@
+package io.isoproof.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.AgentCleanup;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.launch.FleetMaintenance;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "heal",
+    description = {
+      "Cleans up after a run whose processes died: heals its faults and stops what it left running. If the run has no verdict, also finishes it with the final sweep, the seal and the check.",
+      "Exits with 0, or with 3 if a fault remains."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  isoproof heal",
+      "  isoproof heal --clean-up-only runs/20270108T020000.000Z",
+      "  isoproof heal /var/lib/isoproof"
+    })
+final class HealCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "DIR",
+      description =
+          "A run directory, or the directory of a dead agent. Default: the latest run under runs/.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--clean-up-only",
+      description = "Starts no process, so an unfinished run's history stays unsealed.")
+  boolean cleanUpOnly;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    return RunLauncher.translateErrors(
+        directory,
+        () -> {
+          boolean isAgentDirectory =
+              directory != null
+                  && !new RunFiles(directory).hasManifest()
+                  && Files.isDirectory(directory.resolve("agents"));
+          List<String> problems =
+              isAgentDirectory
+                  ? cleanUpMachine(requireNonNull(directory))
+                  : healRun(RunFiles.openRun(directory));
+          System.out.println(
+              problems.isEmpty() ? "No fault remains." : String.join("\n", problems));
+          return problems.isEmpty() ? 0 : ExitCode.STUCK_FAULT;
+        });
+  }
+
+  private List<String> healRun(RunFiles files) throws IOException, InterruptedException {
+    files.requireInactive();
+    RunManifest manifest = files.readManifest();
+    if (!manifest.usesFleet()) {
+      // Surviving processes are in the dead run's namespaces, which a new agent cannot join.
+      cleanUpMachine(files.directory());
+    }
+    if (!cleanUpOnly && manifest.placement() != null && files.readOutcome().isEmpty()) {
+      files.requestStop();
+      RunLauncher.launchRun(files);
+    }
+    if (!manifest.usesFleet()) {
+      return cleanUpMachine(files.directory());
+    }
+    try (FleetMaintenance fleet = new FleetMaintenance(files)) {
+      return fleet.releaseAgents(
+          files.readStatus().stream()
+              .flatMap(status -> status.faults().stream())
+              .flatMap(fault -> fault.agents().stream())
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  private static List<String> cleanUpMachine(Path directory) throws IOException {
+    List<FaultStatus> faults = AgentCleanup.cleanUp(directory);
+    faults.stream()
+        .filter(fault -> fault.state() == FaultStatus.State.HEALED)
+        .forEach(
+            fault -> System.err.println("fault " + fault.faultId() + " healed: " + fault.detail()));
+    return Fleet.describeStuckFaults("this machine", faults);
+  }
+}

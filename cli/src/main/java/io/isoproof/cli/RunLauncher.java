@@ -1,0 +1,131 @@
+package io.isoproof.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isoproof.agent.network.PrivateNamespace;
+import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.coordinator.config.ConfigurationException;
+import io.isoproof.coordinator.launch.RunSupervisor;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the commands that act on a run directory share. */
+final class RunLauncher {
+  private RunLauncher() {}
+
+  /** A command's body, which returns the exit code. */
+  interface Action {
+    int execute() throws IOException, InterruptedException;
+  }
+
+  /**
+   * Runs {@code action}, and reports mistakes in the set-up or in {@code directory} as bad input.
+   */
+  static int translateErrors(@Nullable Path directory, Action action) throws InterruptedException {
+    try {
+      return action.execute();
+    } catch (ConfigurationException e) {
+      throw new BadInputException(e);
+    } catch (IOException e) {
+      throw FileErrors.createBadInput(requireNonNullElse(directory, RunFiles.DEFAULT_PARENT), e);
+    }
+  }
+
+  /**
+   * Runs or resumes a run to its end. SIGINT and SIGTERM end only the workload: this process still
+   * exits with the verdict's code.
+   */
+  static int launchRun(RunFiles files) throws IOException, InterruptedException {
+    CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (!exitCode.isDone()) {
+                    System.err.println(
+                        "Stopping: healing all faults, then checking the history so far");
+                    requestStop(files);
+                    Runtime.getRuntime().halt(exitCode.join());
+                  }
+                }));
+    try {
+      List<String> namespacePrefix = createNamespacePrefix(files.readManifest());
+      exitCode.complete(
+          namespacePrefix.isEmpty()
+              ? superviseRun(files)
+              : superviseInNamespace(files, namespacePrefix));
+    } finally {
+      exitCode.complete(ExitCode.INTERNAL_ERROR);
+    }
+    return exitCode.join();
+  }
+
+  /** Returns the command prefix for a private network, or an empty list if the run has none. */
+  private static List<String> createNamespacePrefix(RunManifest manifest) {
+    try {
+      return manifest.usesFleet()
+              || !manifest.configuration().database().managesNodes()
+              || PrivateNamespace.isEntered()
+          ? List.of()
+          : PrivateNamespace.createCommandPrefix();
+    } catch (IOException e) {
+      System.err.println("isoproof: warning: " + e.getMessage());
+      return List.of();
+    }
+  }
+
+  private static int superviseInNamespace(RunFiles files, List<String> prefix)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    command.addAll(prefix);
+    command.addAll(
+        JavaCommand.createCommand(
+            List.of("-Xmx128m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+            List.of("coordinator", files.directory().toString())));
+    return new ProcessBuilder(command)
+        .inheritIO()
+        .redirectInput(ProcessBuilder.Redirect.PIPE)
+        .start()
+        .waitFor();
+  }
+
+  static int superviseRun(RunFiles files) throws IOException, InterruptedException {
+    return printOutcome(new RunSupervisor(files).superviseRun());
+  }
+
+  /** Prints the outcome, and returns its exit code. */
+  static int printOutcome(RunOutcome outcome) {
+    if (outcome.kind() == RunOutcome.Kind.BAD_INPUT) {
+      System.err.println("isoproof: " + outcome.summary());
+    } else {
+      System.out.println(outcome.summary().stripTrailing());
+    }
+    return getExitCode(outcome.kind());
+  }
+
+  static int getExitCode(RunOutcome.Kind kind) {
+    return switch (kind) {
+      case VALID -> ExitCode.VALID;
+      case INVALID -> ExitCode.INVALID;
+      case UNKNOWN -> ExitCode.UNKNOWN;
+      case STUCK_FAULT -> ExitCode.STUCK_FAULT;
+      case BAD_INPUT -> ExitCode.BAD_INPUT;
+    };
+  }
+
+  static void requestStop(RunFiles files) {
+    try {
+      files.requestStop();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.isoproof.coordinator.fault;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.log.FaultRecord;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The I/O of a {@link FaultLog}. Callbacks run later, on the thread that owns the log. */
+public interface FaultEffects {
+  /** Returns a monotonic clock's reading. */
+  long getClockMillis();
+
+  long getWallTimeMillis();
+
+  /** Appends to the control stream. Calls {@code onDurable} if a majority acknowledges it. */
+  void appendRecord(FaultRecord fault, Runnable onDurable);
+
+  /** Asks an agent to apply its part of a fault. Calls {@code onReply} once. */
+  void applyFault(String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply);
+
+  /** Asks an agent to heal its part of a fault. Calls {@code onReply} once. */
+  void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply);
+
+  /**
+   * The outcome of a request.
+   *
+   * @param state null if the request failed, in which case it may still take effect
+   */
+  record Reply(FaultStatus.@Nullable State state, String detail, @Nullable String undoCommand) {
+
+    public static Reply fromFailure(String reason) {
+      return new Reply(null, reason, null);
+    }
+
+    /** Returns whether the fault is absent from the agent, and can never be applied there. */
+    boolean confirmsAbsence() {
+      return state == FaultStatus.State.HEALED || state == FaultStatus.State.NO_EFFECT;
+    }
+  }
+}

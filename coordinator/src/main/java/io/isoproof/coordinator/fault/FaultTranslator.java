@@ -1,0 +1,133 @@
+package io.isoproof.coordinator.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Link;
+import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.coordinator.schedule.FaultSpecification;
+import io.isoproof.coordinator.schedule.PartitionShape;
+import io.isoproof.coordinator.schedule.TargetRole;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Splits a fault with resolved targets into the part that each agent applies.
+ *
+ * @param agentByProcess the agent of each process whose agent is reachable
+ */
+public record FaultTranslator(
+    List<String> nodeNames, List<String> workerNames, Map<String, String> agentByProcess) {
+
+  /** Returns each agent's part, by agent name. Not for the roles agent and coordinator. */
+  public SortedMap<String, Fault> translateFault(FaultSpecification fault) {
+    return switch (fault.kind()) {
+      case CRASH -> createParts(groupTargets(fault), Fault.Crash::new);
+      case RESTART -> createParts(groupTargets(fault), Fault.Restart::new);
+      case PAUSE -> createParts(groupTargets(fault), Fault.Pause::new);
+      case CLOCK_OFFSET ->
+          createParts(
+              groupTargets(fault), names -> new Fault.ClockOffset(names, fault.offsetMillis()));
+      case PARTITION ->
+          fault.role() == TargetRole.WORKER
+              ? createParts(groupTargets(fault), Fault.RecorderPartition::new)
+              : createParts(groupLinks(fault), Fault.Partition::new);
+      case PACKET_LOSS ->
+          createParts(
+              groupLinks(fault), links -> new Fault.PacketLoss(links, fault.lossPercent() / 100.0));
+    };
+  }
+
+  private static <T> SortedMap<String, Fault> createParts(
+      Map<String, List<T>> itemsByAgent, Function<List<T>, Fault> factory) {
+    SortedMap<String, Fault> parts = new TreeMap<>();
+    itemsByAgent.forEach((agent, items) -> parts.put(agent, factory.apply(items)));
+    return parts;
+  }
+
+  private Map<String, List<String>> groupTargets(FaultSpecification fault) {
+    return fault.targets().stream()
+        .filter(agentByProcess::containsKey)
+        .collect(Collectors.groupingBy(agentByProcess::get));
+  }
+
+  /** Gives each affected link to the agents at both of its ends. */
+  private Map<String, List<Link>> groupLinks(FaultSpecification fault) {
+    Map<String, List<Link>> linksByAgent = new HashMap<>();
+    Function<String, List<Link>> linksOfProcess =
+        name -> linksByAgent.computeIfAbsent(agentByProcess.get(name), _ -> new ArrayList<>());
+    if (fault.shape() == PartitionShape.CLIENTS) {
+      addClientLinks(fault, linksByAgent);
+    } else {
+      addNodeLinks(fault, linksOfProcess);
+    }
+    linksByAgent.values().removeIf(List::isEmpty);
+    return linksByAgent;
+  }
+
+  private void addClientLinks(FaultSpecification fault, Map<String, List<Link>> linksByAgent) {
+    Set<String> clientAgents =
+        workerNames.stream()
+            .filter(agentByProcess::containsKey)
+            .map(agentByProcess::get)
+            .collect(Collectors.toSet());
+    groupTargets(fault)
+        .forEach(
+            (nodeAgent, nodes) -> {
+              List<Link> links =
+                  nodes.stream()
+                      .map(node -> new Link(Link.CLIENTS, node))
+                      .flatMap(link -> Stream.of(link, link.reverse()))
+                      .toList();
+              Stream.concat(Stream.of(nodeAgent), clientAgents.stream())
+                  .distinct()
+                  .forEach(
+                      agent ->
+                          linksByAgent
+                              .computeIfAbsent(agent, _ -> new ArrayList<>())
+                              .addAll(links));
+            });
+  }
+
+  private record Endpoint(String name, String agent, int targetIndex, List<Link> agentLinks) {}
+
+  private void addNodeLinks(FaultSpecification fault, Function<String, List<Link>> linksOfProcess) {
+    List<Endpoint> endpoints =
+        nodeNames.stream()
+            .filter(agentByProcess::containsKey)
+            .map(
+                name ->
+                    new Endpoint(
+                        name,
+                        requireNonNull(agentByProcess.get(name)),
+                        fault.targets().indexOf(name),
+                        linksOfProcess.apply(name)))
+            .toList();
+    for (Endpoint sender : endpoints) {
+      for (Endpoint receiver : endpoints) {
+        if (affectsLink(fault, sender.targetIndex(), receiver.targetIndex())) {
+          Link link = new Link(sender.name(), receiver.name());
+          sender.agentLinks().add(link);
+          if (!receiver.agent().equals(sender.agent())) {
+            receiver.agentLinks().add(link);
+          }
+        }
+      }
+    }
+  }
+
+  /** Equal indexes mean the same target, or two nodes that are both not targets. */
+  private static boolean affectsLink(FaultSpecification fault, int senderIndex, int receiverIndex) {
+    return senderIndex != receiverIndex
+        && (fault.kind() == FaultKind.PACKET_LOSS
+            || fault.shape().cutsLink(senderIndex, receiverIndex, fault.targets().size()));
+  }
+}

@@ -1,0 +1,203 @@
+package io.isoproof.coordinator.fault;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.fault.FaultEffects.Reply;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.FaultState;
+import io.isoproof.coordinator.schedule.TargetRole;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one fault until it is healed. Owned by the thread of its {@link FaultLog}. */
+final class OpenFault {
+  /** How long after a fault's end an agent heals it without a request. */
+  static final long LEASE_MARGIN_MILLIS = 10_000;
+
+  private static final long RETRY_INTERVAL_MILLIS = 500;
+
+  private final FaultEffects effects;
+  private final long healTimeoutMillis;
+  private FaultRecord record;
+
+  /** The agents on which the fault may exist, each with its latest reply to a heal request. */
+  private final SortedMap<String, Reply> unhealedAgents = new TreeMap<>();
+
+  private final Set<String> applyingAgents = new TreeSet<>();
+  private final Set<String> healingAgents = new HashSet<>();
+  private final SortedMap<String, String> applyProblems = new TreeMap<>();
+  private long scheduledMillis;
+  private long healStartMillis;
+  private long retryMillis = Long.MIN_VALUE;
+  private @Nullable Long lastEffectMillis;
+  private @Nullable Long firstEffectWallMillis;
+  private boolean applyRequested;
+
+  OpenFault(FaultEffects effects, long healTimeoutMillis, FaultRecord record) {
+    this.effects = effects;
+    this.healTimeoutMillis = healTimeoutMillis;
+    this.record = record;
+  }
+
+  FaultRecord getRecord() {
+    return record;
+  }
+
+  /** Takes over a predecessor's fault, which may or may not have reached its agents. */
+  void adoptFault() {
+    markAgentsUnhealed();
+    healStartMillis = effects.getClockMillis();
+    if (record.state() == FaultState.INTENDED) {
+      boolean endedPredecessor = record.specification().role() == TargetRole.COORDINATOR;
+      record =
+          record.toApplied(
+              record.intendedAtMillis(),
+              0,
+              endedPredecessor,
+              endedPredecessor ? null : "the coordinator failed before it logged an effect");
+    }
+  }
+
+  void logIntent(long startMillis, long durationMillis) {
+    scheduledMillis = startMillis;
+    healStartMillis = effects.getClockMillis() + durationMillis;
+    effects.appendRecord(record, () -> requestApplication(durationMillis));
+  }
+
+  private void requestApplication(long durationMillis) {
+    if (effects.getClockMillis() >= healStartMillis) {
+      return;
+    }
+    applyRequested = true;
+    healStartMillis = effects.getClockMillis() + durationMillis;
+    markAgentsUnhealed();
+    applyingAgents.addAll(record.agents());
+    for (String agent : record.agents()) {
+      effects.applyFault(
+          agent,
+          record,
+          durationMillis + LEASE_MARGIN_MILLIS,
+          reply -> handleApplyReply(agent, reply));
+    }
+  }
+
+  private void markAgentsUnhealed() {
+    record.agents().forEach(agent -> unhealedAgents.put(agent, Reply.fromFailure("no reply")));
+  }
+
+  private void handleApplyReply(String agent, Reply reply) {
+    applyingAgents.remove(agent);
+    if (reply.state() == FaultStatus.State.APPLIED) {
+      lastEffectMillis = effects.getClockMillis();
+      firstEffectWallMillis =
+          requireNonNullElse(firstEffectWallMillis, effects.getWallTimeMillis());
+    } else {
+      applyProblems.put(agent, reply.detail());
+    }
+    if (reply.confirmsAbsence()) {
+      unhealedAgents.remove(agent);
+    }
+    if (applyingAgents.isEmpty()) {
+      logEffect();
+    }
+  }
+
+  /** Logs what is known about the fault's effect, unless that is already logged. */
+  private void logEffect() {
+    if (record.state() == FaultState.INTENDED) {
+      applyingAgents.forEach(agent -> applyProblems.put(agent, "no reply"));
+      logRecord(
+          record.toApplied(
+              requireNonNullElse(firstEffectWallMillis, effects.getWallTimeMillis()),
+              lastEffectMillis == null ? 0 : lastEffectMillis - scheduledMillis,
+              lastEffectMillis != null,
+              describeApplyProblems()));
+    }
+  }
+
+  private @Nullable String describeApplyProblems() {
+    if (record.agents().isEmpty()) {
+      return "not applied: no reachable agent has a process or link that it concerns";
+    }
+    if (!applyRequested) {
+      return "not applied: the fault ended before a majority of recorders logged its intent";
+    }
+    return applyProblems.isEmpty()
+        ? null
+        : formatProblem(
+            applyProblems.firstKey(), applyProblems.firstEntry().getValue(), applyProblems.size());
+  }
+
+  void startHealing() {
+    healStartMillis = Math.min(healStartMillis, effects.getClockMillis());
+  }
+
+  void processTimers() {
+    long nowMillis = effects.getClockMillis();
+    if (nowMillis < healStartMillis) {
+      return;
+    }
+    if (unhealedAgents.isEmpty()) {
+      logEffect();
+      logRecord(record.toHealed(effects.getWallTimeMillis()));
+      return;
+    }
+    if (nowMillis >= retryMillis) {
+      retryMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+      unhealedAgents.keySet().forEach(this::requestHeal);
+    }
+    if (nowMillis >= healStartMillis + healTimeoutMillis && record.state() != FaultState.STUCK) {
+      logEffect();
+      logStuck();
+    }
+  }
+
+  private void requestHeal(String agent) {
+    if (healingAgents.add(agent)) {
+      effects.healFault(agent, record, reply -> handleHealReply(agent, reply));
+    }
+  }
+
+  private void handleHealReply(String agent, Reply reply) {
+    healingAgents.remove(agent);
+    if (reply.confirmsAbsence()) {
+      unhealedAgents.remove(agent);
+    } else {
+      unhealedAgents.replace(agent, reply);
+    }
+  }
+
+  private void logStuck() {
+    String undoCommand =
+        unhealedAgents.entrySet().stream()
+            .map(
+                entry ->
+                    requireNonNullElse(
+                            entry.getValue().undoCommand(), "isoproof heal AGENT_DIRECTORY")
+                        + "  # on "
+                        + entry.getKey())
+            .collect(Collectors.joining("\n"));
+    logRecord(
+        record.toStuck(
+            formatProblem(
+                unhealedAgents.firstKey(),
+                unhealedAgents.firstEntry().getValue().detail(),
+                unhealedAgents.size()),
+            undoCommand));
+  }
+
+  private static String formatProblem(String agent, String detail, int agentCount) {
+    return agent + (agentCount > 1 ? " (first of " + agentCount + " agents): " : ": ") + detail;
+  }
+
+  private void logRecord(FaultRecord newRecord) {
+    record = newRecord;
+    effects.appendRecord(newRecord, () -> {});
+  }
+}

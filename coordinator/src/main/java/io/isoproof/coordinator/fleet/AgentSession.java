@@ -1,0 +1,191 @@
+package io.isoproof.coordinator.fleet;
+
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.transport.Connection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** What the coordinator knows about one agent, across its connections. Owned by the event loop. */
+public final class AgentSession {
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
+
+  /** How long reports that were created before a process started can still arrive. */
+  private static final long STALE_REPORT_MILLIS = 5_000;
+
+  private enum RunState {
+    CLOSED,
+    OPENING,
+    OPEN
+  }
+
+  private final EventLoop loop;
+  private final Map<String, ProcessStatus> processes = new HashMap<>();
+  private final Map<String, Long> startMillisByProcess = new HashMap<>();
+  private final Set<String> startingProcesses = new HashSet<>();
+  private final Throttle openThrottle = new Throttle(Duration.ofSeconds(2));
+  private AgentDescription description;
+  private Connection connection;
+  private RunState runState = RunState.CLOSED;
+
+  /** Increases when the connection or the epoch changes, which makes pending replies obsolete. */
+  private int generation;
+
+  private long lastContactMillis;
+
+  AgentSession(EventLoop loop, AgentDescription description, Connection connection) {
+    this.loop = loop;
+    this.description = description;
+    this.connection = connection;
+    lastContactMillis = EventLoop.getClockMillis();
+  }
+
+  void replaceConnection(AgentDescription newDescription, Connection newConnection) {
+    connection.close();
+    description = newDescription;
+    connection = newConnection;
+    invalidateOpenRun();
+  }
+
+  /** Makes the next {@link #openRun} send its request again. */
+  void invalidateOpenRun() {
+    runState = RunState.CLOSED;
+    generation++;
+    openThrottle.resetInterval();
+  }
+
+  public String getName() {
+    return description.name();
+  }
+
+  public AgentDescription getDescription() {
+    return description;
+  }
+
+  public boolean isConnected() {
+    return connection.isOpen();
+  }
+
+  /** Returns whether the agent is connected and accepts the run's requests. */
+  public boolean isReady() {
+    return runState == RunState.OPEN && isConnected();
+  }
+
+  /** Returns whether the agent served {@code runId} when it connected. */
+  public boolean servesRun(String runId) {
+    RunAssignment run = description.activeRun();
+    return run != null && run.runId().equals(runId);
+  }
+
+  long getLastContactMillis() {
+    return lastContactMillis;
+  }
+
+  /** Opens the run on the current connection, unless that is done or in progress. */
+  void openRun(RunAssignment run, long epoch, Consumer<Throwable> onFailure) {
+    if (runState != RunState.CLOSED || !isConnected() || !openThrottle.tryAcquire()) {
+      return;
+    }
+    runState = RunState.OPENING;
+    int requestGeneration = generation;
+    loop.handleCompletion(
+        sendRequest(new AgentRequest.OpenRun(run, epoch)),
+        status -> {
+          if (generation == requestGeneration) {
+            runState = RunState.OPEN;
+            processes.clear();
+            updateStatus(status);
+          }
+        },
+        error -> {
+          if (generation == requestGeneration) {
+            runState = RunState.CLOSED;
+            onFailure.accept(error);
+          }
+        });
+  }
+
+  /** Returns the last known status of each process, even if the agent is now unreachable. */
+  public Collection<ProcessStatus> getProcesses() {
+    return Collections.unmodifiableCollection(processes.values());
+  }
+
+  public Optional<ProcessStatus> findProcess(String name) {
+    return Optional.ofNullable(processes.get(name));
+  }
+
+  public boolean isRunning(String processName) {
+    return isReady()
+        && findProcess(processName)
+            .filter(process -> process.state() == ProcessStatus.State.RUNNING)
+            .isPresent();
+  }
+
+  /** Returns whether the process is neither running, nor starting, nor suspended by a fault. */
+  public boolean needsStart(String processName) {
+    ProcessStatus process = processes.get(processName);
+    return isReady()
+        && !startingProcesses.contains(processName)
+        && (process == null
+            || process.state() == ProcessStatus.State.EXITED
+            || process.state() == ProcessStatus.State.STOPPED);
+  }
+
+  public void startProcess(AgentRequest.StartProcess request, Consumer<Throwable> onFailure) {
+    startingProcesses.add(request.name());
+    loop.handleCompletion(
+        sendRequest(request),
+        process -> {
+          startingProcesses.remove(request.name());
+          processes.put(process.name(), process);
+          startMillisByProcess.put(process.name(), EventLoop.getClockMillis());
+        },
+        error -> {
+          startingProcesses.remove(request.name());
+          onFailure.accept(error);
+        });
+  }
+
+  public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
+    return connection.sendRequest(request, REQUEST_TIMEOUT);
+  }
+
+  /** Sends a request that the caller repeats until a report shows its effect. */
+  public void postRequest(AgentRequest<?> request) {
+    var _ = sendRequest(request);
+  }
+
+  /** Copies a run's file or directory {@code remotePath}, and returns the number of bytes. */
+  public CompletableFuture<Long> fetchFiles(String runId, String remotePath, Path localPath) {
+    return EventLoop.startBlockingCall(
+        new FileFetcher(connection, runId, remotePath, localPath)::fetchFiles);
+  }
+
+  void updateStatus(AgentStatus status) {
+    lastContactMillis = EventLoop.getClockMillis();
+    startMillisByProcess
+        .values()
+        .removeIf(startMillis -> startMillis < lastContactMillis - STALE_REPORT_MILLIS);
+    for (ProcessStatus reported : status.processes()) {
+      processes.merge(
+          reported.name(),
+          reported,
+          (known, _) ->
+              startMillisByProcess.containsKey(known.name()) && known.pid() != reported.pid()
+                  ? known
+                  : reported);
+    }
+  }
+}

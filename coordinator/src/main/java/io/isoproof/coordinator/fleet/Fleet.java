@@ -1,0 +1,198 @@
+package io.isoproof.coordinator.fleet;
+
+import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.StaleEpochException;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.transport.Connection;
+import io.isoproof.transport.ConnectionHandler;
+import io.isoproof.transport.Request;
+import io.isoproof.transport.RequestFailedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The agents that have connected. Once a run is set, it is opened on every agent that joins or
+ * reconnects. Owned by the event loop, to which the {@link ConnectionHandler} methods delegate.
+ */
+public final class Fleet implements ConnectionHandler {
+  private final EventLoop loop;
+  private final Consumer<String> messageSink;
+  private final long creationMillis = EventLoop.getClockMillis();
+  private final Map<String, AgentSession> agentsByName = new HashMap<>();
+  private final Map<Connection, AgentSession> agentsByConnection = new HashMap<>();
+  private final Set<String> printedRefusals = new HashSet<>();
+  private final List<BiConsumer<AgentSession, CoordinatorRequest.Report>> reportListeners =
+      new ArrayList<>();
+  private @Nullable RunAssignment run;
+  private int epoch;
+
+  public Fleet(EventLoop loop, Consumer<String> messageSink) {
+    this.loop = loop;
+    this.messageSink = messageSink;
+    loop.addPeriodicTask(Duration.ofMillis(100), this::openRunOnAgents);
+  }
+
+  @Override
+  public @Nullable Object onRequest(Connection connection, Request<?> request) {
+    switch ((CoordinatorRequest) request) {
+      case CoordinatorRequest.Register register -> {
+        RunDirectory.checkName("agent name", register.description().name());
+        loop.execute(() -> registerAgent(connection, register.description()));
+      }
+      case CoordinatorRequest.Report report ->
+          loop.execute(() -> processReport(connection, report));
+    }
+    return null;
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    loop.execute(
+        () -> {
+          AgentSession agent = agentsByConnection.remove(connection);
+          if (agent != null && run != null && !agent.isConnected()) {
+            messageSink.accept("agent " + agent.getName() + " disconnected");
+          }
+        });
+  }
+
+  private void registerAgent(Connection connection, AgentDescription description) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    AgentSession agent = agentsByName.get(description.name());
+    if (agent == null) {
+      agent = new AgentSession(loop, description, connection);
+      agentsByName.put(description.name(), agent);
+    } else {
+      agent.replaceConnection(description, connection);
+      messageSink.accept("agent " + agent.getName() + " reconnected from " + description.host());
+    }
+    agentsByConnection.put(connection, agent);
+  }
+
+  private void processReport(Connection connection, CoordinatorRequest.Report report) {
+    AgentSession agent = agentsByConnection.get(connection);
+    if (agent != null) {
+      agent.updateStatus(report.status());
+      reportListeners.forEach(listener -> listener.accept(agent, report));
+    }
+  }
+
+  public void addReportListener(BiConsumer<AgentSession, CoordinatorRequest.Report> listener) {
+    reportListeners.add(listener);
+  }
+
+  /**
+   * Opens {@code newRun} on all present and future agents.
+   *
+   * @param newEpoch 0 until the recorders have granted one. Each agent's current epoch is used
+   *     meanwhile, which suffices to start recorders and to heal.
+   */
+  public void openRun(RunAssignment newRun, int newEpoch) {
+    run = newRun;
+    epoch = newEpoch;
+    agentsByName.values().forEach(AgentSession::invalidateOpenRun);
+    openRunOnAgents();
+  }
+
+  private void openRunOnAgents() {
+    RunAssignment assignment = run;
+    if (assignment != null) {
+      boolean hasEpoch = epoch > 0;
+      for (AgentSession agent : agentsByName.values()) {
+        boolean servesRun = agent.servesRun(assignment.runId());
+        agent.openRun(
+            assignment,
+            hasEpoch || !servesRun ? epoch : agent.getDescription().epoch(),
+            error -> handleOpenFailure(agent, error, hasEpoch));
+      }
+    }
+  }
+
+  private void handleOpenFailure(AgentSession agent, Throwable error, boolean hasEpoch) {
+    String reason = EventLoop.describeError(error);
+    if (hasEpoch && reason.startsWith(StaleEpochException.MESSAGE_PREFIX)) {
+      throw new FencedException(error);
+    }
+    String message = "agent " + agent.getName() + " refused the run: " + reason;
+    if (error instanceof RequestFailedException && printedRefusals.add(message)) {
+      messageSink.accept(message);
+    }
+  }
+
+  /** Ends the run on every reachable agent. Returns a message for each fault that may remain. */
+  public List<String> endRun(AgentRequest.EndRun request) {
+    run = null;
+    Map<AgentSession, CompletableFuture<List<FaultStatus>>> replies = new LinkedHashMap<>();
+    listReadyAgents().forEach(agent -> replies.put(agent, agent.sendRequest(request)));
+    loop.runUntil(
+        () -> replies.values().stream().allMatch(Future::isDone), AgentSession.REQUEST_TIMEOUT);
+    List<String> problems = new ArrayList<>();
+    replies.forEach(
+        (agent, reply) -> {
+          if (reply.state() != Future.State.SUCCESS) {
+            problems.add(
+                "agent %s did not confirm the end of the run: %s"
+                    .formatted(
+                        agent.getName(),
+                        reply.isDone()
+                            ? EventLoop.describeError(reply.exceptionNow())
+                            : "no reply"));
+          } else {
+            problems.addAll(describeStuckFaults(agent.getName(), reply.resultNow()));
+          }
+        });
+    return problems;
+  }
+
+  public static List<String> describeStuckFaults(String machine, List<FaultStatus> faults) {
+    return faults.stream()
+        .filter(fault -> fault.state() == FaultStatus.State.STUCK)
+        .map(
+            fault ->
+                "fault %d is stuck on %s: %s. Undo it with: %s"
+                    .formatted(fault.faultId(), machine, fault.detail(), fault.undoCommand()))
+        .toList();
+  }
+
+  public List<AgentSession> listConnectedAgents() {
+    return agentsByName.values().stream().filter(AgentSession::isConnected).toList();
+  }
+
+  public List<AgentSession> listReadyAgents() {
+    return agentsByName.values().stream().filter(AgentSession::isReady).toList();
+  }
+
+  public Optional<AgentSession> findConnectedAgent(String name) {
+    return Optional.ofNullable(agentsByName.get(name)).filter(AgentSession::isConnected);
+  }
+
+  public Optional<AgentSession> findReadyAgent(String name) {
+    return findConnectedAgent(name).filter(AgentSession::isReady);
+  }
+
+  /** Returns whether the agent is unreachable, and has not reported for {@code timeout}. */
+  public boolean isAgentLost(String name, Duration timeout) {
+    AgentSession agent = agentsByName.get(name);
+    long lastContactMillis = agent == null ? creationMillis : agent.getLastContactMillis();
+    return findReadyAgent(name).isEmpty()
+        && EventLoop.getClockMillis() - lastContactMillis > timeout.toMillis();
+  }
+}

@@ -1,0 +1,99 @@
+package io.isoproof.coordinator.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.status.CoordinatorOutput;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunOutcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation of the coordinator, whose output a reader thread relays. Thread-safe. */
+final class CoordinatorProcess implements AutoCloseable {
+  private static final List<String> JAVA_OPTIONS =
+      List.of(
+          "-Xmx2g",
+          "-Xms32m",
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Dstdout.encoding=UTF-8");
+
+  /** A coordinator prints its status twice a second. One that is silent this long is replaced. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 45_000;
+
+  private final RunFiles files;
+  private final Consumer<String> messageSink;
+  private final Process process;
+  private final Thread reader;
+  private volatile long lastOutputMillis = EventLoop.getClockMillis();
+  private volatile @Nullable RunOutcome outcome;
+
+  /** Starts the process in a session of its own. It exits when this process does. */
+  CoordinatorProcess(RunFiles files, String listenAddress, Consumer<String> messageSink)
+      throws IOException {
+    this.files = files;
+    this.messageSink = messageSink;
+    List<String> command =
+        JavaCommand.createCommand(
+            JAVA_OPTIONS,
+            List.of("coordinator", "--listen=" + listenAddress, files.directory().toString()));
+    process =
+        new ProcessBuilder(Commands.concatenate(List.of("setsid"), command))
+            .redirectError(
+                ProcessBuilder.Redirect.appendTo(
+                    files.resolveLog(TestConfiguration.COORDINATOR_NAME).toFile()))
+            .start();
+    reader =
+        Thread.ofPlatform()
+            .daemon()
+            .name("coordinator-output")
+            .start(
+                () ->
+                    process
+                        .inputReader(UTF_8)
+                        .lines()
+                        .map(CoordinatorOutput::parseLine)
+                        .forEach(this::relayOutput));
+  }
+
+  private void relayOutput(CoordinatorOutput output) {
+    if (output.message() != null) {
+      messageSink.accept(output.message());
+    }
+    if (output.status() != null) {
+      lastOutputMillis = EventLoop.getClockMillis();
+      outcome = output.status().outcome();
+      files.tryWriteStatus(output.status());
+    }
+  }
+
+  /** Returns whether the process has exited, after waiting for at most {@code timeout}. */
+  boolean awaitExit(Duration timeout) throws InterruptedException {
+    if (EventLoop.getClockMillis() - lastOutputMillis > SILENCE_TIMEOUT_MILLIS) {
+      close();
+    }
+    return process.waitFor(timeout) && reader.join(timeout);
+  }
+
+  int getExitCode() {
+    return process.exitValue();
+  }
+
+  Optional<RunOutcome> findOutcome() {
+    return Optional.ofNullable(outcome);
+  }
+
+  @Override
+  public void close() {
+    process.toHandle().destroyForcibly();
+  }
+}

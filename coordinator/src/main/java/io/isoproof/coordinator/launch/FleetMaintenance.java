@@ -1,0 +1,159 @@
+package io.isoproof.coordinator.launch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.config.ConfigurationException;
+import io.isoproof.coordinator.config.LocalSettings;
+import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.transport.Addresses;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Operations on the fleet of a run whose coordinator has exited. Agents keep dialling the
+ * coordinator's address, so this process listens there in its place. Owned by one thread.
+ */
+public final class FleetMaintenance implements AutoCloseable {
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofHours(24);
+
+  private final RunFiles files;
+  private final RunManifest manifest;
+  private final LocalSettings.FleetSection section;
+  private final Consumer<String> messageSink = System.err::println;
+  private final EventLoop loop = new EventLoop();
+  private final Fleet fleet;
+  private final Transport transport;
+
+  public FleetMaintenance(RunFiles files) throws IOException {
+    this.files = files;
+
+    manifest = files.readManifest();
+    section = requireNonNull(manifest.localSettings().fleet());
+    fleet = new Fleet(loop, messageSink);
+    transport = manifest.openTransport();
+    transport.listen(
+        Addresses.parse(requireNonNull(manifest.listenAddress())),
+        AgentProtocols.COORDINATOR,
+        fleet);
+  }
+
+  /**
+   * Heals and stops the run on each agent that still serves it.
+   *
+   * @param requiredAgents the agents that may hold a fault
+   * @return a message for each fault that may remain
+   */
+  public List<String> releaseAgents(Set<String> requiredAgents) {
+    loop.runUntil(
+        () ->
+            fleet.listConnectedAgents().size() >= section.agentCount()
+                && requiredAgents.stream().allMatch(this::isConnected),
+        section.joinTimeout());
+    List<AgentSession> serving =
+        fleet.listConnectedAgents().stream()
+            .filter(agent -> agent.servesRun(manifest.runId()))
+            .toList();
+    if (!serving.isEmpty()) {
+      fleet.openRun(requireNonNull(serving.getFirst().getDescription().activeRun()), 0);
+      loop.runUntil(
+          () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
+          manifest.configuration().timeouts().agent());
+    }
+    List<String> problems = new ArrayList<>();
+    Stream.concat(
+            requiredAgents.stream().filter(agent -> !isConnected(agent)),
+            serving.stream().filter(agent -> !agent.isReady()).map(AgentSession::getName))
+        .forEach(
+            agent ->
+                problems.add(
+                    "agent "
+                        + agent
+                        + " did not answer. On its machine, start it or run 'isoproof heal AGENT_DIRECTORY'."));
+    problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
+    return problems;
+  }
+
+  /** Copies one recorder's files if it holds the whole history, and otherwise every recorder's. */
+  public void fetchHistory(boolean allCopies) throws IOException {
+    List<String> completeRecorders =
+        allCopies
+            ? List.of()
+            : files.readOutcome().map(RunOutcome::completeRecorders).orElse(List.of());
+    Predicate<Placement.Location> isComplete =
+        recorder -> completeRecorders.contains(recorder.name());
+    List<Placement.Location> recorders =
+        Stream.ofNullable(manifest.placement())
+            .flatMap(placement -> placement.recorders().stream())
+            .sorted(Comparator.comparing(isComplete.negate()::test))
+            .toList();
+    Predicate<Placement.Location> isReachable = recorder -> isConnected(recorder.agent());
+    loop.runUntil(
+        () ->
+            recorders.stream().allMatch(isReachable)
+                || recorders.stream().anyMatch(isComplete.and(isReachable)),
+        section.joinTimeout());
+    int copyCount = 0;
+    for (Placement.Location recorder : recorders) {
+      if (fetchRecorder(recorder)) {
+        copyCount++;
+        if (isComplete.test(recorder)) {
+          return;
+        }
+      }
+    }
+    if (copyCount == 0) {
+      throw new ConfigurationException(
+          "no reachable agent holds the history of run " + manifest.runId() + ".");
+    }
+  }
+
+  private boolean fetchRecorder(Placement.Location recorder) {
+    String path = "recorders/" + recorder.name();
+    try {
+      AgentSession agent =
+          fleet
+              .findConnectedAgent(recorder.agent())
+              .orElseThrow(() -> new IOException("the agent is not connected"));
+      long byteCount =
+          loop.awaitResult(
+              agent.fetchFiles(manifest.runId(), path, files.directory().resolve(path)),
+              TRANSFER_TIMEOUT);
+      messageSink.accept(
+          "fetched %s from %s: %s"
+              .formatted(path, recorder.agent(), Quantities.formatSize(byteCount)));
+      return byteCount > 0;
+    } catch (ExecutionException | IOException e) {
+      messageSink.accept(
+          "cannot fetch %s from %s: %s"
+              .formatted(path, recorder.agent(), EventLoop.describeError(e)));
+      return false;
+    }
+  }
+
+  private boolean isConnected(String agent) {
+    return fleet.findConnectedAgent(agent).isPresent();
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

@@ -1,0 +1,169 @@
+package io.isoproof.coordinator.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.AgentCleanup;
+import io.isoproof.agent.LocalAgent;
+import io.isoproof.coordinator.config.LocalSettings;
+import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.transport.Addresses;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the coordinator running, and in a local run the agent too, until the run has an outcome.
+ * Owned by one thread.
+ */
+public final class RunSupervisor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration AGENT_EXIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_FAILURE_COUNT = 5;
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("HH:mm:ss").withZone(ZoneOffset.UTC);
+
+  /** The exit codes after SIGKILL and SIGTERM, which do not indicate a defect of the process. */
+  private static final Set<Integer> SIGNAL_EXIT_CODES = Set.of(137, 143);
+
+  private final RunFiles files;
+  private final RunManifest manifest;
+  private final Map<String, Integer> failureCountByName = new HashMap<>();
+  private @Nullable Process agent;
+
+  public RunSupervisor(RunFiles files) throws IOException {
+    this.files = files;
+    manifest = files.readManifest();
+  }
+
+  /** Returns the outcome, after every process of this machine's part of the run has exited. */
+  public RunOutcome superviseRun() throws IOException, InterruptedException {
+    Path logFile = files.resolveLog("run");
+    Files.createDirectories(requireNonNull(logFile.getParent()));
+    try (var _ = files.lockRun();
+        PrintStream log =
+            new PrintStream(
+                Files.newOutputStream(
+                    logFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+                true,
+                UTF_8)) {
+      Consumer<String> messageSink =
+          message -> {
+            String line = TIME.format(Instant.now()) + " " + message;
+            System.err.println(line);
+            log.println(line);
+          };
+      messageSink.accept(describeRun());
+      try {
+        return superviseProcesses(messageSink);
+      } finally {
+        stopAgent();
+      }
+    }
+  }
+
+  private String describeRun() {
+    TestConfiguration test = manifest.configuration();
+    return "testing %s for %s: %d nodes, %d workers, %s, seed %d, in %s"
+        .formatted(
+            test.database().plugin(),
+            test.consistencyModels().stream()
+                .map(Object::toString)
+                .collect(Collectors.joining(", ")),
+            test.database().nodeCount(),
+            test.workload().workerCount(),
+            Quantities.formatDuration(test.duration()),
+            test.seed(),
+            files.directory());
+  }
+
+  private RunOutcome superviseProcesses(Consumer<String> messageSink)
+      throws IOException, InterruptedException {
+    String address =
+        manifest.listenAddress() == null ? findFreeLoopbackAddress() : manifest.listenAddress();
+    LocalSettings settings = manifest.localSettings();
+    ProcessBuilder agentBuilder =
+        manifest.usesFleet()
+            ? null
+            : LocalAgent.prepareProcess(
+                files.directory(),
+                List.of(address),
+                manifest.configuration().database().plugin(),
+                settings.pluginJars(),
+                settings.pluginOptions());
+    while (true) {
+      try (CoordinatorProcess coordinator = new CoordinatorProcess(files, address, messageSink)) {
+        do {
+          if (agentBuilder != null) {
+            keepAgentRunning(agentBuilder, messageSink);
+          }
+        } while (!coordinator.awaitExit(POLL_INTERVAL));
+        Optional<RunOutcome> outcome = coordinator.findOutcome();
+        if (outcome.isPresent()) {
+          return outcome.get();
+        }
+        countExit(TestConfiguration.COORDINATOR_NAME, coordinator.getExitCode(), messageSink);
+      }
+    }
+  }
+
+  private void keepAgentRunning(ProcessBuilder builder, Consumer<String> messageSink)
+      throws IOException {
+    if (agent != null) {
+      if (agent.isAlive()) {
+        return;
+      }
+      countExit(LocalAgent.NAME, agent.exitValue(), messageSink);
+    }
+    agent = builder.start();
+  }
+
+  private void countExit(String name, int exitCode, Consumer<String> messageSink) {
+    if (!SIGNAL_EXIT_CODES.contains(exitCode)
+        && failureCountByName.merge(name, 1, Integer::sum) >= MAX_FAILURE_COUNT) {
+      throw new IllegalStateException(
+          "The %s failed %d times. Read %s, then run 'isoproof heal %s'."
+              .formatted(name, MAX_FAILURE_COUNT, files.resolveLog(name), files.directory()));
+    }
+    messageSink.accept("the %s exited with code %d; restarting it".formatted(name, exitCode));
+  }
+
+  private void stopAgent() throws IOException, InterruptedException {
+    if (agent != null) {
+      agent.destroy();
+      if (!agent.waitFor(AGENT_EXIT_TIMEOUT)) {
+        agent.destroyForcibly().waitFor(AGENT_EXIT_TIMEOUT);
+      }
+      if (!manifest.configuration().database().leaveRunning()) {
+        AgentCleanup.cleanUp(files.directory());
+      }
+    }
+  }
+
+  private static String findFreeLoopbackAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return Addresses.format((InetSocketAddress) socket.getLocalSocketAddress());
+    }
+  }
+}

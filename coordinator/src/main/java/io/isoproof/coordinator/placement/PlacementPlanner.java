@@ -1,0 +1,175 @@
+package io.isoproof.coordinator.placement;
+
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.api.Node;
+import io.isoproof.coordinator.config.ConfigurationException;
+import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.placement.Placement.Location;
+import io.isoproof.coordinator.schedule.TargetRole;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Assigns processes to the agents with the lowest load for each core. Owned by one thread. */
+public final class PlacementPlanner {
+  /** The history's size target of 24 bytes a transaction, plus room for unmerged logs. */
+  private static final int BYTES_PER_TRANSACTION = 30;
+
+  /** A recorder serves all workers, so its load is a share of the whole run's. */
+  private static final int PROCESSES_PER_RECORDER_LOAD = 10;
+
+  private static final int MIN_RECORDER_LOAD = 3;
+
+  private final TestConfiguration configuration;
+  private final List<AgentDescription> agents;
+  private final Map<String, Integer> loadByAgent = new HashMap<>();
+
+  public PlacementPlanner(TestConfiguration configuration, List<AgentDescription> agents) {
+    this.configuration = configuration;
+    this.agents = agents.stream().sorted(Comparator.comparing(AgentDescription::name)).toList();
+  }
+
+  /**
+   * Places the recorders and the managed nodes.
+   *
+   * @param separateRecorders whether each recorder needs an agent of its own
+   * @throws ConfigurationException if the agents lack the roles or the disk space
+   */
+  public Placement planPlacement(boolean separateRecorders, int portsPerNode) {
+    if (agents.stream().noneMatch(agent -> agent.roles().contains(Role.WORKER))) {
+      throw new ConfigurationException("no connected agent allows the role 'worker'.");
+    }
+    List<Location> recorders = placeRecorders(separateRecorders);
+    return new Placement(
+        recorders, configuration.database().managesNodes() ? placeNodes(portsPerNode) : List.of());
+  }
+
+  /** Counts the processes of an earlier placement as load. */
+  public void addPlacement(Placement placement) {
+    placement.recorders().forEach(recorder -> addLoad(recorder.agent(), Role.RECORDER));
+    placement.nodes().forEach(node -> addLoad(node.agent(), Role.NODE));
+  }
+
+  public void addLoad(String agentName, Role role) {
+    int processCount =
+        configuration.database().nodeCount() + configuration.workload().processCount();
+    int load =
+        role == Role.RECORDER
+            ? Math.max(MIN_RECORDER_LOAD, processCount / PROCESSES_PER_RECORDER_LOAD)
+            : 1;
+    loadByAgent.merge(agentName, load, Integer::sum);
+  }
+
+  /** Places one process, or returns empty if no agent allows {@code role}. */
+  public Optional<AgentDescription> placeProcess(Role role) {
+    Optional<AgentDescription> choice =
+        agents.stream()
+            .filter(agent -> agent.roles().contains(role))
+            .min(
+                Comparator.comparingDouble(this::computeLoadPerCore)
+                    .thenComparingInt(agent -> agent.roles().size()));
+    choice.ifPresent(agent -> addLoad(agent.name(), role));
+    return choice;
+  }
+
+  private double computeLoadPerCore(AgentDescription agent) {
+    return loadByAgent.getOrDefault(agent.name(), 0) / (double) agent.coreCount();
+  }
+
+  private List<Location> placeRecorders(boolean separate) {
+    List<String> names = configuration.listProcessNames(TargetRole.RECORDER);
+    List<AgentDescription> candidates =
+        listRecorderCandidates(separate ? names.size() : 1, separate ? 1 : names.size());
+    List<Location> recorders = new ArrayList<>();
+    for (String name : names) {
+      // Agents can share a machine, so an unused host takes precedence over the candidates' order.
+      AgentDescription agent =
+          Collections.min(
+              candidates,
+              Comparator.comparingLong(
+                  candidate ->
+                      recorders.stream()
+                          .filter(recorder -> recorder.host().equals(candidate.host()))
+                          .count()));
+      recorders.add(
+          new Location(name, agent.name(), agent.host(), agent.firstPort() + recorders.size()));
+      addLoad(agent.name(), Role.RECORDER);
+      if (separate) {
+        candidates.remove(agent);
+      }
+    }
+    return recorders;
+  }
+
+  /** Returns the agents with room for {@code copyCount} histories, the most specialized first. */
+  private List<AgentDescription> listRecorderCandidates(int requiredCount, int copyCount) {
+    List<AgentDescription> candidates =
+        agents.stream()
+            .filter(agent -> agent.roles().contains(Role.RECORDER))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (candidates.size() < requiredCount) {
+      throw new ConfigurationException(
+          "%d recorders need an agent each, but only %d connected agents allow the role 'recorder'. Start more agents, or lower recording.recorders."
+              .formatted(requiredCount, candidates.size()));
+    }
+    long historyBytes =
+        (long)
+            (configuration.workload().rate()
+                * configuration.duration().toSeconds()
+                * BYTES_PER_TRANSACTION);
+    long requiredBytes = copyCount * Math.min(historyBytes, configuration.recording().maxBytes());
+    candidates.removeIf(agent -> agent.freeDiskBytes() < requiredBytes);
+    if (candidates.size() < requiredCount) {
+      throw new ConfigurationException(
+          "the history needs %s of free disk on each of %d machines, but only %d have it. Delete old runs, or lower the duration or the rate."
+              .formatted(Quantities.formatSize(requiredBytes), requiredCount, candidates.size()));
+    }
+    candidates.sort(
+        Comparator.<AgentDescription>comparingInt(agent -> agent.roles().size())
+            .thenComparingLong(agent -> -agent.freeDiskBytes()));
+    moveCheckerCandidateFirst(candidates);
+    return candidates;
+  }
+
+  /** The checker reads a recorder's disk, so one recorder's agent must allow both roles. */
+  private static void moveCheckerCandidateFirst(List<AgentDescription> candidates) {
+    AgentDescription agent =
+        candidates.stream()
+            .filter(candidate -> candidate.roles().contains(Role.CHECKER))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ConfigurationException(
+                        "no agent allows both roles 'recorder' and 'checker'. Add 'checker' to the roles of the recorders' agents."));
+    candidates.remove(agent);
+    candidates.addFirst(agent);
+  }
+
+  private List<Location> placeNodes(int portsPerNode) {
+    int firstPort = configuration.database().firstPort();
+    Map<String, Integer> nodeCountByHost = new HashMap<>();
+    List<Location> nodes = new ArrayList<>();
+    for (String name : configuration.listProcessNames(TargetRole.DATABASE)) {
+      AgentDescription agent =
+          placeProcess(Role.NODE)
+              .orElseThrow(
+                  () -> new ConfigurationException("no connected agent allows the role 'node'."));
+      Node node = agent.createNode(nodes.size(), name, portsPerNode);
+      int indexOnHost = nodeCountByHost.merge(node.host(), 1, Integer::sum) - 1;
+      nodes.add(
+          new Location(
+              name,
+              agent.name(),
+              node.host(),
+              firstPort == 0 ? node.port() : firstPort + indexOnHost * portsPerNode));
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,208 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Plugins;
+import io.isoproof.coordinator.config.ConfigurationException;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.log.RunPhase;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.status.MetricsEndpoint;
+import io.isoproof.coordinator.status.RunDescription;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.coordinator.status.StatusServer;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's coordinator: it accepts the agents, fences its predecessors, and finishes the run.
+ * Owned by the thread that calls {@link #finishRun}, which is the event loop's.
+ */
+final class ActiveCoordinator {
+  private static final Duration STATUS_PERIOD = Duration.ofMillis(500);
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
+
+  private final RunFiles files;
+  private final RunManifest manifest;
+  private final Consumer<String> messageSink;
+  private final EventLoop loop = new EventLoop();
+  private final Fleet fleet;
+  private final StatusServer server;
+  private final Throttle progressThrottle = new Throttle(PROGRESS_PERIOD);
+  private @Nullable RunPhases phases;
+
+  ActiveCoordinator(RunFiles files, RunManifest manifest, Consumer<String> messageSink) {
+    this.files = files;
+    this.manifest = manifest;
+    this.messageSink = messageSink;
+    fleet = new Fleet(loop, messageSink);
+    server = new StatusServer(files, fleet, RunStatus.createIdle(manifest, null));
+    loop.addPeriodicTask(STATUS_PERIOD, () -> publishStatus(null));
+  }
+
+  /**
+   * Starts or resumes the run, and publishes its outcome.
+   *
+   * @param wasStandby whether another coordinator may have finished the run unnoticed
+   * @throws FencedException if another coordinator takes over
+   */
+  void finishRun(Transport transport, String listenAddress, boolean wasStandby) throws IOException {
+    int metricsPort = manifest.localSettings().metricsPort();
+    try (var _ = server.openListener(transport, listenAddress);
+        var _ = metricsPort == 0 ? null : new MetricsEndpoint(metricsPort, server::getStatus)) {
+      if (wasStandby
+          && !loop.runUntil(
+              this::isRunOpenOnAgents, manifest.configuration().timeouts().startup())) {
+        publishStatus(
+            RunOutcome.createUnknown(
+                "The active coordinator is gone, and no agent serves the run any more. Read its run directory."));
+        return;
+      }
+      publishStatus(executeRun());
+      if (!manifest.listOtherCoordinators().isEmpty()) {
+        // Standbys read the outcome at their next poll.
+        loop.runUntil(() -> false, Standby.POLL_INTERVAL.multipliedBy(3));
+      }
+    }
+  }
+
+  private boolean isRunOpenOnAgents() {
+    return fleet.listConnectedAgents().stream()
+        .anyMatch(agent -> agent.servesRun(manifest.runId()));
+  }
+
+  private RunOutcome executeRun() throws IOException {
+    DatabasePlugin plugin =
+        Plugins.loadPlugin(
+            manifest.configuration().database().plugin(),
+            manifest.localSettings().pluginJars().stream().map(Path::of).toList());
+    Placement placement = manifest.placement();
+    RunDescription run =
+        placement == null
+            ? new RunPlanner(loop, fleet, files, manifest, messageSink).planRun(plugin)
+            : new RunDescription(manifest.runId(), manifest.configuration(), placement);
+    DatabaseAccess database = new DatabaseAccess(plugin, run, manifest.localSettings());
+    if (placement == null) {
+      files.writeManifest(manifest.withRun(run));
+    }
+    server.publishDescription(run);
+    try (ControlClient client =
+        ControlClient.open(
+            new RecorderGroup(
+                run.runId(),
+                run.placement().listRecorderAddresses(),
+                manifest.findCredentialsDirectory().orElse(null)))) {
+      RunContext context =
+          new RunContext(loop, fleet, new ControlLog(loop, client), run, database, messageSink);
+      RunOutcome outcome = runOnAgents(context, client);
+      new RunCleanup(context, files)
+          .endRun(outcome.kind() != RunOutcome.Kind.VALID, manifest.usesFleet());
+      return outcome;
+    }
+  }
+
+  private RunOutcome runOnAgents(RunContext context, ControlClient client) {
+    try {
+      ExitMonitor exitMonitor = new ExitMonitor(context);
+      RecorderSupervisor recorders = new RecorderSupervisor(context, client, exitMonitor);
+      fleet.openRun(context.database().getAssignment(), 0);
+      if (manifest.placement() == null && !awaitRecorders(context, exitMonitor, recorders)) {
+        return RunOutcome.createUnknown(
+            "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
+      }
+      RunLog predecessorLog = fencePredecessors(context, exitMonitor);
+      phases = new RunPhases(context, files, predecessorLog, exitMonitor, recorders);
+      return phases.runPhases(manifest.usesFleet());
+    } catch (ConfigurationException e) {
+      return RunOutcome.createBadInput(e);
+    }
+  }
+
+  private boolean awaitRecorders(
+      RunContext context, ExitMonitor exitMonitor, RecorderSupervisor recorders) {
+    messageSink.accept(
+        "starting recorders: "
+            + context.getPlacement().recorders().stream()
+                .map(
+                    recorder ->
+                        recorder.name() + (manifest.usesFleet() ? " on " + recorder.agent() : ""))
+                .collect(Collectors.joining(", ")));
+    loop.runUntil(
+        () -> {
+          exitMonitor.rejectRepeatedFailure();
+          return recorders.areAllActive() || files.isStopRequested();
+        },
+        context.getTimeouts().startup());
+    return recorders.areAllActive();
+  }
+
+  /** Returns the predecessors' log, or an empty one if no majority of recorders answers. */
+  private RunLog fencePredecessors(RunContext context, ExitMonitor exitMonitor) {
+    RunLog log;
+    try {
+      log =
+          RunLog.decodeRecords(
+              context.log().acquireEpoch(context.getTimeouts().recorderMajority()).records());
+    } catch (ExecutionException e) {
+      messageSink.accept("cannot read the run's log: " + EventLoop.describeError(e));
+      fleet.listReadyAgents().forEach(agent -> agent.postRequest(new AgentRequest.HealAllFaults()));
+      return new RunLog(List.of());
+    }
+    int epoch = context.log().getEpoch();
+    context
+        .log()
+        .appendRecord(
+            new ControlRecord.CoordinatorStarted(
+                System.currentTimeMillis(),
+                epoch,
+                manifest.runId(),
+                context.getConfiguration(),
+                context.getPlacement(),
+                log.getLoggedFaults()));
+    exitMonitor.addLoggedExits(log.getProcessExits());
+    if (log.findRunStart().isPresent()) {
+      messageSink.accept(
+          "took over the run in phase %s, with epoch %d".formatted(log.getLastPhase(), epoch));
+    }
+    fleet.openRun(context.database().getAssignment(), epoch);
+    // Workers are placed on the agents that are ready, so all of them get time to become so.
+    loop.runUntil(
+        () ->
+            fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady)
+                && context.getPlacement().recorders().stream()
+                    .allMatch(recorder -> fleet.findReadyAgent(recorder.agent()).isPresent()),
+        context.getTimeouts().agent());
+    return log;
+  }
+
+  private void publishStatus(@Nullable RunOutcome outcome) {
+    if (server.getStatus().outcome() != null) {
+      return;
+    }
+    RunStatus status =
+        phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
+    server.publishStatus(status);
+    if (status.sample() != null
+        && status.phase().compareTo(RunPhase.SEALING) < 0
+        && progressThrottle.tryAcquire()) {
+      messageSink.accept(status.formatProgress());
+    }
+  }
+}

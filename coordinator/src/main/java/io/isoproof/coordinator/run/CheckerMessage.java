@@ -1,0 +1,34 @@
+package io.isoproof.coordinator.run;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.coordinator.status.RunOutcome;
+import java.util.List;
+
+/**
+ * A line on the standard input or output of the live checker, after its {@code TestConfiguration}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(CheckerMessage.FinishCheck.class),
+  @JsonSubTypes.Type(CheckerMessage.AnomalyProven.class),
+  @JsonSubTypes.Type(CheckerMessage.CheckFinished.class)
+})
+public sealed interface CheckerMessage {
+  /**
+   * Input: recording has ended. Each one is answered with {@link CheckFinished}.
+   *
+   * @param sealed false if no seal will come, so that the checker must use what is on its disk
+   * @param unacknowledgedRecords control records that the history may lack
+   */
+  record FinishCheck(boolean sealed, List<ControlRecord> unacknowledgedRecords)
+      implements CheckerMessage {}
+
+  /** Output: the first proof of an anomaly type. */
+  record AnomalyProven(String anomalyType) implements CheckerMessage {}
+
+  /** Output: the results are written to {@code directory} on the checker's machine. */
+  record CheckFinished(RunOutcome.Kind kind, String summary, String directory, int gapCount)
+      implements CheckerMessage {}
+}

@@ -1,0 +1,216 @@
+package io.isoproof.coordinator.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one live checker running beside a recorder, and moves it beside another when it dies. Owned
+ * by the event loop.
+ */
+final class CheckerSupervisor {
+  private static final String NAME = TestConfiguration.CHECKER_NAME;
+  private static final List<String> RESULT_PATHS =
+      List.of("results.json", "report.html", "junit.xml", "proofs");
+  private static final int MAX_FINAL_ATTEMPT_COUNT = 5;
+
+  /** How long the checker's recorder may lag behind the seal. Moving repeats the whole check. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(45);
+
+  private final RunContext context;
+  private final RecorderSupervisor recorders;
+  private final ExitMonitor exitMonitor;
+  private final Throttle restartThrottle = new Throttle(RunContext.RESTART_INTERVAL);
+  private final Map<String, Integer> startCountByAgent = new HashMap<>();
+  private final Set<String> anomalyTypes = new LinkedHashSet<>();
+  private Supplier<List<Placement.Location>> eligibleRecorders;
+  private @Nullable String agentName;
+  private CheckerMessage.@Nullable CheckFinished result;
+  private int startCount;
+
+  CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
+    this.context = context;
+    this.recorders = recorders;
+    this.exitMonitor = exitMonitor;
+    eligibleRecorders = () -> recorders.listRecorders(RecorderSupervisor::isActive);
+    context.fleet().addReportListener(this::processReport);
+    context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::reconcileChecker);
+  }
+
+  List<String> listAnomalyTypes() {
+    return List.copyOf(anomalyTypes);
+  }
+
+  Optional<AgentSession> findReadyAgent() {
+    return Optional.ofNullable(agentName).flatMap(context.fleet()::findReadyAgent);
+  }
+
+  private void reconcileChecker() {
+    if (agentName != null
+        && (context.isAgentLost(agentName)
+            || findReadyAgent().filter(agent -> agent.needsStart(NAME)).isPresent())) {
+      agentName = null;
+    }
+    if (agentName == null) {
+      // A checker that a predecessor started is adopted.
+      eligibleRecorders.get().stream()
+          .flatMap(recorder -> context.fleet().findReadyAgent(recorder.agent()).stream())
+          .filter(agent -> agent.getDescription().roles().contains(Role.CHECKER))
+          .min(
+              Comparator.comparingInt(
+                  agent ->
+                      agent.isRunning(NAME)
+                          ? -1
+                          : startCountByAgent.getOrDefault(agent.getName(), 0)))
+          .filter(_ -> restartThrottle.tryAcquire())
+          .ifPresent(this::startChecker);
+    }
+  }
+
+  private void startChecker(AgentSession agent) {
+    agentName = agent.getName();
+    startCountByAgent.merge(agent.getName(), 1, Integer::sum);
+    if (startCount++ > 0) {
+      context.printMessage("restarting the checker on " + agent.getName());
+    }
+    exitMonitor.startProcess(
+        agent,
+        new AgentRequest.StartChecker(NAME, Json.MAPPER.valueToTree(context.getConfiguration())));
+  }
+
+  private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
+    if (agentName != null && !agent.getName().equals(agentName) && agent.isRunning(NAME)) {
+      agent.postRequest(new AgentRequest.StopProcess(NAME, Duration.ZERO));
+    }
+    for (JsonNode line : report.checkerOutput()) {
+      CheckerMessage message = Json.MAPPER.convertValue(line, CheckerMessage.class);
+      if (message instanceof CheckerMessage.AnomalyProven(String type) && anomalyTypes.add(type)) {
+        context.printMessage("anomaly proven: " + type);
+      } else if (message instanceof CheckerMessage.CheckFinished finished
+          && agent.getName().equals(agentName)) {
+        result = finished;
+      }
+    }
+  }
+
+  /**
+   * Ends the check and returns its result, or empty if no checker finished.
+   *
+   * @param resultDirectory receives the result files; null if the checker writes them there itself
+   */
+  Optional<CheckerMessage.CheckFinished> finishCheck(
+      boolean sealed, @Nullable Path resultDirectory) {
+    long startMillis = EventLoop.getClockMillis();
+    int maxStartCount = startCount + MAX_FINAL_ATTEMPT_COUNT;
+    Set<String> untriedAgents =
+        context.getPlacement().recorders().stream()
+            .map(Placement.Location::agent)
+            .collect(Collectors.toCollection(HashSet::new));
+    eligibleRecorders =
+        () ->
+            recorders
+                .listRecorders(status -> !sealed || RecorderSupervisor.hasWholeHistory(status))
+                .stream()
+                .filter(recorder -> untriedAgents.contains(recorder.agent()))
+                .toList();
+    Optional<CheckerMessage.CheckFinished> latest = Optional.empty();
+    // A gap on one disk may be local corruption, so the other disks are tried too.
+    while (!untriedAgents.isEmpty()
+        && latest.filter(check -> !sealed || check.gapCount() == 0).isEmpty()) {
+      Duration timeout =
+          context.getTimeouts().check().minusMillis(EventLoop.getClockMillis() - startMillis);
+      Optional<CheckerMessage.CheckFinished> check = awaitResult(sealed, timeout, maxStartCount);
+      if (check.isEmpty()) {
+        break;
+      }
+      if (resultDirectory == null || fetchResults(resultDirectory)) {
+        latest = check;
+      }
+      untriedAgents.remove(agentName);
+    }
+    eligibleRecorders = List::of;
+    return latest;
+  }
+
+  private Optional<CheckerMessage.CheckFinished> awaitResult(
+      boolean sealed, Duration timeout, int maxStartCount) {
+    if (result != null) {
+      agentName = null;
+      result = null;
+    }
+    JsonNode request =
+        Json.MAPPER.valueToTree(
+            new CheckerMessage.FinishCheck(sealed, context.log().listUnacknowledgedRecords()));
+    Throttle resendThrottle = new Throttle(Duration.ofSeconds(1));
+    long catchUpDeadlineMillis = EventLoop.getClockMillis() + CATCH_UP_TIMEOUT.toMillis();
+    context
+        .loop()
+        .runUntil(
+            () -> {
+              if (result != null || startCount > maxStartCount) {
+                return true;
+              }
+              findReadyAgent()
+                  .filter(agent -> agent.isRunning(NAME) && resendThrottle.tryAcquire())
+                  .ifPresent(
+                      agent -> agent.postRequest(new AgentRequest.SendToChecker(NAME, request)));
+              return EventLoop.getClockMillis() > catchUpDeadlineMillis && !retainEligibleAgent();
+            },
+            timeout);
+    return Optional.ofNullable(result);
+  }
+
+  /** Abandons a checker whose recorder is not eligible. Returns false if no recorder is. */
+  private boolean retainEligibleAgent() {
+    List<String> agents =
+        eligibleRecorders.get().stream()
+            .map(Placement.Location::agent)
+            .filter(agent -> !context.isAgentLost(agent))
+            .toList();
+    if (!agents.isEmpty() && agentName != null && !agents.contains(agentName)) {
+      agentName = null;
+    }
+    return agentName != null || !agents.isEmpty();
+  }
+
+  private boolean fetchResults(Path directory) {
+    try {
+      AgentSession agent =
+          findReadyAgent()
+              .orElseThrow(
+                  () -> new ExecutionException(new IOException("its agent is unreachable")));
+      var transfers =
+          RESULT_PATHS.stream()
+              .map(path -> agent.fetchFiles(context.run().runId(), path, directory.resolve(path)))
+              .toArray(CompletableFuture<?>[]::new);
+      context.loop().awaitResult(CompletableFuture.allOf(transfers), AgentSession.REQUEST_TIMEOUT);
+      return true;
+    } catch (ExecutionException e) {
+      context.printMessage("cannot fetch the checker's results: " + EventLoop.describeError(e));
+      return false;
+    }
+  }
+}

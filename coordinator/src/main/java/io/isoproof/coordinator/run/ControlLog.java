@@ -1,0 +1,93 @@
+package io.isoproof.coordinator.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.FencedException;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecordingException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * This coordinator's control stream. No caller has to wait for a write. Owned by the event loop.
+ */
+final class ControlLog {
+  /** A record stays queued for the whole run; the waits that depend on it have the deadlines. */
+  private static final Duration APPEND_TIMEOUT = Duration.ofDays(1);
+
+  private final EventLoop loop;
+  private final ControlClient client;
+  private final SortedMap<Long, ControlRecord> unacknowledgedRecords = new TreeMap<>();
+  private long recordCount;
+  private int epoch;
+  private boolean closed;
+
+  ControlLog(EventLoop loop, ControlClient client) {
+    this.loop = loop;
+    this.client = client;
+  }
+
+  /** Fences all earlier coordinators, and returns what they recorded. */
+  ControlClient.Takeover acquireEpoch(Duration timeout) throws ExecutionException {
+    ControlClient.Takeover takeover = awaitResult(client.acquireEpoch(timeout), timeout);
+    epoch = takeover.epoch();
+    return takeover;
+  }
+
+  /** Returns 0 unless {@link #acquireEpoch} has succeeded. */
+  int getEpoch() {
+    return epoch;
+  }
+
+  void appendRecord(ControlRecord record) {
+    appendRecord(record, () -> {});
+  }
+
+  /** Appends {@code record}, and runs {@code onDurable} if a majority acknowledges it. */
+  void appendRecord(ControlRecord record, Runnable onDurable) {
+    long index = recordCount++;
+    unacknowledgedRecords.put(index, record);
+    if (epoch > 0 && !closed) {
+      loop.handleCompletion(
+          client.appendRecord(record.encodeJson(), APPEND_TIMEOUT),
+          _ -> {
+            unacknowledgedRecords.remove(index);
+            onDurable.run();
+          },
+          ControlLog::throwIfFenced);
+    }
+  }
+
+  /** Returns the records that the history may lack, for the results to include them anyway. */
+  List<ControlRecord> listUnacknowledgedRecords() {
+    return List.copyOf(unacknowledgedRecords.values());
+  }
+
+  void sealRun(Duration timeout) throws ExecutionException {
+    closed = true;
+    awaitResult(client.sealRun(timeout), timeout);
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future, Duration timeout)
+      throws ExecutionException {
+    try {
+      return loop.awaitResult(future, timeout);
+    } catch (ExecutionException e) {
+      throwIfFenced(requireNonNull(e.getCause()));
+      throw e;
+    }
+  }
+
+  private static void throwIfFenced(Throwable error) {
+    if (error instanceof RecordingException failure
+        && failure.getReason() == RecordingException.Reason.FENCED) {
+      throw new FencedException(error);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.isoproof.coordinator.run;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.config.ConfigurationException;
+import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.log.ControlRecord.ProcessExited;
+import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.transport.RequestFailedException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Logs unplanned exits, failed starts and lost agents. Owned by the event loop. */
+final class ExitMonitor {
+  /** A process that fails this often before the workload starts is misconfigured. */
+  private static final int MAX_STARTUP_FAILURE_COUNT = 3;
+
+  private record ProcessKey(String agent, String name) {}
+
+  private final RunContext context;
+  private final Map<ProcessKey, Integer> exitCounts = new HashMap<>();
+  private final Map<String, Integer> failureCountByName = new HashMap<>();
+  private final Set<String> reportingAgents = new HashSet<>();
+  private @Nullable String repeatedFailure;
+
+  ExitMonitor(RunContext context) {
+    this.context = context;
+    context.fleet().addReportListener((agent, _) -> logExits(agent));
+    context.loop().addPeriodicTask(Duration.ofSeconds(1), this::logLostAgents);
+  }
+
+  static TargetRole convertRole(Role role) {
+    return role == Role.NODE ? TargetRole.DATABASE : TargetRole.valueOf(role.name());
+  }
+
+  /** Keeps exits that a predecessor logged from being logged again. */
+  void addLoggedExits(List<ProcessExited> exits) {
+    exitCounts.clear();
+    exits.forEach(
+        exit -> exitCounts.merge(new ProcessKey(exit.agent(), exit.name()), 1, Integer::sum));
+  }
+
+  /** Sends {@code request}, and reports it if the agent refuses. */
+  void startProcess(AgentSession agent, AgentRequest.StartProcess request) {
+    agent.startProcess(
+        request,
+        error -> {
+          if (error instanceof RequestFailedException) {
+            reportFailure(
+                request.name(),
+                "%s cannot start on %s: %s"
+                    .formatted(request.name(), agent.getName(), error.getMessage()));
+          }
+        });
+  }
+
+  /** Throws {@link ConfigurationException} if a process has failed repeatedly. */
+  void rejectRepeatedFailure() {
+    if (repeatedFailure != null) {
+      throw new ConfigurationException(context.database().redactSecrets(repeatedFailure));
+    }
+  }
+
+  private void logExits(AgentSession agent) {
+    reportingAgents.add(agent.getName());
+    for (ProcessStatus process : agent.getProcesses()) {
+      Integer knownCount =
+          exitCounts.put(
+              new ProcessKey(agent.getName(), process.name()), process.unplannedExitCount());
+      if (process.unplannedExitCount() > requireNonNullElse(knownCount, 0)) {
+        String reason = requireNonNullElse(process.lastExit(), "unknown cause");
+        appendExit(convertRole(process.role()), process.name(), agent.getName(), reason);
+        reportFailure(
+            process.name(),
+            "%s exited unexpectedly on %s: %s".formatted(process.name(), agent.getName(), reason));
+      }
+    }
+  }
+
+  private void logLostAgents() {
+    for (String agent : reportingAgents.stream().filter(context::isAgentLost).toList()) {
+      reportingAgents.remove(agent);
+      String reason = "unreachable for " + Quantities.formatDuration(context.getTimeouts().agent());
+      appendExit(TargetRole.AGENT, agent, agent, reason);
+      context.printMessage("agent " + agent + " is " + reason);
+    }
+  }
+
+  private void appendExit(TargetRole role, String name, String agent, String reason) {
+    if (context.log().getEpoch() > 0) {
+      context
+          .log()
+          .appendRecord(
+              new ProcessExited(
+                  System.currentTimeMillis(),
+                  role,
+                  name,
+                  agent,
+                  context.database().redactSecrets(reason)));
+    }
+  }
+
+  private void reportFailure(String name, String message) {
+    context.printMessage(message);
+    if (failureCountByName.merge(name, 1, Integer::sum) >= MAX_STARTUP_FAILURE_COUNT) {
+      repeatedFailure = message;
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.isoproof.coordinator.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fault.FaultEffects;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.FaultState;
+import io.isoproof.coordinator.schedule.TargetRole;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Connects the fault log to the control stream and the agents. Owned by the event loop. */
+final class FleetFaultEffects implements FaultEffects {
+  /** The exit code of a process that SIGKILL ended. */
+  private static final int CRASH_EXIT_CODE = 137;
+
+  private final RunContext context;
+  private final Map<Integer, Map<String, Fault>> partsByFaultId = new HashMap<>();
+
+  FleetFaultEffects(RunContext context) {
+    this.context = context;
+  }
+
+  /** Stores each agent's part of a fault until the fault is applied. */
+  void addParts(int faultId, Map<String, Fault> partsByAgent) {
+    partsByFaultId.put(faultId, partsByAgent);
+  }
+
+  @Override
+  public long getClockMillis() {
+    return EventLoop.getClockMillis();
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void appendRecord(FaultRecord fault, Runnable onDurable) {
+    context.log().appendRecord(fault, onDurable);
+    if (fault.state() != FaultState.INTENDED) {
+      partsByFaultId.remove(fault.id());
+      String state =
+          fault.state() == FaultState.APPLIED && !fault.effective()
+              ? "had no confirmed effect"
+              : fault.state().toString();
+      String detail =
+          fault.detail() == null || fault.state() == FaultState.HEALED
+              ? ""
+              : " (" + fault.detail() + ")";
+      context.printMessage(
+          "fault %d %s: %s%s"
+              .formatted(fault.id(), state, fault.specification().formatDescription(), detail));
+    }
+  }
+
+  @Override
+  public void applyFault(
+      String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
+    TargetRole role = fault.specification().role();
+    if (role == TargetRole.COORDINATOR) {
+      Runtime.getRuntime().halt(CRASH_EXIT_CODE);
+    }
+    Fault part = requireNonNull(requireNonNull(partsByFaultId.get(fault.id())).get(agent));
+    boolean crashesAgent =
+        role == TargetRole.AGENT && context.fleet().findReadyAgent(agent).isPresent();
+    sendRequest(
+        agent,
+        new AgentRequest.ApplyFault(fault.id(), part, Duration.ofMillis(leaseMillis)),
+        reply -> {
+          // An agent cannot confirm its own crash, so the closed connection is the evidence.
+          boolean crashed = crashesAgent && context.fleet().findConnectedAgent(agent).isEmpty();
+          onReply.accept(
+              crashed
+                  ? new Reply(FaultStatus.State.APPLIED, "the connection closed", null)
+                  : reply);
+        });
+  }
+
+  @Override
+  public void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply) {
+    if (fault.specification().role() == TargetRole.COORDINATOR) {
+      context
+          .loop()
+          .execute(
+              () ->
+                  onReply.accept(
+                      new Reply(FaultStatus.State.HEALED, "a coordinator is running", null)));
+    } else {
+      sendRequest(agent, new AgentRequest.HealFault(fault.id()), onReply);
+    }
+  }
+
+  private void sendRequest(
+      String agentName, AgentRequest<FaultStatus> request, Consumer<Reply> onReply) {
+    context
+        .loop()
+        .handleCompletion(
+            context
+                .fleet()
+                .findReadyAgent(agentName)
+                .map(agent -> agent.sendRequest(request))
+                .orElseGet(
+                    () ->
+                        CompletableFuture.failedFuture(
+                            new IOException("the agent is unreachable"))),
+            status ->
+                onReply.accept(
+                    new Reply(
+                        status.state(),
+                        context.database().redactSecrets(status.detail()),
+                        status.undoCommand())),
+            error ->
+                onReply.accept(
+                    Reply.fromFailure(
+                        context.database().redactSecrets(EventLoop.describeError(error)))));
+  }
+}

@@ -1,0 +1,176 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.schedule.Keywords;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Keeps each recorder started on its agent, and tracks their health. Owned by the event loop. */
+final class RecorderSupervisor {
+  private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private final RunContext context;
+  private final ControlClient client;
+  private final ExitMonitor exitMonitor;
+  private final List<Placement.Location> locations;
+  private List<RecorderStatus> statuses;
+  private long lastMajorityMillis = EventLoop.getClockMillis();
+  private boolean polling;
+  private long pollCount;
+
+  RecorderSupervisor(RunContext context, ControlClient client, ExitMonitor exitMonitor) {
+    this.context = context;
+    this.client = client;
+    this.exitMonitor = exitMonitor;
+    locations = context.getPlacement().recorders();
+    statuses =
+        IntStream.range(0, locations.size()).mapToObj(RecorderStatus::createUnreachable).toList();
+    IntStream.range(0, locations.size())
+        .forEach(
+            index -> {
+              Throttle throttle = new Throttle(RunContext.RESTART_INTERVAL);
+              context
+                  .loop()
+                  .addPeriodicTask(
+                      RunContext.RECONCILE_PERIOD, () -> startRecorder(index, throttle));
+            });
+    context.loop().addPeriodicTask(POLL_PERIOD, this::pollStatuses);
+  }
+
+  /** Also starts the recorder on a replaced, empty machine, where it catches up from its peers. */
+  private void startRecorder(int index, Throttle throttle) {
+    Placement.Location location = locations.get(index);
+    context
+        .fleet()
+        .findReadyAgent(location.agent())
+        .filter(agent -> agent.needsStart(location.name()) && throttle.tryAcquire())
+        .ifPresent(
+            agent ->
+                exitMonitor.startProcess(
+                    agent,
+                    new AgentRequest.StartRecorder(
+                        location.name(),
+                        index,
+                        context.getConfiguration().recording().maxBytes(),
+                        ClockFault.NONE)));
+  }
+
+  private void pollStatuses() {
+    if (polling) {
+      return;
+    }
+    polling = true;
+    context
+        .loop()
+        .handleCompletion(
+            client.getStatuses(STATUS_TIMEOUT),
+            newStatuses -> {
+              polling = false;
+              statuses = newStatuses;
+              pollCount++;
+              if (hasMajority()) {
+                lastMajorityMillis = EventLoop.getClockMillis();
+              }
+            },
+            _ -> polling = false);
+  }
+
+  /** Returns the highest invocation total among a majority's statuses that are read from now on. */
+  OptionalLong awaitInvocationTotal() {
+    long freshPollCount = pollCount + (polling ? 2 : 1);
+    context
+        .loop()
+        .runUntil(
+            () -> (pollCount >= freshPollCount && hasMajority()) || isMajorityLost(),
+            context.getTimeouts().recorderMajority());
+    return pollCount >= freshPollCount && hasMajority()
+        ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
+        : OptionalLong.empty();
+  }
+
+  boolean areAllActive() {
+    return statuses.stream().allMatch(RecorderSupervisor::isActive);
+  }
+
+  boolean hasMajority() {
+    return holdsForMajority(RecorderSupervisor::isActive);
+  }
+
+  /** Returns whether a majority can no longer be expected to return. */
+  boolean isMajorityLost() {
+    return holdsForMajority(status -> status.state() == RecorderStatus.State.MAJORITY_LOST)
+        || (!hasMajority()
+            && EventLoop.getClockMillis() - lastMajorityMillis
+                > context.getTimeouts().recorderMajority().toMillis());
+  }
+
+  /** Returns why no more transactions can be recorded, if that is so. */
+  Optional<String> findRecordingFailure() {
+    if (isMajorityLost()) {
+      return Optional.of("a majority of the recorders is lost: " + formatStates());
+    }
+    if (statuses.stream().anyMatch(RecorderStatus::lowSpace)
+        && !holdsForMajority(status -> isActive(status) && !status.lowSpace())) {
+      return Optional.of("the recorders are out of disk space");
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the recorders whose status satisfies {@code condition}. */
+  List<Placement.Location> listRecorders(Predicate<RecorderStatus> condition) {
+    return statuses.stream()
+        .filter(condition)
+        .map(status -> locations.get(status.index()))
+        .toList();
+  }
+
+  List<MetricsSample.RecorderHealth> listHealth() {
+    return statuses.stream()
+        .map(
+            status ->
+                new MetricsSample.RecorderHealth(
+                    locations.get(status.index()).name(),
+                    isReachable(status),
+                    isActive(status),
+                    status.usedBytes(),
+                    status.freeBytes()))
+        .toList();
+  }
+
+  String formatStates() {
+    return statuses.stream()
+        .map(
+            status ->
+                locations.get(status.index()).name() + " " + Keywords.formatKeyword(status.state()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private boolean holdsForMajority(Predicate<RecorderStatus> condition) {
+    return listRecorders(condition).size() > statuses.size() / 2;
+  }
+
+  static boolean isReachable(RecorderStatus status) {
+    return status.state() != RecorderStatus.State.UNREACHABLE;
+  }
+
+  static boolean isActive(RecorderStatus status) {
+    return status.state() == RecorderStatus.State.ACTIVE;
+  }
+
+  static boolean hasWholeHistory(RecorderStatus status) {
+    return status.sealed() && status.missingBatchCount() == 0;
+  }
+}

@@ -1,0 +1,78 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.status.RunFiles;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Releases the database and the agents after a run, and collects logs. Owned by the event loop. */
+record RunCleanup(RunContext context, RunFiles files) {
+  private static final Duration DATABASE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LOG_COLLECTION_TIMEOUT = Duration.ofMinutes(10);
+
+  /**
+   * Ends the run on every reachable agent.
+   *
+   * @param keepData whether the nodes' directories, or an attached cluster's tables, are kept
+   */
+  void endRun(boolean keepData, boolean collectLogs) {
+    TestConfiguration.DatabaseSection database = context.getConfiguration().database();
+    boolean deleteData = !keepData && !database.leaveRunning();
+    if (deleteData && !database.managesNodes()) {
+      awaitStep("drop the run's tables", context.database().tearDownDatabase(), DATABASE_TIMEOUT);
+    }
+    awaitStep("close the database plugin", context.database().closeDatabase(), DATABASE_TIMEOUT);
+    context
+        .fleet()
+        .endRun(new AgentRequest.EndRun(database.leaveRunning(), deleteData))
+        .forEach(context::printMessage);
+    if (database.leaveRunning()) {
+      context.getPlacement().nodes().forEach(this::printNodeAccess);
+    }
+    if (collectLogs) {
+      var transfers =
+          context.fleet().listConnectedAgents().stream()
+              .map(
+                  agent ->
+                      agent.fetchFiles(
+                          context.run().runId(),
+                          "logs",
+                          files.directory().resolve("logs", agent.getName())))
+              .toArray(CompletableFuture<?>[]::new);
+      awaitStep("collect all logs", CompletableFuture.allOf(transfers), LOG_COLLECTION_TIMEOUT);
+    }
+  }
+
+  private void printNodeAccess(Placement.Location node) {
+    context
+        .fleet()
+        .findConnectedAgent(node.agent())
+        .ifPresent(
+            agent ->
+                agent
+                    .findProcess(node.name())
+                    .ifPresent(
+                        process ->
+                            context.printMessage(
+                                "%s keeps running at %s as process %d%s"
+                                    .formatted(
+                                        node.name(),
+                                        node.formatAddress(),
+                                        process.pid(),
+                                        agent.getDescription().nodeNamespaces()
+                                            ? ", in a network namespace of its own"
+                                            : ""))));
+  }
+
+  private void awaitStep(String action, CompletableFuture<?> step, Duration timeout) {
+    try {
+      context.loop().awaitResult(step, timeout);
+    } catch (ExecutionException e) {
+      context.printMessage("cannot " + action + ": " + EventLoop.describeError(e));
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.log.RunPhase;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.workload.WorkloadOptions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a run from the last phase in its log to its verdict. The supervisors keep each role running
+ * during every wait. Owned by the event loop.
+ */
+final class RunPhases {
+  /** Bounds a wait whose failure does not affect the verdict. */
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
+
+  private final RunContext context;
+  private final RunFiles files;
+  private final RunLog predecessorLog;
+  private final ExitMonitor exitMonitor;
+  private final RecorderSupervisor recorders;
+  private final NodeSupervisor nodes;
+  private final WorkerSupervisor workers;
+  private final CheckerSupervisor checker;
+  private final FaultScheduler faults;
+  private final MetricsSampler sampler;
+  private RunPhase phase;
+
+  RunPhases(
+      RunContext context,
+      RunFiles files,
+      RunLog predecessorLog,
+      ExitMonitor exitMonitor,
+      RecorderSupervisor recorders) {
+    this.context = context;
+    this.files = files;
+    this.predecessorLog = predecessorLog;
+    this.exitMonitor = exitMonitor;
+    this.recorders = recorders;
+    phase = predecessorLog.getLastPhase();
+    WorkloadMetrics metrics = new WorkloadMetrics();
+    nodes = new NodeSupervisor(context, exitMonitor, phase != RunPhase.STARTING);
+    workers =
+        new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());
+    checker = new CheckerSupervisor(context, recorders, exitMonitor);
+    faults =
+        new FaultScheduler(context, predecessorLog.getLoggedFaults(), this::locateMovableProcesses);
+    sampler = new MetricsSampler(context, metrics, recorders);
+  }
+
+  RunStatus createStatus(@Nullable RunOutcome outcome) {
+    return new RunStatus(
+        context.run().runId(),
+        outcome == null ? phase : RunPhase.FINISHED,
+        context.log().getEpoch(),
+        sampler.getElapsedMillis(),
+        context.getConfiguration().duration().toMillis(),
+        context.fleet().listReadyAgents().size(),
+        sampler.getLastSample(),
+        faults.getFaultLog().listOpenFaults(),
+        checker.listAnomalyTypes(),
+        outcome);
+  }
+
+  /**
+   * Runs the remaining phases.
+   *
+   * @param remoteChecker whether the checker's files must be copied into the run directory
+   */
+  RunOutcome runPhases(boolean remoteChecker) {
+    boolean sealed = context.log().getEpoch() > 0 && recordHistory();
+    phase = RunPhase.CHECKING;
+    workers.disableRestarts();
+    long checkStartMillis = EventLoop.getClockMillis();
+    Optional<CheckerMessage.CheckFinished> check =
+        checker.finishCheck(sealed, remoteChecker ? files.directory() : null);
+    context.printMessage(
+        "checking took " + Quantities.formatMillis(EventLoop.getClockMillis() - checkStartMillis));
+    RunOutcome outcome =
+        check
+            .map(
+                result ->
+                    new RunOutcome(
+                        result.kind(),
+                        result.summary().replace(result.directory(), files.directory().toString())))
+            .orElseGet(
+                () ->
+                    RunOutcome.createUnknown(
+                        "No checker finished. Read its log, then run 'isoproof fetch' and 'isoproof check' on "
+                            + files.directory()
+                            + "."));
+    return new RunOutcome(
+        outcome.kind(),
+        outcome.summary(),
+        recorders.listRecorders(RecorderSupervisor::hasWholeHistory).stream()
+            .map(Placement.Location::name)
+            .toList());
+  }
+
+  /** Runs the phases up to the seal, and returns whether the history is sealed. */
+  private boolean recordHistory() {
+    boolean workloadStarted =
+        predecessorLog.getPhases().stream().anyMatch(logged -> logged.phase() == RunPhase.RUNNING);
+    Optional<String> earlyEnd = Optional.empty();
+    if (phase == RunPhase.STARTING) {
+      earlyEnd = startCluster();
+      workloadStarted = earlyEnd.isEmpty();
+    }
+    if (workloadStarted) {
+      sampler.startSampling(predecessorLog.estimateElapsedMillis(System.currentTimeMillis()));
+      if (phase == RunPhase.RUNNING) {
+        earlyEnd = runWorkload();
+      }
+    }
+    healFaults(earlyEnd.orElse(null));
+    if (workloadStarted && context.getConfiguration().durability() && phase != RunPhase.SEALING) {
+      sweepKeys();
+    }
+    return sealHistory();
+  }
+
+  /** Starts the database and the workers. Returns why the workload cannot start, if it cannot. */
+  private Optional<String> startCluster() {
+    Duration timeout = context.getTimeouts().startup();
+    BooleanSupplier aborted =
+        () -> {
+          exitMonitor.rejectRepeatedFailure();
+          return findEarlyEnd().isPresent();
+        };
+    context.printMessage("waiting for the database");
+    Optional<String> failure =
+        nodes.awaitReadiness(timeout, aborted).or(() -> nodes.setUpDatabase(timeout, aborted));
+    if (failure.isEmpty()) {
+      // A worker process that is still missing after the timeout joins when it can.
+      context.loop().runUntil(() -> aborted.getAsBoolean() || workers.areAllResponsive(), timeout);
+      if (findEarlyEnd().isEmpty()) {
+        enterPhase(RunPhase.RUNNING, null);
+      }
+    }
+    return phase == RunPhase.RUNNING ? Optional.empty() : findEarlyEnd().or(() -> failure);
+  }
+
+  /** Returns why the workload ended before its duration, if it did. */
+  private Optional<String> runWorkload() {
+    Duration remaining =
+        context.getConfiguration().duration().minusMillis(sampler.getElapsedMillis());
+    workers.startWorkload();
+    context
+        .loop()
+        .runUntil(
+            () -> {
+              if (findEarlyEnd().isPresent()) {
+                return true;
+              }
+              faults.startDueFaults(sampler.getElapsedMillis());
+              return false;
+            },
+            remaining);
+    return findEarlyEnd();
+  }
+
+  private Optional<String> findEarlyEnd() {
+    if (files.isStopRequested()) {
+      return Optional.of("a stop was requested");
+    }
+    if (context.getConfiguration().failFast() && !checker.listAnomalyTypes().isEmpty()) {
+      return Optional.of("an anomaly was proven, and fail-fast is set");
+    }
+    return recorders.findRecordingFailure();
+  }
+
+  private void healFaults(@Nullable String earlyEnd) {
+    enterPhase(RunPhase.HEALING, earlyEnd);
+    workers.stopWorkload();
+    faults.getFaultLog().healAllFaults();
+    context
+        .loop()
+        .runUntil(faults.getFaultLog()::isSettled, context.getTimeouts().heal().plus(GRACE_PERIOD));
+    awaitIdleWorkers();
+  }
+
+  private void awaitIdleWorkers() {
+    WorkloadOptions workload = context.getConfiguration().workload().options();
+    context
+        .loop()
+        .runUntil(
+            () -> workers.areAllIdle() || recorders.findRecordingFailure().isPresent(),
+            GRACE_PERIOD.plusMillis(2 * workload.timeoutMillis()));
+  }
+
+  private void sweepKeys() {
+    BooleanSupplier recordingFailed = () -> recorders.findRecordingFailure().isPresent();
+    nodes
+        .awaitReadiness(GRACE_PERIOD, recordingFailed)
+        .filter(_ -> !recordingFailed.getAsBoolean())
+        .ifPresent(context::printMessage);
+    FinalSweep sweep = new FinalSweep(context, workers, recorders);
+    Optional<String> failure = sweep.awaitRecovery();
+    long startMillis = EventLoop.getClockMillis();
+    if (failure.isEmpty()) {
+      enterPhase(RunPhase.SWEEPING, null);
+      failure = sweep.sweepKeys();
+    }
+    long durationMillis = EventLoop.getClockMillis() - startMillis;
+    context
+        .log()
+        .appendRecord(
+            new ControlRecord.SweepEnded(
+                System.currentTimeMillis(), durationMillis, failure.orElse(null)));
+    context.printMessage(
+        "the final sweep "
+            + failure
+                .map(reason -> "failed: " + reason)
+                .orElse("took " + Quantities.formatMillis(durationMillis)));
+  }
+
+  private boolean sealHistory() {
+    workers.disableRestarts();
+    sampler.stopSampling();
+    enterPhase(RunPhase.SEALING, null);
+    Duration timeout = context.getTimeouts().recorderMajority();
+    context.loop().runUntil(() -> recorders.hasMajority() || recorders.isMajorityLost(), timeout);
+    if (!recorders.hasMajority()) {
+      context.printMessage("cannot seal the history: " + recorders.formatStates());
+      return false;
+    }
+    try {
+      context.log().sealRun(timeout);
+      return true;
+    } catch (ExecutionException e) {
+      context.printMessage("cannot seal the history: " + EventLoop.describeError(e));
+      return false;
+    }
+  }
+
+  /** Logs {@code next}, unless a predecessor has already passed that phase. */
+  private void enterPhase(RunPhase next, @Nullable String reason) {
+    if (next.compareTo(phase) > 0) {
+      phase = next;
+      context
+          .log()
+          .appendRecord(
+              new ControlRecord.PhaseStarted(
+                  System.currentTimeMillis(),
+                  next,
+                  reason == null ? null : context.database().redactSecrets(reason)));
+      context.printMessage(next + (reason == null ? "" : ", because " + reason));
+    }
+  }
+
+  private Map<String, String> locateMovableProcesses() {
+    Map<String, String> agentByProcess = new HashMap<>();
+    workers
+        .getProcesses()
+        .forEach(
+            process ->
+                process
+                    .findAgentName()
+                    .ifPresent(agent -> agentByProcess.put(process.getName(), agent)));
+    checker
+        .findReadyAgent()
+        .ifPresent(agent -> agentByProcess.put(TestConfiguration.CHECKER_NAME, agent.getName()));
+    return agentByProcess;
+  }
+}

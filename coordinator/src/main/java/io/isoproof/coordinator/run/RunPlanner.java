@@ -1,0 +1,100 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.coordinator.config.ConfigurationException;
+import io.isoproof.coordinator.config.LocalSettings;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.placement.PlacementPlanner;
+import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.coordinator.status.RunDescription;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Waits for the agents of a new run, and places the run on them. Owned by the event loop. */
+record RunPlanner(
+    EventLoop loop,
+    Fleet fleet,
+    RunFiles files,
+    RunManifest manifest,
+    Consumer<String> messageSink) {
+
+  RunDescription planRun(DatabasePlugin plugin) {
+    List<AgentDescription> agents = awaitAgents();
+    rejectOtherRun(agents);
+    Placement placement =
+        new PlacementPlanner(manifest.configuration(), agents)
+            .planPlacement(manifest.usesFleet(), plugin.getPortCount());
+    warnOfMissingCapabilities(agents, placement);
+    return new RunDescription(manifest.runId(), manifest.configuration(), placement);
+  }
+
+  private List<AgentDescription> awaitAgents() {
+    LocalSettings.FleetSection section = manifest.localSettings().fleet();
+    int expectedCount = section == null ? 1 : section.agentCount();
+    Duration timeout =
+        section == null ? manifest.configuration().timeouts().startup() : section.joinTimeout();
+    if (section != null) {
+      messageSink.accept(
+          "waiting for %d agents on %s".formatted(expectedCount, manifest.listenAddress()));
+    }
+    loop.runUntil(
+        () ->
+            fleet.listConnectedAgents().size() >= expectedCount
+                || (section != null && files.isStopRequested()),
+        timeout);
+    List<AgentDescription> agents =
+        fleet.listConnectedAgents().stream().map(AgentSession::getDescription).toList();
+    if (agents.isEmpty()) {
+      throw new ConfigurationException(
+          "no agent connected. Check the agents' logs, their coordinator addresses and their credentials.");
+    }
+    if (section != null) {
+      messageSink.accept("%d of %d agents joined".formatted(agents.size(), expectedCount));
+    }
+    return agents;
+  }
+
+  private static void rejectOtherRun(List<AgentDescription> agents) {
+    for (AgentDescription agent : agents) {
+      RunAssignment run = agent.activeRun();
+      if (run != null) {
+        throw new ConfigurationException(
+            "the fleet is in use: agent %s serves run %s. End that run with 'isoproof stop', or with 'isoproof heal' if its coordinator is dead."
+                .formatted(agent.name(), run.runId()));
+      }
+    }
+  }
+
+  private void warnOfMissingCapabilities(List<AgentDescription> agents, Placement placement) {
+    Set<String> nodeAgents =
+        placement.nodes().stream().map(Placement.Location::agent).collect(Collectors.toSet());
+    Set<FaultKind> kinds =
+        manifest.configuration().generateSchedule().stream()
+            .map(fault -> fault.specification().kind())
+            .collect(Collectors.toCollection(HashSet::new));
+    for (AgentDescription agent : agents) {
+      agent
+          .missingCapabilities()
+          .forEach(
+              (capability, reason) -> {
+                FaultKind kind = FaultKind.valueOf(capability.name());
+                if (nodeAgents.contains(agent.name()) && kinds.remove(kind)) {
+                  messageSink.accept(
+                      "warning: %s faults will have no effect on %s: %s"
+                          .formatted(kind, agent.name(), reason));
+                }
+              });
+    }
+  }
+}

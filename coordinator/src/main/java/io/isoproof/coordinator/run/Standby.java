@@ -1,0 +1,131 @@
+package io.isoproof.coordinator.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.coordinator.config.LocalSettings;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.status.CoordinatorOutput;
+import io.isoproof.coordinator.status.RunDescription;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.coordinator.status.StatusClient;
+import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Watches the fleet's other coordinators until none of them answers. Owned by one thread. */
+final class Standby {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Exceeds the time in which the failed coordinator's own machine restarts it. */
+  private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(10);
+
+  /** Separates the takeovers of several standbys. */
+  private static final Duration DELAY_PER_POSITION = Duration.ofSeconds(2);
+
+  private final RunFiles files;
+  private final RunManifest manifest;
+  private final List<StatusClient> clients;
+
+  private @Nullable String runId;
+  private boolean sawCoordinator;
+
+  Standby(RunFiles files, RunManifest manifest, Transport transport) {
+    this.files = files;
+    this.manifest = manifest;
+
+    clients =
+        manifest.listOtherCoordinators().stream()
+            .map(address -> new StatusClient(transport, address))
+            .toList();
+    runId = manifest.standby() ? null : manifest.runId();
+  }
+
+  boolean hasSeenCoordinator() {
+    return sawCoordinator;
+  }
+
+  /**
+   * Returns true if this process is to become active, or false after it has printed an outcome.
+   *
+   * @param fenced whether this process just lost the run. It then has to reach its successor before
+   *     it may take over again, or two coordinators that cannot reach each other would alternate.
+   */
+  boolean awaitTakeover(boolean fenced) throws IOException, InterruptedException {
+    boolean needsContact = fenced || manifest.standby();
+    long deadlineMillis =
+        EventLoop.getClockMillis() + (needsContact ? computeContactTimeout().toMillis() : 0);
+    while (true) {
+      Optional<RunStatus> status = pollCoordinators();
+      CoordinatorOutput.printStatus(status.orElse(RunStatus.createIdle(manifest, null)));
+      if (status.map(RunStatus::outcome).isPresent()) {
+        return false;
+      }
+      if ((needsContact || sawCoordinator) && files.isStopRequested()) {
+        printUnknownOutcome("This standby was stopped.");
+        return false;
+      }
+      if (status.isPresent()) {
+        sawCoordinator = true;
+        deadlineMillis = EventLoop.getClockMillis() + computeTakeoverDelay().toMillis();
+      } else if (EventLoop.getClockMillis() >= deadlineMillis) {
+        if (needsContact && !sawCoordinator) {
+          printUnknownOutcome(
+              "No coordinator answered at " + manifest.listOtherCoordinators() + ".");
+          return false;
+        }
+        return true;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void printUnknownOutcome(String reason) {
+    CoordinatorOutput.printStatus(
+        RunStatus.createIdle(
+            manifest,
+            RunOutcome.createUnknown(
+                reason + " The active coordinator's run directory gets the verdict.")));
+  }
+
+  private Duration computeContactTimeout() {
+    LocalSettings.FleetSection fleet = manifest.localSettings().fleet();
+    return fleet == null
+        ? Duration.ZERO
+        : fleet.joinTimeout().plus(manifest.configuration().timeouts().startup());
+  }
+
+  private Duration computeTakeoverDelay() {
+    int position =
+        requireNonNull(manifest.localSettings().fleet())
+            .coordinators()
+            .indexOf(manifest.listenAddress());
+    return TAKEOVER_DELAY.plus(DELAY_PER_POSITION.multipliedBy(position));
+  }
+
+  private Optional<RunStatus> pollCoordinators() throws InterruptedException {
+    for (StatusClient client : clients) {
+      try {
+        if (runId == null) {
+          RunDescription run = client.sendRequest(new StatusRequest.DescribeRun());
+          files.writeManifest(manifest.withRun(run));
+          runId = run.runId();
+          CoordinatorOutput.printMessage("standing by for run " + runId);
+        }
+        RunStatus status = client.sendRequest(new StatusRequest.GetRunStatus());
+        if (status.runId().equals(runId)) {
+          return Optional.of(status);
+        }
+      } catch (IOException _) {
+        // An address without an active coordinator is the normal case.
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,146 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One share of the workers, across the processes that run it in turn. Owned by the event loop. */
+final class WorkerProcess {
+  /** A process prints a status each second. One that is silent for this long gets no task. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+
+  private final RunContext context;
+  private final int index;
+  private final String name;
+  private final Throttle restartThrottle = new Throttle(RunContext.RESTART_INTERVAL);
+  private final Throttle resendThrottle = new Throttle(Duration.ofSeconds(2));
+  private @Nullable String agentName;
+  private @Nullable WorkerStatus status;
+  private @Nullable WorkerRequest lastRequest;
+  private long statusMillis;
+  private long progressMillis;
+  private int streamId = -1;
+  private boolean awaitingLog;
+
+  WorkerProcess(RunContext context, int index, String name) {
+    this.context = context;
+    this.index = index;
+    this.name = name;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  int getStreamId() {
+    return streamId;
+  }
+
+  /** Returns the assigned agent, unless it is lost. */
+  Optional<String> findAgentName() {
+    return Optional.ofNullable(agentName).filter(agent -> !context.isAgentLost(agent));
+  }
+
+  Optional<AgentSession> findReadyAgent() {
+    return Optional.ofNullable(agentName).flatMap(context.fleet()::findReadyAgent);
+  }
+
+  void applyAssignment(ControlRecord.WorkerAssigned assignment) {
+    agentName = assignment.agent();
+    streamId = assignment.streamId();
+    status = null;
+    lastRequest = null;
+  }
+
+  /** Returns whether a new incarnation is needed and due. */
+  boolean tryAcquireRestart() {
+    return !awaitingLog
+        && (findAgentName().isEmpty()
+            || findReadyAgent().filter(agent -> agent.needsStart(name)).isPresent())
+        && restartThrottle.tryAcquire();
+  }
+
+  /** Logs {@code assignment} first, so that no later coordinator reuses its stream ID. */
+  void startIncarnation(ControlRecord.WorkerAssigned assignment, ExitMonitor exitMonitor) {
+    applyAssignment(assignment);
+    awaitingLog = true;
+    context
+        .log()
+        .appendRecord(
+            assignment,
+            () -> {
+              awaitingLog = false;
+              findReadyAgent()
+                  .ifPresent(agent -> exitMonitor.startProcess(agent, createStartRequest()));
+            });
+  }
+
+  private AgentRequest.StartWorker createStartRequest() {
+    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    int firstWorkerIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
+    int endWorkerIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
+    return new AgentRequest.StartWorker(
+        name,
+        streamId,
+        firstWorkerIndex,
+        endWorkerIndex - firstWorkerIndex,
+        workload.workerCount(),
+        workload.rate(),
+        context.getConfiguration().seed(),
+        workload.options(),
+        ClockFault.NONE);
+  }
+
+  void updateStatus(WorkerStatus newStatus) {
+    statusMillis = EventLoop.getClockMillis();
+    if (status == null
+        || newStatus.okCount() + newStatus.sweptKeyCount()
+            > status.okCount() + status.sweptKeyCount()) {
+      progressMillis = statusMillis;
+    }
+    status = newStatus;
+  }
+
+  /** Returns when the process last committed a transaction or swept a key. */
+  long getProgressMillis() {
+    return progressMillis;
+  }
+
+  boolean isResponsive() {
+    return status != null
+        && EventLoop.getClockMillis() - statusMillis < SILENCE_TIMEOUT_MILLIS
+        && findReadyAgent().filter(agent -> agent.isRunning(name)).isPresent();
+  }
+
+  boolean isIdle() {
+    return status != null && status.phase() == WorkerStatus.Phase.IDLE;
+  }
+
+  boolean hasCompletedTask(long taskId) {
+    return status != null && status.completedTaskIds().contains(taskId);
+  }
+
+  /** Sends {@code request} at once if it is new. Repeated calls resend it at intervals. */
+  void sendRequest(WorkerRequest request) {
+    if (!request.equals(lastRequest)) {
+      lastRequest = request;
+      resendThrottle.resetInterval();
+    }
+    findReadyAgent()
+        .filter(_ -> resendThrottle.tryAcquire())
+        .ifPresent(agent -> agent.postRequest(new AgentRequest.SendToWorker(name, request)));
+  }
+}

@@ -1,0 +1,125 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.workload.Histograms;
+import io.isoproof.workload.WorkerStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds up the workers' statuses between samples. Owned by the event loop.
+ *
+ * <p>Statuses and samples both come once a second, so a sample could catch none or two of a
+ * process's statuses. Each status's counts are therefore spread over the second after its arrival.
+ */
+final class WorkloadMetrics {
+  static final long STATUS_PERIOD_MILLIS = 1_000;
+
+  /** Transactions by outcome. */
+  record Counts(long okCount, long failCount, long indeterminateCount) {
+    static final Counts ZERO = new Counts(0, 0, 0);
+
+    Counts addScaled(Counts other, double factor) {
+      return new Counts(
+          okCount + (long) (other.okCount * factor),
+          failCount + (long) (other.failCount * factor),
+          indeterminateCount + (long) (other.indeterminateCount * factor));
+    }
+
+    long computeTotal() {
+      return okCount + failCount + indeterminateCount;
+    }
+  }
+
+  private record Increment(long arrivalMillis, Counts counts) {}
+
+  private final Map<Integer, Counts> countsByStream = new HashMap<>();
+  private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
+  private final Deque<Increment> recentIncrements = new ArrayDeque<>();
+  private final Histogram transactionLatencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+  private final Histogram recordingLatencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+  private Counts expiredTotal = Counts.ZERO;
+  private Counts sampledTotal = Counts.ZERO;
+  private @Nullable String lastError;
+
+  /** Registers a stream whose transactions so far belong to a predecessor's samples. */
+  void addInheritedStream(int streamId, long recordedCount) {
+    recordedCountByStream.put(streamId, recordedCount);
+  }
+
+  void addStatus(WorkerStatus status, long nowMillis) {
+    Counts counts = new Counts(status.okCount(), status.failCount(), status.indeterminateCount());
+    Counts previous =
+        countsByStream.getOrDefault(
+            status.streamId(),
+            recordedCountByStream.containsKey(status.streamId()) ? counts : Counts.ZERO);
+    recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max);
+    if (counts.computeTotal() < previous.computeTotal()) {
+      return; // The agent resent a report.
+    }
+    countsByStream.put(status.streamId(), counts);
+    recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1)));
+    transactionLatencies.add(Histograms.decodeHistogram(status.transactionLatencies()));
+    recordingLatencies.add(Histograms.decodeHistogram(status.recordingLatencies()));
+    if (status.lastError() != null) {
+      lastError = status.lastError();
+    }
+  }
+
+  long getRecordedCount(int streamId) {
+    return recordedCountByStream.getOrDefault(streamId, 0L);
+  }
+
+  long computeRecordedTotal() {
+    return recordedCountByStream.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns the counts since the previous call. */
+  Counts takeCounts(long nowMillis) {
+    while (!recentIncrements.isEmpty()
+        && recentIncrements.getFirst().arrivalMillis() <= nowMillis - STATUS_PERIOD_MILLIS) {
+      expiredTotal = expiredTotal.addScaled(recentIncrements.removeFirst().counts(), 1);
+    }
+    Counts total = expiredTotal;
+    for (Increment increment : recentIncrements) {
+      total =
+          total.addScaled(
+              increment.counts(),
+              (nowMillis - increment.arrivalMillis()) / (double) STATUS_PERIOD_MILLIS);
+    }
+    Counts difference = total.addScaled(sampledTotal, -1);
+    sampledTotal = total;
+    return difference;
+  }
+
+  MetricsSample.Latency takeTransactionLatency() {
+    return takeLatency(transactionLatencies);
+  }
+
+  MetricsSample.Latency takeRecordingLatency() {
+    return takeLatency(recordingLatencies);
+  }
+
+  /** Returns the latest plugin error since the previous call. */
+  Optional<String> takeLastError() {
+    Optional<String> error = Optional.ofNullable(lastError);
+    lastError = null;
+    return error;
+  }
+
+  private static MetricsSample.Latency takeLatency(Histogram histogram) {
+    MetricsSample.Latency latency =
+        new MetricsSample.Latency(
+            histogram.getValueAtPercentile(50),
+            histogram.getValueAtPercentile(95),
+            histogram.getValueAtPercentile(99),
+            histogram.getMaxValue());
+    histogram.reset();
+    return latency;
+  }
+}

@@ -1,0 +1,15 @@
+package io.isoproof.coordinator.status;
+
+import io.isoproof.transport.Request;
+
+/** A request of a standby or an operator to the active coordinator. */
+public sealed interface StatusRequest<R> extends Request<R> {
+  /** Returns the latest status. */
+  record GetRunStatus() implements StatusRequest<RunStatus> {}
+
+  /** Returns what a standby needs to take over. Fails until the run has been placed. */
+  record DescribeRun() implements StatusRequest<RunDescription> {}
+
+  /** Ends the workload. The run then heals, sweeps, seals and checks. */
+  record StopRun() implements StatusRequest<RunStatus> {}
+}

@@ -1,0 +1,40 @@
+# yaml-language-server: $schema=../docs/test-file.schema.json
+# A full night on separate machines. docs/deployment.md describes how to start their agents.
+#   once:             isoproof credentials examples/credentials
+#   on coordinator-1: isoproof run examples/fleet.yaml
+#   on coordinator-2: isoproof run examples/fleet.yaml --standby 1
+duration: 2h
+consistency-models: [snapshot-isolation]
+
+fleet:
+  coordinators: [coordinator-1:7000, coordinator-2:7000]
+  credentials: credentials
+  agents: 18 # 9 for the database, 5 for recorders, 4 for workers
+
+database:
+  plugin: reference
+  nodes: 9
+
+workload:
+  workers: 400
+  processes: 4
+  rate: 50000
+
+recording:
+  recorders: 5
+
+faults:
+  interval: 20s
+  duration: 10s
+  random:
+    - crash
+    - restart
+    - pause
+    - partition
+    - {kind: partition, shape: halves}
+  schedule: # These test the harness itself.
+    - {at: 20m, duration: 1m, kind: crash, role: recorder, target: minority}
+    - {at: 50m, kind: crash, role: worker, target: one}
+    - {at: 80m, kind: crash, role: coordinator}
+
+metrics-port: 9464

@@ -1,0 +1,24 @@
+# yaml-language-server: $schema=../docs/test-file.schema.json
+# A full night on one 32-core machine: 360 million transactions, and about 30 GB of free disk.
+# For a short version: bin/isoproof run examples/nightly.yaml --duration 5m
+duration: 2h
+consistency-models: [snapshot-isolation]
+
+database:
+  plugin: reference
+  nodes: 9
+
+workload:
+  workers: 400
+  rate: 50000
+
+faults:
+  interval: 20s
+  duration: 10s
+  random:
+    - crash
+    - restart
+    - pause
+    - partition
+    - {kind: partition, shape: halves}
+    - {kind: partition, shape: bridge}
