@@ -72,7 +72,7 @@ final class SimulatedDisk implements Disk {
       String name = scheduler.drawElement(names);
       byte[] bytes = files.get(name).bytes.clone();
       bytes[scheduler.random.nextInt(bytes.length)] ^= (byte) (1 << scheduler.random.nextInt(8));
-      boolean holdsData = Character.isDigit(name.charAt(0)) || name.equals("state");
+      boolean holdsData = name.matches("state|\\d+\\.(log|segment)");
       files.put(name, new Contents(bytes, files.get(name).durableLength, holdsData));
     }
   }
