@@ -2,6 +2,8 @@ package io.isoproof.benchmarks;
 
 import io.isoproof.benchmarks.check.CheckBenchmark;
 import io.isoproof.benchmarks.check.TimeoutBenchmark;
+import io.isoproof.benchmarks.history.CompressionBenchmark;
+import io.isoproof.benchmarks.history.HistoryReadBenchmark;
 import io.isoproof.cli.ExitCode;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +19,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CheckBenchmark.class,
       TimeoutBenchmark.class,
+      HistoryReadBenchmark.class,
+      CompressionBenchmark.class,
     })
 public final class BenchmarkMain {
   private BenchmarkMain() {}
