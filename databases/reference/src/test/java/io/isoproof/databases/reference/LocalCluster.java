@@ -57,6 +57,10 @@ final class LocalCluster implements AutoCloseable {
     return directory.resolve(node.name() + ".log");
   }
 
+  ProcessHandle getProcess(Node node) {
+    return processes.get(node).toHandle();
+  }
+
   void startNodes(List<Node> nodes) throws Exception {
     for (Node node : nodes) {
       var command =

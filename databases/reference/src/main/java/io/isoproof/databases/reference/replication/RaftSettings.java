@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.replication;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.databases.reference.peer.SocketRpcType;
 import io.isoproof.databases.reference.protocol.Port;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
@@ -52,11 +52,8 @@ final class RaftSettings {
   }
 
   private static void configureTransport(RaftProperties properties, InetSocketAddress address) {
-    GrpcConfigKeys.Server.setHost(properties, address.getHostString());
-    GrpcConfigKeys.Server.setPort(properties, address.getPort());
-    GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
-    RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
-    RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms,1000000000");
+    SocketRpcType.configureServer(properties, address);
+    RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, 1024);
     // One thread appends the batches in the order of their submission.
     RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
@@ -84,19 +81,17 @@ final class RaftSettings {
         properties, TimeDuration.valueOf(5, TimeUnit.SECONDS));
   }
 
-  /**
-   * Ratis purges whole segments after a checkpoint, so a short log needs small segments and
-   * frequent checkpoints.
-   */
+  /** Ratis purges whole segments, so a short log needs small segments. */
   private static void configureRetention(RaftProperties properties, int retainedEntryCount) {
-    int checkpointInterval = Math.min(4096, retainedEntryCount);
+
     SizeInBytes segmentSize = SizeInBytes.valueOf(Math.min(8 << 20, 64L * retainedEntryCount));
     // The leader only notifies a lagging node, which then fetches the changed documents.
     RaftServerConfigKeys.Log.Appender.setInstallSnapshotEnabled(properties, false);
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, checkpointInterval);
+    // The state machine decides when a checkpoint is due.
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);
-    RaftServerConfigKeys.Log.setPurgeGap(properties, checkpointInterval);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, retainedEntryCount);
   }

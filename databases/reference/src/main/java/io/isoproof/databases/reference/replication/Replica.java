@@ -21,6 +21,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /** This node's member of the Raft group. It runs until the process exits. Thread-safe. */
 public final class Replica {
+  private static final int MAX_ENTRIES_PER_CHECKPOINT = 4096;
+
   private final TransactionEngine engine;
   private final StoreStateMachine stateMachine;
   private final RaftServer server;
@@ -43,7 +45,12 @@ public final class Replica {
     this.engine = engine;
     CheckpointTransfer transfer = new CheckpointTransfer(checkpoints, cluster.nodes());
     transfer.startServer(node);
-    stateMachine = new StoreStateMachine(engine, checkpoints, transfer);
+    stateMachine =
+        new StoreStateMachine(
+            engine,
+            checkpoints,
+            transfer,
+            Math.min(MAX_ENTRIES_PER_CHECKPOINT, retainedEntryCount));
     RaftGroup group = RaftSettings.createGroup(cluster);
     groupId = group.getGroupId();
     server =

@@ -43,6 +43,7 @@ final class StoreStateMachine extends BaseStateMachine {
   private final TransactionEngine engine;
   private final CheckpointStore checkpoints;
   private final CheckpointTransfer transfer;
+  private final int checkpointInterval;
   private final ExecutorService checkpointThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("checkpoint").factory());
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -55,7 +56,11 @@ final class StoreStateMachine extends BaseStateMachine {
   private volatile long lastLeaderTerm = Frames.NO_TERM;
 
   StoreStateMachine(
-      TransactionEngine engine, CheckpointStore checkpoints, CheckpointTransfer transfer) {
+      TransactionEngine engine,
+      CheckpointStore checkpoints,
+      CheckpointTransfer transfer,
+      int checkpointInterval) {
+    this.checkpointInterval = checkpointInterval;
     this.engine = engine;
     this.checkpoints = checkpoints;
     this.transfer = transfer;
@@ -133,7 +138,10 @@ final class StoreStateMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() {
     if (pendingCheckpoint == null) {
-      Checkpoint checkpoint = engine.prepareCheckpoint();
+      Checkpoint checkpoint = engine.pollCheckpoint(checkpointInterval);
+      if (checkpoint == null) {
+        return RaftLog.INVALID_LOG_INDEX;
+      }
       pendingCheckpoint = submitCheckpointTask(() -> writeCheckpoint(checkpoint));
     }
     if (!pendingCheckpoint.isDone() || awaitingReload) {

@@ -12,9 +12,12 @@ import java.util.Map;
  * others are read from the last checkpoint. Guarded by the transaction engine's monitor.
  */
 public final class DocumentStore {
+  private static final int MAX_APPENDS_PER_CHECKPOINT = 500_000;
+
   private final CheckpointStore checkpoints;
   private final Long2ObjectMap<Document> recentDocuments = new Long2ObjectOpenHashMap<>();
   private LogPosition appliedPosition;
+  private long appendsSinceCheckpoint;
 
   public DocumentStore(CheckpointStore checkpoints) {
     this.checkpoints = checkpoints;
@@ -53,6 +56,15 @@ public final class DocumentStore {
       recentDocuments.put(key, document);
     }
     document.appendElement(value, appliedPosition.index());
+    appendsSinceCheckpoint++;
+  }
+
+  /**
+   * Returns whether {@code maxEntryCount} entries, or enough appends, follow the last checkpoint.
+   */
+  public boolean isCheckpointDue(int maxEntryCount) {
+    return appendsSinceCheckpoint >= MAX_APPENDS_PER_CHECKPOINT
+        || appliedPosition.index() - checkpoints.getPosition().index() >= maxEntryCount;
   }
 
   /**
@@ -71,6 +83,7 @@ public final class DocumentStore {
         entries.remove();
       }
     }
+    appendsSinceCheckpoint = 0;
     return new Checkpoint(appliedPosition, modified);
   }
 

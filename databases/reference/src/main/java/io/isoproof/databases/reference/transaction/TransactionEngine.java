@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups executed transactions into log entries, and applies committed entries.
@@ -123,8 +124,12 @@ public final class TransactionEngine {
     documents.setAppliedPosition(position);
   }
 
-  public synchronized Checkpoint prepareCheckpoint() {
-    return documents.prepareCheckpoint();
+  /**
+   * Returns the next checkpoint if one is due, which is after {@code maxEntryCount} entries at the
+   * latest.
+   */
+  public synchronized @Nullable Checkpoint pollCheckpoint(int maxEntryCount) {
+    return documents.isCheckpointDue(maxEntryCount) ? documents.prepareCheckpoint() : null;
   }
 
   public synchronized void resetToCheckpoint() {

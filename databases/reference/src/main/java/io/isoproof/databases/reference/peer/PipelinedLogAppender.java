@@ -1,0 +1,206 @@
+package io.isoproof.databases.reference.peer;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.NetUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicates the leader's log to one follower. On each new connection it finds the last common
+ * entry, one request at a time, and then streams entries. Any error or rejection starts over with a
+ * new connection.
+ *
+ * <p>The Ratis appender thread sends and owns the next index. A second thread receives and owns the
+ * match index.
+ */
+final class PipelinedLogAppender extends LogAppenderBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PipelinedLogAppender.class);
+  private static final int MAX_OUTSTANDING_REQUESTS = 2;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final long leaderTerm = getServer().getInfo().getCurrentTerm();
+  private final Semaphore notifications = new Semaphore(0);
+  private volatile @Nullable Socket socket;
+
+  PipelinedLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    super(server, state, follower);
+  }
+
+  /** Replies arrive in request order, so they need no call IDs. */
+  @Override
+  public long getCallId() {
+    return 0;
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return Comparator.naturalOrder();
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    notifications.release();
+  }
+
+  @Override
+  public CompletableFuture<LifeCycle.State> stopAsync() {
+    CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+    IOUtils.cleanup(LOGGER, socket);
+    return stopped;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+
+    while (isRunning()) {
+      try (Socket newSocket = new Socket()) {
+        socket = newSocket;
+        PeerConnection connection =
+            PeerConnection.connectSocket(
+                newSocket,
+                NetUtils.createSocketAddr(getFollower().getPeer().getAddress()),
+                SocketRpc.REPLY_TIMEOUT);
+        findCommonEntry(connection);
+        streamEntries(connection);
+      } catch (IOException e) {
+        LOGGER.debug("Cannot send to {}", getFollowerId(), e);
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  private void findCommonEntry(PeerConnection connection) throws IOException, InterruptedException {
+    long nextIndex = getRaftLog().getNextIndex();
+    while (isRunning()) {
+      getFollower().setNextIndex(nextIndex);
+      sendEntries(connection, createHeartbeat());
+      AppendEntriesReplyProto reply = receiveReply(connection);
+      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        return;
+      }
+      // A follower rejects without lowering the index while an import, requested by any leader, is
+      // unconfirmed.
+      if (reply.getNextIndex() < nextIndex && canReplicateFrom(reply.getNextIndex())) {
+        nextIndex = reply.getNextIndex();
+      } else {
+        requestImport(connection);
+        Thread.sleep(RETRY_DELAY);
+        nextIndex = getRaftLog().getNextIndex();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the log has the entry at {@code nextIndex}, and the term of the one before it
+   * is known.
+   */
+  private boolean canReplicateFrom(long nextIndex) {
+    long startIndex = getRaftLog().getStartIndex();
+    if (nextIndex > startIndex || startIndex == 0) {
+      return true;
+    }
+    SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
+    return snapshot != null && snapshot.getIndex() == nextIndex - 1;
+  }
+
+  /** Makes the follower start a checkpoint import, or load the one that it has finished. */
+  private void requestImport(PeerConnection connection) throws IOException {
+    // Ratis rejects an index below that of an earlier notification, so all leaders send the
+    // maximum.
+    TermIndex firstAvailableEntry = TermIndex.valueOf(leaderTerm, Long.MAX_VALUE);
+    sendRequest(
+        connection,
+        SocketRpc.INSTALL_SNAPSHOT,
+        newInstallSnapshotNotificationRequest(firstAvailableEntry));
+    recordReply(connection.receiveMessage(InstallSnapshotReplyProto.parser()).getTerm());
+  }
+
+  private void streamEntries(PeerConnection connection) throws IOException, InterruptedException {
+    LOGGER.info(
+        "Replicating to {} from log index {}", getFollowerId(), getFollower().getNextIndex());
+    Semaphore window = new Semaphore(MAX_OUTSTANDING_REQUESTS);
+    Thread receiver =
+        Thread.ofPlatform()
+            .daemon()
+            .name("raft-replies-" + getFollowerId())
+            .start(() -> receiveAcknowledgements(connection, window));
+    while (isRunning() && receiver.isAlive() && canReplicateFrom(getFollower().getNextIndex())) {
+      if (!shouldSendAppendEntries()) {
+        notifications.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        notifications.drainPermits();
+      } else if (window.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+        AppendEntriesRequestProto request = newAppendEntriesRequest(getCallId(), false);
+        sendEntries(connection, request != null ? request : createHeartbeat());
+      }
+    }
+  }
+
+  private AppendEntriesRequestProto createHeartbeat() throws IOException {
+    return newAppendEntriesRequest(getCallId(), true);
+  }
+
+  private void sendEntries(PeerConnection connection, AppendEntriesRequestProto request)
+      throws IOException {
+
+    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+    getFollower().increaseNextIndex(getFollower().getNextIndex() + request.getEntriesCount());
+    sendRequest(connection, SocketRpc.APPEND_ENTRIES, request);
+  }
+
+  private void sendRequest(PeerConnection connection, int type, MessageLite request)
+      throws IOException {
+    // A request that was built during a step-down can contain another leader's term or entries.
+    if (!isRunning() || getServer().getInfo().getCurrentTerm() != leaderTerm) {
+      throw new IOException("This node no longer leads term " + leaderTerm);
+    }
+    connection.sendRequest(type, request);
+  }
+
+  private void receiveAcknowledgements(PeerConnection connection, Semaphore window) {
+    try (connection) {
+      for (AppendEntriesReplyProto reply = receiveReply(connection);
+          reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
+          reply = receiveReply(connection)) {
+        if (getFollower().updateMatchIndex(reply.getMatchIndex())) {
+          getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+        window.release();
+      }
+    } catch (IOException e) {
+      LOGGER.info("Replication to {} stopped: {}", getFollowerId(), e.getMessage());
+    }
+  }
+
+  private AppendEntriesReplyProto receiveReply(PeerConnection connection) throws IOException {
+    AppendEntriesReplyProto reply = connection.receiveMessage(AppendEntriesReplyProto.parser());
+    recordReply(reply.getTerm());
+    return reply;
+  }
+
+  private void recordReply(long followerTerm) throws IOException {
+    if (followerTerm > leaderTerm) {
+      onFollowerTerm(followerTerm);
+      throw new IOException(getFollowerId() + " is in the later term " + followerTerm);
+    }
+    getFollower().updateLastRpcResponseTime();
+  }
+}

@@ -1,0 +1,171 @@
+package io.isoproof.databases.reference.peer;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.util.NetUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves Raft requests, and sends the infrequent ones, each over a new connection. A request is a
+ * type byte and a length-delimited Ratis message; an error closes the connection. Thread-safe.
+ */
+final class SocketRpc implements RaftServerRpc {
+  static final int APPEND_ENTRIES = 1;
+  static final int INSTALL_SNAPSHOT = 2;
+  private static final int REQUEST_VOTE = 3;
+  private static final int START_ELECTION = 4;
+
+  static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
+
+  private final RaftServer server;
+  private final InetSocketAddress address;
+  private final Map<RaftPeerId, String> peerAddresses = new ConcurrentHashMap<>();
+  private volatile @Nullable PeerListener listener;
+
+  SocketRpc(RaftServer server, InetSocketAddress address) {
+    this.server = server;
+    this.address = address;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new SocketRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return address;
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> peerAddresses.put(peer.getId(), peer.getAddress()));
+  }
+
+  @Override
+  public void start() throws IOException {
+    listener = new PeerListener("raft-server", this::serveRequests);
+    listener.startListening(address);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (listener != null) {
+      listener.close();
+    }
+  }
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception error, boolean reconnect) {
+    // No connection outlives its request.
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return callPeer(
+        request.getServerRequest().getReplyId(),
+        REQUEST_VOTE,
+        request,
+        RequestVoteReplyProto.parser());
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return callPeer(
+        request.getServerRequest().getReplyId(),
+        APPEND_ENTRIES,
+        request,
+        AppendEntriesReplyProto.parser());
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return callPeer(
+        request.getServerRequest().getReplyId(),
+        INSTALL_SNAPSHOT,
+        request,
+        InstallSnapshotReplyProto.parser());
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return callPeer(
+        request.getServerRequest().getReplyId(),
+        START_ELECTION,
+        request,
+        StartLeaderElectionReplyProto.parser());
+  }
+
+  private <T> T callPeer(ByteString peerId, int type, MessageLite request, Parser<T> replyParser)
+      throws IOException {
+    InetSocketAddress peerAddress =
+        NetUtils.createSocketAddr(peerAddresses.get(RaftPeerId.valueOf(peerId)));
+    try (Socket socket = new Socket()) {
+      PeerConnection connection = PeerConnection.connectSocket(socket, peerAddress, REPLY_TIMEOUT);
+      connection.sendRequest(type, request);
+      return connection.receiveMessage(replyParser);
+    }
+  }
+
+  private void serveRequests(PeerConnection connection) throws IOException {
+    while (true) {
+      int type = connection.getInput().readByte();
+      connection.sendMessage(
+          switch (type) {
+            case APPEND_ENTRIES ->
+                serveAppend(connection.receiveMessage(AppendEntriesRequestProto.parser()));
+            case INSTALL_SNAPSHOT ->
+                serveInstallation(connection.receiveMessage(InstallSnapshotRequestProto.parser()));
+            case REQUEST_VOTE ->
+                serveVote(connection.receiveMessage(RequestVoteRequestProto.parser()));
+            case START_ELECTION ->
+                server.startLeaderElection(
+                    connection.receiveMessage(StartLeaderElectionRequestProto.parser()));
+            default -> throw new IOException("Unknown Raft request type " + type);
+          });
+    }
+  }
+
+  /**
+   * Ratis checks an append's term under its lock, but writes the entries later. This monitor makes
+   * the two steps atomic, so that a vote or another leader's request sees every entry that this
+   * node is going to acknowledge.
+   */
+  private synchronized MessageLite serveAppend(AppendEntriesRequestProto request)
+      throws IOException {
+    return server.appendEntries(request);
+  }
+
+  private synchronized MessageLite serveInstallation(InstallSnapshotRequestProto request)
+      throws IOException {
+    return server.installSnapshot(request);
+  }
+
+  private synchronized MessageLite serveVote(RequestVoteRequestProto request) throws IOException {
+    return server.requestVote(request);
+  }
+}

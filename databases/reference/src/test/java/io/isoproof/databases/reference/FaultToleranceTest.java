@@ -1,0 +1,161 @@
+package io.isoproof.databases.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.api.Node;
+import io.isoproof.databases.reference.MirroredKeyWorkload.Violation;
+import io.isoproof.databases.reference.protocol.Varints;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs three node processes under load, and checks what the clients saw. */
+@Timeout(180)
+class FaultToleranceTest {
+  private static final int WORKER_COUNT = 16;
+  private static final int COMMITS_PER_STEP = 1_000;
+
+  private final MirroredKeyWorkload workload = new MirroredKeyWorkload();
+  @TempDir private Path directory;
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsIsolationAndDurabilityThroughPauseFailoverAndCrashOfAllNodesWithTornLogs()
+      throws Exception {
+    try (var _ = startLoad(3, Map.of("retained-log-entries", "200"))) {
+      Node pausedLeader = cluster.awaitLeader();
+      cluster.sendSignal(pausedLeader, "STOP");
+      workload.awaitCommits(COMMITS_PER_STEP);
+      cluster.sendSignal(pausedLeader, "CONT");
+      workload.awaitCommits(COMMITS_PER_STEP);
+      killLeader();
+      cluster.killNodes(cluster.getNodes());
+      for (Node node : cluster.getNodes()) {
+        appendTornEntry(node);
+      }
+      cluster.startNodes(cluster.getNodes());
+      workload.awaitCommits(COMMITS_PER_STEP);
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeBehindThePurgedLogImportsACheckpointAndThenServesAllData(boolean emptyDisk)
+      throws Exception {
+    Node laggingNode;
+    try (var _ = startLoad(3, Map.of("retained-log-entries", "100"))) {
+      workload.awaitCommits(2 * COMMITS_PER_STEP);
+      laggingNode = killLeader();
+      if (emptyDisk) {
+        FileUtils.deleteFully(cluster.getDirectory(laggingNode));
+      }
+      workload.awaitCommits(500 * WORKER_COUNT);
+      cluster.startNodes(List.of(laggingNode));
+      transferLeadership(laggingNode);
+    }
+    assertThat(cluster.getLogFile(laggingNode)).content().contains("Imported the checkpoint");
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  @Test
+  void lostWriteBugShowsOnlyAfterAFailover() throws Exception {
+    startLoad(3, Map.of("bug", "lost-write")).close();
+    assertThat(workload.findViolations(cluster)).isEmpty();
+    LocalCluster.waitUntil(
+        () -> {
+          try (var _ = new Workers(cluster, WORKER_COUNT, workload::runTransaction)) {
+            workload.awaitCommits(COMMITS_PER_STEP);
+            cluster.startNodes(List.of(killLeader()));
+          }
+          return !workload.findViolations(cluster).isEmpty();
+        });
+    assertThat(workload.findViolations(cluster)).contains(Violation.CHANGED_ELEMENT);
+  }
+
+  @Test
+  void workloadDetectsTheReadSkewBug() throws Exception {
+    startLoad(1, Map.of("bug", "read-skew")).close();
+    assertThat(workload.findViolations(cluster))
+        .containsExactlyInAnyOrder(Violation.PARTIAL_TRANSACTION, Violation.STALE_READ);
+  }
+
+  private Workers startLoad(int nodeCount, Map<String, String> options) throws Exception {
+    cluster = new LocalCluster(directory, nodeCount, options);
+    cluster.startNodes(cluster.getNodes());
+    Workers workers = new Workers(cluster, WORKER_COUNT, workload::runTransaction);
+    workload.awaitCommits(COMMITS_PER_STEP);
+    return workers;
+  }
+
+  private Node killLeader() throws Exception {
+    Node leader = cluster.awaitLeader();
+    cluster.killNodes(List.of(leader));
+    workload.awaitCommits(COMMITS_PER_STEP);
+    return leader;
+  }
+
+  /**
+   * Leaves {@code successor} running beside one node with a shorter log, which cannot win the
+   * election.
+   */
+  private void transferLeadership(Node successor) throws Exception {
+    List<Node> others =
+        cluster.getNodes().stream().filter(node -> !node.equals(successor)).toList();
+    cluster.killNodes(List.of(others.getFirst()));
+    workload.awaitCommits(COMMITS_PER_STEP);
+    cluster.killNodes(List.of(others.getLast(), successor));
+    cluster.startNodes(List.of(others.getFirst(), successor));
+    workload.awaitCommits(COMMITS_PER_STEP);
+  }
+
+  /**
+   * Writes the beginning of an entry over the zero padding of the open log segment, as a power loss
+   * can.
+   */
+  private void appendTornEntry(Node node) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster.getDirectory(node))) {
+      for (Path segment :
+          files
+              .filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
+              .toList()) {
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+          file.seek(findEndOfEntries(Files.readAllBytes(segment)));
+          file.write(new byte[] {40, 8, 1, 16});
+        }
+      }
+    }
+  }
+
+  /**
+   * A segment has an 8-byte header, then for each entry a varint length, the entry and a 4-byte
+   * checksum.
+   */
+  private static int findEndOfEntries(byte[] segment) {
+    ByteBuf input = Unpooled.wrappedBuffer(segment);
+    int offset = Long.BYTES;
+    while (offset < segment.length && segment[offset] != 0) {
+      int entryLength = Varints.readInt(input.readerIndex(offset));
+      offset = input.readerIndex() + entryLength + Integer.BYTES;
+    }
+    return offset;
+  }
+}

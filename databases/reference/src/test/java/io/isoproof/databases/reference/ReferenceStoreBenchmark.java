@@ -1,0 +1,195 @@
+package io.isoproof.databases.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.function.CheckedBiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Measures the store without the harness. Surefire runs it only by name; docs/reference-store.md
+ * has the commands. System properties: {@code nodes}, {@code seconds} and {@code keys}.
+ */
+class ReferenceStoreBenchmark {
+  private static final int WORKER_COUNT = 400;
+  private static final int SLOT_COUNT = 10_000;
+  private static final int TRANSACTIONS_PER_GENERATION = 256_000;
+  private static final int ELEMENTS_PER_KEY = 25;
+  private static final int VALUE_LIMIT = 10_000;
+
+  private final AtomicLong transactionCount = new AtomicLong();
+  private final AtomicLong lastCommitTime = new AtomicLong(System.nanoTime());
+  private final AtomicLong longestStallNanos = new AtomicLong();
+  private long firstLiveKey;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new LocalCluster(directory, Integer.getInteger("nodes", 9), Map.of());
+    cluster.startNodes(cluster.getNodes());
+    cluster.getDatabase().setUp();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void measureThroughput() throws Exception {
+    try (var _ = new Workers(cluster, WORKER_COUNT, this::runStandardTransaction)) {
+      reportRate("warm-up", 10);
+      reportRate("steady", Integer.getInteger("seconds", 20));
+    }
+  }
+
+  @Test
+  void measureFailover() throws Exception {
+    try (var _ = new Workers(cluster, WORKER_COUNT, this::runStandardTransaction)) {
+      reportRate("warm-up", 10);
+      for (int round = 0; round < 5; round++) {
+        Node killedLeader = cluster.awaitLeader();
+        cluster.killNodes(List.of(killedLeader));
+        reportRate("leader killed", 3);
+        restartNode(killedLeader);
+        Node pausedLeader = cluster.awaitLeader();
+        cluster.sendSignal(pausedLeader, "STOP");
+        reportRate("leader paused", 3);
+        cluster.sendSignal(pausedLeader, "CONT");
+        reportRate("resumed", 1);
+      }
+    }
+  }
+
+  @Test
+  void measureLargeStore() throws Exception {
+    firstLiveKey = Long.getLong("keys", 14_000_000);
+    processKeyRanges("load", 8, 40, ReferenceStoreBenchmark::loadKeys);
+    try (var _ = new Workers(cluster, WORKER_COUNT, this::runStandardTransaction)) {
+      reportRate("warm-up", 10);
+      reportRate("steady", Integer.getInteger("seconds", 240));
+      reportResources();
+      Node leader = cluster.awaitLeader();
+      cluster.killNodes(List.of(leader));
+      reportRate("leader killed", 30);
+      restartNode(leader);
+    }
+    processKeyRanges("sweep", 64, 1_000, ReferenceStoreBenchmark::sweepKeys);
+    reportResources();
+  }
+
+  private void runStandardTransaction(Client client) throws Exception {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long firstKey =
+        firstLiveKey
+            + transactionCount.incrementAndGet() / TRANSACTIONS_PER_GENERATION * SLOT_COUNT;
+    List<MicroOperation> operations = new ArrayList<>();
+    for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
+      long key = firstKey + random.nextInt(SLOT_COUNT);
+      operations.add(
+          random.nextBoolean()
+              ? new MicroOperation.Read(key)
+              : new MicroOperation.Append(key, random.nextInt(VALUE_LIMIT)));
+    }
+    if (Workers.runTransaction(client, operations) == null) {
+      long now = System.nanoTime();
+      longestStallNanos.accumulateAndGet(now - lastCommitTime.getAndSet(now), Math::max);
+    }
+  }
+
+  private static void loadKeys(Client client, LongStream keys) throws Exception {
+    List<MicroOperation> appends = new ArrayList<>();
+    keys.forEach(
+        key ->
+            ThreadLocalRandom.current()
+                .ints(ELEMENTS_PER_KEY, 0, VALUE_LIMIT)
+                .forEach(value -> appends.add(new MicroOperation.Append(key, value))));
+    assertThat(Workers.runTransaction(client, appends)).isNull();
+  }
+
+  private static void sweepKeys(Client client, LongStream keys) throws Exception {
+    List<MicroOperation.Read> reads = keys.mapToObj(MicroOperation.Read::new).toList();
+    assertThat(Workers.runTransaction(client, reads)).isNull();
+    assertThat(reads).allMatch(read -> read.getResult().length == ELEMENTS_PER_KEY);
+  }
+
+  private void processKeyRanges(
+      String label,
+      int workerCount,
+      int rangeLength,
+      CheckedBiConsumer<Client, LongStream, Exception> task)
+      throws Exception {
+    long startTime = System.nanoTime();
+    AtomicLong nextKey = new AtomicLong();
+    try (var _ =
+        new Workers(
+            cluster,
+            workerCount,
+            client -> {
+              long firstKey = nextKey.getAndAdd(rangeLength);
+              task.accept(
+                  client,
+                  LongStream.range(firstKey, Math.min(firstKey + rangeLength, firstLiveKey)));
+            })) {
+      LocalCluster.waitUntil(() -> nextKey.get() >= firstLiveKey);
+    }
+    System.out.printf(
+        "%s of %d keys: %.1f s%n", label, firstLiveKey, (System.nanoTime() - startTime) / 1e9);
+  }
+
+  private void restartNode(Node node) throws Exception {
+    long startTime = System.nanoTime();
+    cluster.startNodes(List.of(node));
+    System.out.printf("restart: %.1f s%n", (System.nanoTime() - startTime) / 1e9);
+  }
+
+  private void reportRate(String label, int seconds) throws InterruptedException {
+    long startCount = transactionCount.get();
+    long startCpuMillis = sumCpuMillis();
+    Thread.sleep(Duration.ofSeconds(seconds));
+    System.out.printf(
+        "%s: %d transactions/s, longest stall %d ms, nodes use %.1f cores%n",
+        label,
+        (transactionCount.get() - startCount) / seconds,
+        longestStallNanos.getAndSet(0) / 1_000_000,
+        (sumCpuMillis() - startCpuMillis) / 1e3 / seconds);
+  }
+
+  private long sumCpuMillis() {
+    return cluster.getNodes().stream()
+        .mapToLong(
+            node ->
+                cluster.getProcess(node).info().totalCpuDuration().orElse(Duration.ZERO).toMillis())
+        .sum();
+  }
+
+  private void reportResources() throws IOException {
+    for (Node node : cluster.getNodes()) {
+      try (Stream<Path> files = Files.walk(cluster.getDirectory(node));
+          Stream<String> status =
+              Files.lines(Path.of("/proc/" + cluster.getProcess(node).pid() + "/status"))) {
+        System.out.printf(
+            "%s: disk %d MiB, %s%n",
+            node.name(),
+            files.mapToLong(file -> file.toFile().length()).sum() >> 20,
+            status.filter(line -> line.startsWith("VmHWM")).findAny().orElseThrow());
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.isoproof.databases.reference.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.databases.reference.EngineFixture;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckpointStoreTest {
+  @TempDir private Path directory;
+
+  @Test
+  void restartRecoversExactlyTheStateAtTheCheckpointPosition() throws Exception {
+    try (var store = new EngineFixture(directory)) {
+      store.commitTransaction("a1=1 a2=1");
+      Checkpoint checkpoint = store.engine.pollCheckpoint(1);
+      store.commitTransaction("a1=2 a3=2");
+      store.checkpoints.writeCheckpoint(checkpoint);
+    }
+    try (var store = new EngineFixture(directory)) {
+      assertThat(store.checkpoints.getPosition()).isEqualTo(new LogPosition(1, 1));
+      assertThat(store.executeTransaction("r1 r2 r3")).isEqualTo("[1] [1] []");
+    }
+  }
+
+  @Test
+  void evictedDocumentCanBeReadAndExtended() throws Exception {
+    try (var store = new EngineFixture(directory)) {
+      commitAndCheckpoint(store, "a1=1");
+      assertThat(commitAndCheckpoint(store, "a2=2").documents())
+          .extracting(Map.Entry::getKey)
+          .containsExactly(2L);
+      assertThat(store.executeTransaction("r1")).isEqualTo("[1]");
+      store.commitTransaction("a1=3");
+      assertThat(store.executeTransaction("r1 r2")).isEqualTo("[1, 3] [2]");
+    }
+  }
+
+  @Test
+  void importAppliesAllChangesOrNone() throws Exception {
+    try (var source = new EngineFixture(directory.resolve("source"));
+        var target = new EngineFixture(directory.resolve("target"))) {
+      commitAndCheckpoint(source, "a1=1 a2=1");
+      LogPosition base = commitAndCheckpoint(target, "a1=1 a2=1").position();
+      commitAndCheckpoint(source, "a2=2 a3=2");
+      byte[] changes = exportChanges(source, base);
+      assertThat(changes).hasSizeLessThan(exportChanges(source, LogPosition.INITIAL).length);
+
+      assertThatThrownBy(() -> importChanges(target, Arrays.copyOf(changes, changes.length - 4)))
+          .isInstanceOf(EOFException.class);
+      assertThat(target.checkpoints.getPosition()).isEqualTo(base);
+      assertThat(target.executeTransaction("r3")).isEqualTo("[]");
+
+      importChanges(target, changes);
+      assertThat(target.checkpoints.getPosition()).isEqualTo(source.checkpoints.getPosition());
+      assertThat(target.executeTransaction("r1 r2 r3")).isEqualTo("[1] [1, 2] [2]");
+    }
+  }
+
+  private static Checkpoint commitAndCheckpoint(EngineFixture store, String transaction)
+      throws Exception {
+    store.commitTransaction(transaction);
+    Checkpoint checkpoint = store.engine.pollCheckpoint(1);
+    store.checkpoints.writeCheckpoint(checkpoint);
+    return checkpoint;
+  }
+
+  private static byte[] exportChanges(EngineFixture store, LogPosition base) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    store.checkpoints.exportChanges(base.index(), new DataOutputStream(bytes));
+    return bytes.toByteArray();
+  }
+
+  private static void importChanges(EngineFixture store, byte[] changes) throws IOException {
+    store.checkpoints.importChanges(new DataInputStream(new ByteArrayInputStream(changes)));
+    store.engine.resetToCheckpoint();
+  }
+}

@@ -1,0 +1,95 @@
+package io.isoproof.databases.reference.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.databases.reference.EngineFixture;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransactionEngineTest {
+  private EngineFixture store;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    store = new EngineFixture(directory);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void transactionReadsItsSnapshotAndItsOwnEarlierAppends() throws Exception {
+    store.commitTransaction("a1=1");
+    assertThat(store.executeTransaction("r1 a1=2 a2=9 r1 a1=3 r1"))
+        .isEqualTo("[1] [1, 2] [1, 2, 3]");
+  }
+
+  @Test
+  void keysAndValuesUseAllSixtyFourBits() throws Exception {
+    store.commitTransaction("a-1=" + Long.MIN_VALUE + " a-1=" + Long.MAX_VALUE);
+    assertThat(store.executeTransaction("r-1"))
+        .isEqualTo(List.of(Long.MIN_VALUE, Long.MAX_VALUE).toString());
+  }
+
+  @Test
+  void firstCommitterWinsAndTheAbortedTransactionHasNoEffect() throws Exception {
+    store.executeTransaction("a1=1");
+    assertThat(store.executeTransaction("a2=2 a1=2")).isEqualTo(EngineFixture.ABORTED);
+    store.commitTransaction("a2=3");
+    assertThat(store.executeTransaction("r1 r2 a1=4")).isEqualTo("[1] [3]");
+  }
+
+  @Test
+  void allowsWriteSkew() throws Exception {
+    assertThat(store.executeTransaction("r2 a1=1")).isEqualTo("[]");
+    assertThat(store.executeTransaction("r1 a2=2")).isEqualTo("[]");
+    store.applyBatch(store.engine.takeBatch());
+    assertThat(store.executeTransaction("r1 r2")).isEqualTo("[1] [2]");
+  }
+
+  @Test
+  void readOnlyTransactionWaitsForAnEntryCreatedAfterItsReads() throws Exception {
+    store.executeTransaction("a1=1");
+    CommitBatch earlierBatch = store.engine.takeBatch();
+    store.executeTransaction("r2");
+    store.applyBatch(earlierBatch);
+    assertThat(store.getLastReply()).isNotDone();
+    store.applyBatch(store.engine.takeBatch());
+    assertThat(store.getLastReply()).isCompleted();
+  }
+
+  @Test
+  void batchThatReachesTheLogInALaterTermHasNoEffect() throws Exception {
+    store.executeTransaction("a1=1");
+    CommitBatch batch = store.engine.takeBatch();
+    store.startTerm();
+    store.applyBatch(batch);
+    assertThat(store.getLastReply()).isCompletedExceptionally();
+    assertThat(store.executeTransaction("r1 a1=2")).isEqualTo("[]");
+  }
+
+  @Test
+  void deposedLeaderExecutesNothingOnTheStateOfALaterTerm() {
+    store.startTerm();
+    assertThat(store.engine.executeTransactions(1, Unpooled.buffer(), Unpooled.buffer()))
+        .isCompletedExceptionally();
+  }
+
+  @Test
+  void lateFailureOfAnOldBatchKeepsTheKeysOfANewerBatch() throws Exception {
+    store.executeTransaction("a1=1");
+    CommitBatch oldBatch = store.engine.takeBatch();
+    store.startTerm();
+    store.executeTransaction("a1=2");
+    store.engine.abandonBatch(oldBatch);
+    assertThat(store.executeTransaction("a1=3")).isEqualTo(EngineFixture.ABORTED);
+  }
+}
