@@ -94,9 +94,13 @@ final class ActiveRun {
     return finalFaults != null;
   }
 
-  synchronized AgentStatus attachCoordinator(Connection connection, OpenRun request)
-      throws IOException {
-    faults.acceptEpoch(request.epoch());
+  synchronized AgentStatus attachCoordinator(Connection connection, OpenRun request) {
+    try {
+      faults.acceptEpoch(request.epoch());
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Epoch {} is not durable, so it can only heal: {}", request.epoch(), e.toString());
+    }
     settings.acceptSecrets(request.run());
     reportSender.setCoordinator(connection);
     return getStatus();

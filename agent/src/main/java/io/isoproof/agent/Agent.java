@@ -1,6 +1,7 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.CoordinatorRequest.Register;
@@ -64,6 +65,7 @@ public final class Agent implements AutoCloseable {
     if (configuration.firewall() && firewallProblem != null) {
       throw new IOException("--firewall needs root and nftables: " + firewallProblem);
     }
+    PluginSettings.checkPlugins(configuration);
     Transport transport = openTransport(configuration);
     Agent agent =
         new Agent(AgentCleanup.lockAgent(configuration), transport, new RequestHandler(machine));
@@ -77,7 +79,7 @@ public final class Agent implements AutoCloseable {
   }
 
   /** Loads the credentials, and rejects coordinator addresses that can never work. */
-  static Transport openTransport(AgentConfiguration configuration) throws IOException {
+  public static Transport openTransport(AgentConfiguration configuration) throws IOException {
     if (configuration.coordinators().isEmpty()) {
       throw new IOException("No coordinator address is set: pass --coordinator HOST:PORT");
     }

@@ -5,10 +5,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.network.NftablesFilter;
 import io.isoproof.agent.os.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +20,8 @@ import java.util.TreeMap;
 
 /** Removes what earlier runs left on this machine. */
 public final class AgentCleanup {
+  private static final String LOCK_FILE = "lock";
+
   private AgentCleanup() {}
 
   /**
@@ -50,9 +54,41 @@ public final class AgentCleanup {
     return List.copyOf(statuses.values());
   }
 
+  /** Describes, with the remedy, each run and nftables table that has no running agent. */
+  public static List<String> describeLeftovers(Path directory) throws IOException {
+    List<String> descriptions = new ArrayList<>();
+    List<String> tables =
+        new ArrayList<>(
+            NftablesFilter.findProblem().isEmpty() ? NftablesFilter.listTables() : List.of());
+    for (SavedRun saved : SavedRun.findAll(directory)) {
+      AgentConfiguration configuration = saved.configuration();
+      tables.remove(NftablesFilter.formatTableName(saved.run().runId(), configuration.name()));
+      if (!isAgentRunning(configuration)) {
+        descriptions.add(
+            "run %s may have left processes or faults: run 'isoproof heal %s'"
+                .formatted(saved.run().runId(), configuration.directory()));
+      }
+    }
+    tables.forEach(
+        table ->
+            descriptions.add(
+                "no run in %s owns table %s: once its run is over, run 'nft delete table %s'"
+                    .formatted(directory, table, table)));
+    return descriptions;
+  }
+
+  private static boolean isAgentRunning(AgentConfiguration configuration) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(configuration.resolveStateDirectory().resolve(LOCK_FILE))) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
   /** Takes the lock that allows one agent for each name and directory, until it is closed. */
   static FileChannel lockAgent(AgentConfiguration configuration) throws IOException {
-    Path file = Files.createDirectories(configuration.resolveStateDirectory()).resolve("lock");
+    Path file = Files.createDirectories(configuration.resolveStateDirectory()).resolve(LOCK_FILE);
     FileChannel channel = FileChannel.open(file, CREATE, WRITE);
     if (channel.tryLock() == null) {
       channel.close();
@@ -82,7 +118,7 @@ public final class AgentCleanup {
     finishedRuns.sort(
         Comparator.comparingLong(
             run -> run.resolveAgentState(configuration.name()).toFile().lastModified()));
-    for (RunDirectory run : finishedRuns.reversed().stream().skip(retainedRunCount).toList()) {
+    for (RunDirectory run : finishedRuns.reversed().stream().skip(retainedRunCount - 1).toList()) {
       DurableFiles.deleteRecursively(run.root());
     }
   }

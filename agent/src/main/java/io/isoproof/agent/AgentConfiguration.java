@@ -1,10 +1,14 @@
 package io.isoproof.agent;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeUser the user of nodes that refuse to run as root, if the agent is root
  * @param firewall whether the agent may add an nftables table to the machine for each run
  * @param firstGroupId the first of the otherwise unused group IDs that identify packet senders
- * @param retainedRunCount how many earlier runs to keep when a run starts, or null to keep all
+ * @param retainedRunCount how many runs to keep, the starting one included, or null to keep all
  * @param abandonTimeoutSeconds how long a run continues without any coordinator
  * @param ownerPid for a local run, the process whose exit ends the agent. {@code directory} is then
  *     the run directory itself.
@@ -54,6 +58,9 @@ public record AgentConfiguration(
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .build();
 
   private static final String DEFAULTS =
@@ -77,7 +84,7 @@ public record AgentConfiguration(
     requireRange("first-group-id", firstGroupId, 1, 2_000_000_000);
     requireRange("abandon-timeout-seconds", abandonTimeoutSeconds, 1, Integer.MAX_VALUE);
     if (retainedRunCount != null) {
-      requireRange("retained-run-count", retainedRunCount, 0, Integer.MAX_VALUE);
+      requireRange("retained-run-count", retainedRunCount, 1, Integer.MAX_VALUE);
     }
     directory = Path.of(directory).toAbsolutePath().normalize().toString();
   }
@@ -126,6 +133,11 @@ public record AgentConfiguration(
           "unknown key '" + e.getPropertyName() + "'; the keys are " + e.getKnownPropertyIds();
       case ValueInstantiationException e ->
           Objects.requireNonNullElse(e.getCause(), e).getMessage();
+      case MismatchedInputException e when !e.getPath().isEmpty() ->
+          "the value of '"
+              + e.getPath().getFirst().getFieldName()
+              + "' has the wrong form: "
+              + e.getOriginalMessage();
       case JsonProcessingException e -> e.getOriginalMessage();
       default -> error.getMessage();
     };
@@ -135,7 +147,7 @@ public record AgentConfiguration(
     YAML.writeValue(file.toFile(), this);
   }
 
-  @Nullable Path resolveCredentials() {
+  public @Nullable Path resolveCredentials() {
     return credentials == null ? null : Path.of(credentials);
   }
 

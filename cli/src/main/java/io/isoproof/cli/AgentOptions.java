@@ -66,6 +66,11 @@ final class AgentOptions {
       description = "Allows network faults, in an nftables table of each run. Needs root.")
   private @Nullable Boolean firewall;
 
+  /** Returns whether no option selects an agent or its directory. */
+  boolean isEmpty() {
+    return file == null && coordinators == null && directory == null;
+  }
+
   AgentConfiguration loadConfiguration() {
     Map<String, @Nullable Object> overrides = new HashMap<>();
     overrides.put("coordinators", coordinators);

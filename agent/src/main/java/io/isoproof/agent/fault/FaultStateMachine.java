@@ -43,6 +43,7 @@ public final class FaultStateMachine {
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
   private long currentEpoch;
+  private long durableEpoch;
 
   private FaultStateMachine(UndoLog log, FaultActuator actuator, LongSupplier clockMillis) {
     this.log = log;
@@ -65,7 +66,10 @@ public final class FaultStateMachine {
 
   private synchronized void replayEntry(UndoLog.Entry entry) {
     switch (entry) {
-      case UndoLog.Epoch(long epoch) -> currentEpoch = Math.max(currentEpoch, epoch);
+      case UndoLog.Epoch(long epoch) -> {
+        currentEpoch = Math.max(currentEpoch, epoch);
+        durableEpoch = currentEpoch;
+      }
       case UndoLog.Intent(long faultId, Fault fault) ->
           openFaults.put(faultId, new OpenFault(faultId, fault, clockMillis.getAsLong()));
       case UndoLog.Resolution(FaultStatus status) -> {
@@ -83,13 +87,15 @@ public final class FaultStateMachine {
    * Rejects all lower epochs from now on.
    *
    * @throws StaleEpochException if a higher epoch was accepted
-   * @throws IOException if {@code epoch} is new and could not be made durable
+   * @throws IOException if {@code epoch} could not be made durable. It holds until a restart, and
+   *     no fault is applied under it meanwhile.
    */
   public synchronized void acceptEpoch(long epoch) throws IOException {
     rejectStaleEpoch(epoch);
-    if (epoch > currentEpoch) {
+    currentEpoch = epoch;
+    if (epoch > durableEpoch) {
       log.appendEntry(new UndoLog.Epoch(epoch));
-      currentEpoch = epoch;
+      durableEpoch = epoch;
     }
   }
 

@@ -23,11 +23,15 @@ public final class NftablesFilter implements PacketFilter {
   private final String table;
 
   NftablesFilter(String runId, String agentName) {
-    table = TABLE_PREFIX + runId + "_" + agentName;
+    table = formatTableName(runId, agentName);
+  }
+
+  public static String formatTableName(String runId, String agentName) {
+    return TABLE_PREFIX + runId + "_" + agentName;
   }
 
   /** Returns why nftables cannot be used, if it cannot. */
-  static Optional<String> findProblem() {
+  public static Optional<String> findProblem() {
     try {
       listTables();
       return Optional.empty();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +92,12 @@ final class SharedAddressTopology implements Topology {
   }
 
   private synchronized List<String> assignGroup(String name, long groupId) throws IOException {
-    groupIds.put(name, groupId);
-    DurableFiles.writeJson(groupFile, new SavedGroups(groupIds));
+    Map<String, Long> updated = new HashMap<>(groupIds);
+    updated.put(name, groupId);
+    if (!updated.equals(groupIds)) { // A restart must also work on a full disk.
+      DurableFiles.writeJson(groupFile, new SavedGroups(updated));
+      groupIds.put(name, groupId);
+    }
     installMarkingRules();
     return createGroupPrefix(groupId);
   }

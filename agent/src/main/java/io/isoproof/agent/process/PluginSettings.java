@@ -11,7 +11,9 @@ import io.isoproof.api.Plugins;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.ServiceConfigurationError;
 import java.util.Set;
 
 /**
@@ -31,12 +33,10 @@ public final class PluginSettings {
    */
   public PluginSettings(
       AgentConfiguration configuration, RunAssignment run, boolean awaitingSecrets) {
-    plugin =
-        Plugins.loadPlugin(
-            run.pluginName(), configuration.pluginJars().stream().map(Path::of).toList());
+    plugin = Plugins.loadPlugin(run.pluginName(), listJars(configuration));
     Map<String, String> configured =
         configuration.databaseOptions().getOrDefault(run.pluginName(), Map.of());
-    checkLocalOptions(plugin, configured.keySet());
+
     localOptions = selectOptions(Scope.LOCAL, configured);
     Map<String, String> testOptions = selectOptions(Scope.TEST, run.cluster().options());
     publicAssignment =
@@ -49,8 +49,26 @@ public final class PluginSettings {
     acceptSecrets(run);
   }
 
-  /** Rejects any of {@code names} that is not an option of {@code plugin} with scope LOCAL. */
-  public static void checkLocalOptions(DatabasePlugin plugin, Set<String> names) {
+  /** Validates the configured plugin jars and options, and returns the names of all plugins. */
+  public static Set<String> checkPlugins(AgentConfiguration configuration) throws IOException {
+    List<Path> jars = listJars(configuration);
+    try {
+      configuration
+          .databaseOptions()
+          .forEach(
+              (name, options) ->
+                  checkLocalOptions(Plugins.loadPlugin(name, jars), options.keySet()));
+      return Plugins.loadPlugins(jars).keySet();
+    } catch (IllegalArgumentException | ServiceConfigurationError e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static List<Path> listJars(AgentConfiguration configuration) {
+    return configuration.pluginJars().stream().map(Path::of).toList();
+  }
+
+  private static void checkLocalOptions(DatabasePlugin plugin, Set<String> names) {
     var allowedNames =
         plugin.getOptions().stream()
             .filter(option -> option.scope() == Scope.LOCAL)

@@ -29,10 +29,6 @@ import org.slf4j.LoggerFactory;
  * all calls except {@link #writeMessage}.
  */
 final class ProcessControl {
-  /** Makes a new incarnation durable. */
-  interface IncarnationStore {
-    void saveIncarnation(Incarnation incarnation) throws IOException;
-  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessControl.class);
   private static final int LOG_TAIL_LENGTH = 600;
@@ -48,22 +44,25 @@ final class ProcessControl {
     this.lineConsumer = lineConsumer;
   }
 
-  void launchProcess(StartProcess request, boolean firstStart, IncarnationStore store)
+  void launchProcess(
+      StartProcess request, boolean firstStart, Consumer<Incarnation> incarnationStore)
       throws IOException {
     Files.createDirectories(logFile.getParent());
     LaunchPlan plan = planner.planLaunch(request, firstStart);
     switch (plan.command()) {
-      case NodeCommand.Foreground command -> launchForeground(command, plan, store);
-      case NodeCommand.Service command -> launchService(request.name(), command, plan, store);
+      case NodeCommand.Foreground command -> launchForeground(command, plan, incarnationStore);
+      case NodeCommand.Service command ->
+          launchService(request.name(), command, plan, incarnationStore);
     }
   }
 
   private void launchForeground(
-      NodeCommand.Foreground command, LaunchPlan plan, IncarnationStore store) throws IOException {
+      NodeCommand.Foreground command, LaunchPlan plan, Consumer<Incarnation> incarnationStore)
+      throws IOException {
     Signal stopSignal = Signal.valueOf(command.stopSignal());
     ChildProcess started = new ChildProcess(command, plan, logFile, lineConsumer);
     try {
-      store.saveIncarnation(
+      incarnationStore.accept(
           createIncarnation(started.getTree(), stopSignal, List.of(), plan, command.arguments()));
       started.releaseBarrier();
     } catch (IOException e) {
@@ -75,7 +74,10 @@ final class ProcessControl {
   }
 
   private void launchService(
-      String name, NodeCommand.Service command, LaunchPlan plan, IncarnationStore store)
+      String name,
+      NodeCommand.Service command,
+      LaunchPlan plan,
+      Consumer<Incarnation> incarnationStore)
       throws IOException {
     Commands.runWithLog(command.startCommand(), plan.workingDirectory(), logFile);
     String output =
@@ -87,7 +89,7 @@ final class ProcessControl {
       throw new IOException("The process ID command of " + name + " printed '" + output + "'");
     }
     ProcessTree tree = ProcessTree.identify(Long.parseLong(output), UUID.randomUUID().toString());
-    store.saveIncarnation(
+    incarnationStore.accept(
         createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
     planner.registerService(name, tree.pid());
   }

@@ -61,16 +61,13 @@ final class SupervisedProcess {
     control.launchProcess(
         request,
         current == null,
-        incarnation -> {
-          var launched =
-              new ProcessRecord(request, incarnation, state, faultId, exitCount, lastExit);
-          DurableFiles.writeJson(recordFile, launched);
-          current = launched;
-        });
+        incarnation ->
+            updateRecord(
+                new ProcessRecord(request, incarnation, state, faultId, exitCount, lastExit)));
     LOGGER.info("Started {} as process {}", request.name(), getRecord().tree().pid());
   }
 
-  /** Changes the state even if the disk is full, because stopping and healing must go on. */
+  /** Changes the state even if the disk is full, because healing and sealing must go on. */
   private void updateRecord(ProcessRecord updated) {
     current = updated;
     try {

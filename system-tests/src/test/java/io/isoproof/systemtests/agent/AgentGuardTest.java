@@ -60,7 +60,7 @@ class AgentGuardTest {
   @EnumSource(names = "FLEET")
   void laterRunsStopLeftoverNodesAndApplyRetention(Environment environment, @TempDir Path directory)
       throws Exception {
-    try (var agent = new AgentFixture(environment, directory, Map.of("retained-run-count", 1))) {
+    try (var agent = new AgentFixture(environment, directory, Map.of("retained-run-count", 2))) {
       Path unrelated = Files.createDirectories(agent.getAgentDirectory().resolve("unrelated"));
       agent.startRun(RUN_ID, 1, Map.of());
       List<ProcessEntry> tree = agent.listTree("n1");

@@ -1,0 +1,156 @@
+package io.isoproof.agent.doctor;
+
+import static io.isoproof.agent.doctor.Finding.Severity.ERROR;
+import static io.isoproof.agent.doctor.Finding.Severity.WARNING;
+import static io.isoproof.agent.doctor.Finding.runCheck;
+
+import io.isoproof.agent.Agent;
+import io.isoproof.agent.AgentCleanup;
+import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.Machine;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.network.PrivateNamespace;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.process.ClockOffsets;
+import io.isoproof.agent.process.PluginSettings;
+import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.agent.protocol.Capability;
+import io.isoproof.transport.Addresses;
+import io.isoproof.transport.ConnectionHandler;
+import io.isoproof.transport.Credentials;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Examines this machine for fleet runs if {@code configuration} names a coordinator, and otherwise
+ * for local runs.
+ *
+ * @param directory where runs store their data
+ * @param requiredBytes the disk space that the planned run needs there, or 0 if unknown
+ */
+public record Doctor(AgentConfiguration configuration, Path directory, long requiredBytes) {
+  public List<Finding> examineMachine() {
+    List<Finding> findings = new ArrayList<>();
+    findings.add(runCheck("versions", ERROR, Doctor::describeVersions));
+    findings.add(runCheck("programs", ERROR, Doctor::checkPrograms));
+    findings.add(
+        runCheck(
+            "plugins", ERROR, () -> String.join(", ", PluginSettings.checkPlugins(configuration))));
+    findings.addAll(
+        configuration.coordinators().isEmpty() ? examineForLocalRuns() : examineForFleetRuns());
+    findings.add(runCheck("clock offsets", WARNING, () -> ClockOffsets.findLibrary().toString()));
+    findings.add(runCheck("disk", ERROR, this::checkDisk));
+    findings.add(runCheck("earlier runs", ERROR, this::checkEarlierRuns));
+    return findings;
+  }
+
+  private static String describeVersions() {
+    return "Isoproof %s, Java %s, Linux %s"
+        .formatted(Machine.VERSION, Runtime.version(), System.getProperty("os.version"));
+  }
+
+  private static String checkPrograms() throws IOException {
+    Commands.requireProgram("bash", "bash");
+    for (String name : List.of("setsid", "setpriv", "unshare", "nsenter")) {
+      Commands.requireProgram(name, "util-linux");
+    }
+    return "bash and util-linux are installed";
+  }
+
+  private static List<Finding> examineForLocalRuns() {
+    return List.of(
+        runCheck("partitions", WARNING, Doctor::checkNamespaces),
+        runCheck(
+            "packet loss",
+            WARNING,
+            () -> checkNamespaces() + ", and " + Commands.requireProgram("nft", "nftables")));
+  }
+
+  private static String checkNamespaces() throws IOException {
+    PrivateNamespace.createCommandPrefix();
+    return "local runs use private network namespaces";
+  }
+
+  private List<Finding> examineForFleetRuns() {
+    List<Finding> findings = new ArrayList<>();
+    findings.add(
+        runCheck(
+            "network faults", configuration.firewall() ? ERROR : WARNING, this::checkFirewall));
+    findings.add(runCheck("credentials", ERROR, this::checkCredentials));
+    if (findings.getLast().severity() != ERROR) {
+      for (String address : configuration.coordinators()) {
+        findings.add(runCheck("coordinator", WARNING, () -> checkCoordinator(address)));
+      }
+    }
+    return findings;
+  }
+
+  private String checkFirewall() throws IOException {
+    String problem = Network.findMissingCapabilities(configuration).get(Capability.PARTITION);
+    if (problem != null) {
+      throw new IOException(problem);
+    }
+    return "the agent can filter packets";
+  }
+
+  private String checkCredentials() throws IOException {
+    Agent.openTransport(configuration).close();
+    Path credentials = configuration.resolveCredentials();
+    return credentials == null
+        ? "not needed on loopback"
+        : "valid until " + Credentials.readExpiry(credentials);
+  }
+
+  /** Completes the handshakes but does not register, so a run in progress is not affected. */
+  private String checkCoordinator(String address) throws IOException {
+    try (Transport transport = Agent.openTransport(configuration)) {
+      transport
+          .connect(Addresses.parse(address), AgentProtocols.AGENT, new ConnectionHandler() {})
+          .join()
+          .close();
+      return address + " accepts this machine";
+    } catch (CompletionException e) {
+      throw new IOException(address + " listens only during a run; now: " + e.getMessage(), e);
+    }
+  }
+
+  private String checkDisk() throws IOException {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+      throw new IOException(existing + " is not a writable directory");
+    }
+    long freeBytes = existing.toFile().getUsableSpace();
+    String summary =
+        formatGigabytes(freeBytes)
+            + " free for "
+            + directory
+            + (requiredBytes == 0
+                ? ""
+                : "; the planned history needs " + formatGigabytes(requiredBytes));
+    if (freeBytes < requiredBytes) {
+      throw new IOException(summary + ". Delete old runs, or lower the duration or the rate");
+    }
+    return summary;
+  }
+
+  private static String formatGigabytes(long bytes) {
+    return String.format(Locale.ROOT, "%.1f GB", bytes / 1e9);
+  }
+
+  private String checkEarlierRuns() throws IOException {
+    List<String> leftovers = AgentCleanup.describeLeftovers(directory);
+    if (!leftovers.isEmpty()) {
+      throw new IOException(String.join("\n", leftovers));
+    }
+    return "no process or fault is left";
+  }
+}

@@ -1,0 +1,151 @@
+package io.isoproof.agent.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.agent.fault.FaultStatus.State;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FaultStateMachineTest {
+  private static final Fault FAULT = new Fault.Pause(List.of("n1"));
+  private static final long LEASE_MILLIS = 1_000;
+
+  private final FakeMachine fake = new FakeMachine();
+  private FaultStateMachine machine;
+
+  @BeforeEach
+  void restartAgent() throws IOException {
+    machine = FaultStateMachine.recover(fake, fake, () -> fake.clockMillis);
+  }
+
+  private State applyFault(long epoch, long faultId) throws IOException {
+    return machine.applyFault(epoch, faultId, FAULT, LEASE_MILLIS).state();
+  }
+
+  @Test
+  void duplicateRequestAppliesTheFaultOnce() throws IOException {
+    assertThat(applyFault(1, 7)).isEqualTo(State.APPLIED);
+    assertThat(applyFault(1, 7)).isEqualTo(State.APPLIED);
+    assertThat(fake.activeFaultIds).containsExactly(7L);
+  }
+
+  @Test
+  void applyThatArrivesAfterItsHealIsRejectedEvenAfterARestart() throws IOException {
+    machine.healFault(1, 7);
+    restartAgent();
+    assertThat(applyFault(1, 7)).isEqualTo(State.HEALED);
+    assertThat(fake.activeFaultIds).isEmpty();
+  }
+
+  @Test
+  void staleEpochIsRejectedEvenAfterARestart() throws IOException {
+    machine.acceptEpoch(2);
+    restartAgent();
+    assertThatThrownBy(() -> applyFault(1, 7)).isInstanceOf(StaleEpochException.class);
+    assertThatThrownBy(() -> machine.healFault(1, 7)).isInstanceOf(StaleEpochException.class);
+  }
+
+  @Test
+  void faultIsHealedWhenItsLeaseExpiresAndNotBefore() throws IOException {
+    applyFault(1, 7);
+    fake.clockMillis = LEASE_MILLIS - 1;
+    machine.expireLeases();
+    assertThat(fake.activeFaultIds).containsExactly(7L);
+    fake.clockMillis++;
+    machine.expireLeases();
+    assertThat(fake.activeFaultIds).isEmpty();
+  }
+
+  @Test
+  void restartHealsEveryOpenFault() throws IOException {
+    applyFault(1, 7);
+    applyFault(1, 8);
+    restartAgent();
+    assertThat(fake.activeFaultIds).isEmpty();
+    assertThat(machine.getActiveFaults()).isEmpty();
+  }
+
+  @Test
+  void unconfirmedFaultIsUndoneAndReportedAsWithoutEffect() throws IOException {
+    fake.confirmationFails = true;
+    assertThat(applyFault(1, 7)).isEqualTo(State.NO_EFFECT);
+    assertThat(fake.activeFaultIds).isEmpty();
+  }
+
+  @Test
+  void stuckFaultHasAnUndoCommandAndIsRetried() throws IOException {
+    applyFault(1, 7);
+    fake.undoFails = true;
+    assertThat(machine.healFault(1, 7))
+        .isEqualTo(new FaultStatus(7, State.STUCK, "undo failed", "undo 7"));
+    fake.undoFails = false;
+    fake.clockMillis += FaultStateMachine.RETRY_INTERVAL_MILLIS;
+    machine.expireLeases();
+    assertThat(fake.activeFaultIds).isEmpty();
+  }
+
+  @Test
+  void fullDiskPreventsApplyingButNotFencingOrHealing() throws IOException {
+    applyFault(1, 7);
+    fake.diskFull = true;
+    assertThatThrownBy(() -> applyFault(1, 8)).hasMessage("disk full");
+    assertThatThrownBy(() -> machine.acceptEpoch(2)).hasMessage("disk full");
+    assertThatThrownBy(() -> applyFault(1, 9)).isInstanceOf(StaleEpochException.class);
+    assertThat(machine.healFault(2, 7).state()).isEqualTo(State.HEALED);
+    assertThat(fake.activeFaultIds).isEmpty();
+
+    fake.diskFull = false;
+    restartAgent();
+    assertThat(applyFault(2, 7)).isEqualTo(State.HEALED);
+  }
+
+  private static final class FakeMachine implements UndoLog, FaultActuator {
+    final List<Entry> entries = new ArrayList<>();
+    final List<Long> activeFaultIds = new ArrayList<>();
+    long clockMillis;
+    boolean diskFull;
+    boolean confirmationFails;
+    boolean undoFails;
+
+    @Override
+    public List<Entry> readEntries() {
+      return List.copyOf(entries);
+    }
+
+    @Override
+    public void appendEntry(Entry entry) throws IOException {
+      failIf(diskFull, "disk full");
+      entries.add(entry);
+    }
+
+    @Override
+    public String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException {
+      assertThat(entries).as("the log before the effect").contains(new Intent(faultId, fault));
+      activeFaultIds.add(faultId);
+      failIf(confirmationFails, "not confirmed");
+      return "applied";
+    }
+
+    @Override
+    public String undoFault(long faultId, Fault fault) throws IOException {
+      failIf(undoFails, "undo failed");
+      activeFaultIds.remove(faultId);
+      return "undone";
+    }
+
+    @Override
+    public String formatUndoCommand(long faultId, Fault fault) {
+      return "undo " + faultId;
+    }
+
+    private static void failIf(boolean condition, String message) throws IOException {
+      if (condition) {
+        throw new IOException(message);
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.isoproof.agent.os;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommandsTest {
+  @Test
+  void quotedArgumentsSurviveAShell() throws IOException {
+    String script = Commands.quoteArguments(List.of("printf", "[%s]", "it's $HOME; *", "", "a=b"));
+    assertThat(Commands.runCommand(List.of("sh", "-c", script)))
+        .isEqualTo("[it's $HOME; *][][a=b]");
+  }
+
+  @Test
+  void failureReportsTheExitCodeAndOutputButNoArgument() {
+    assertThatThrownBy(
+            () -> Commands.runCommand(List.of("sh", "-c", "cat >&2; exit 3", "password"), "cause"))
+        .hasMessage("sh exited with code 3: cause");
+  }
+}

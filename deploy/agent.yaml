@@ -1,0 +1,5 @@
+# Install as /etc/isoproof/agent.yaml. docs/deployment.md lists all keys.
+coordinators: [coordinator-1:7000, coordinator-2:7000]
+credentials: /etc/isoproof/credentials
+directory: /var/lib/isoproof
+firewall: true
