@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
+import io.isoproof.checker.Verdict;
 import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.coordinator.run.CheckerMessage;
@@ -47,7 +48,7 @@ final class FollowCommand implements Callable<Integer> {
         HistoryCheck.createOptions(Json.MAPPER.readValue(input.readLine(), TestConfiguration.class))
             .withScratchDirectory(directory)
             .withAnomalyListener(this::printAnomaly);
-    HistorySource history = RunHistory.follow(directory);
+    RunHistory history = RunHistory.follow(directory);
     CompletableFuture<CheckResult> liveResult = new CompletableFuture<>();
     Thread follower =
         Thread.ofPlatform()
@@ -59,7 +60,7 @@ final class FollowCommand implements Callable<Integer> {
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       CheckerMessage.FinishCheck request =
           Json.MAPPER.readValue(line, CheckerMessage.FinishCheck.class);
-      if (reply == null && request.sealed()) {
+      if (reply == null && request.sealed() && isFinalResult(liveResult.get(), history)) {
         reply = reportResult(history, liveResult.get(), request);
       } else if (reply == null) {
         follower.setUncaughtExceptionHandler(null);
@@ -70,6 +71,14 @@ final class FollowCommand implements Callable<Integer> {
       printMessage(reply);
     }
     return 0;
+  }
+
+  /**
+   * Returns false if late evidence or a recorder's catch-up could change a cold check's verdict.
+   */
+  private static boolean isFinalResult(CheckResult result, RunHistory history) {
+    return result.gaps().isEmpty()
+        && (result.verdict() == Verdict.INVALID || history.matchesColdReading());
   }
 
   private static void followHistory(

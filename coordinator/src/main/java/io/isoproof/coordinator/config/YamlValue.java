@@ -59,6 +59,7 @@ record YamlValue(Node node, String path, Map<String, Node> overrides) {
     try {
       return parse
           .apply(new Compose(LoadSettings.builder().setLabel(label).build()))
+          .filter(document -> !document.getTag().equals(Tag.NULL))
           .orElseGet(YamlValue::createEmptyMapping);
     } catch (MarkedYamlEngineException e) {
       // The exception's own message quotes the document, which may hold a secret.

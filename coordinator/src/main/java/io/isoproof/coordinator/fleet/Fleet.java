@@ -142,6 +142,7 @@ public final class Fleet implements ConnectionHandler {
     run = null;
     Map<AgentSession, CompletableFuture<List<FaultStatus>>> replies = new LinkedHashMap<>();
     listReadyAgents().forEach(agent -> replies.put(agent, agent.sendRequest(request)));
+    replies.keySet().forEach(AgentSession::invalidateOpenRun);
     loop.runUntil(
         () -> replies.values().stream().allMatch(Future::isDone), AgentSession.REQUEST_TIMEOUT);
     List<String> problems = new ArrayList<>();

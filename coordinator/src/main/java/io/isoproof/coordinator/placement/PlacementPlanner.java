@@ -51,6 +51,14 @@ public final class PlacementPlanner {
         recorders, configuration.database().managesNodes() ? placeNodes(portsPerNode) : List.of());
   }
 
+  /** Returns the disk space that one recorder needs, or 0 if the rate is unlimited. */
+  public static long estimateHistoryBytes(TestConfiguration configuration) {
+    double transactionCount =
+        configuration.workload().rate() * configuration.duration().toSeconds();
+    return Math.min(
+        (long) (transactionCount * BYTES_PER_TRANSACTION), configuration.recording().maxBytes());
+  }
+
   /** Counts the processes of an earlier placement as load. */
   public void addPlacement(Placement placement) {
     placement.recorders().forEach(recorder -> addLoad(recorder.agent(), Role.RECORDER));
@@ -119,12 +127,7 @@ public final class PlacementPlanner {
           "%d recorders need an agent each, but only %d connected agents allow the role 'recorder'. Start more agents, or lower recording.recorders."
               .formatted(requiredCount, candidates.size()));
     }
-    long historyBytes =
-        (long)
-            (configuration.workload().rate()
-                * configuration.duration().toSeconds()
-                * BYTES_PER_TRANSACTION);
-    long requiredBytes = copyCount * Math.min(historyBytes, configuration.recording().maxBytes());
+    long requiredBytes = copyCount * estimateHistoryBytes(configuration);
     candidates.removeIf(agent -> agent.freeDiskBytes() < requiredBytes);
     if (candidates.size() < requiredCount) {
       throw new ConfigurationException(

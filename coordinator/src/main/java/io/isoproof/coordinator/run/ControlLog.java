@@ -49,19 +49,24 @@ final class ControlLog {
     appendRecord(record, () -> {});
   }
 
-  /** Appends {@code record}, and runs {@code onDurable} if a majority acknowledges it. */
+  /**
+   * Appends {@code record}, and runs {@code onDurable} if a majority acknowledges it. Does nothing
+   * before the epoch is acquired or after the seal has begun.
+   */
   void appendRecord(ControlRecord record, Runnable onDurable) {
+    if (epoch == 0 || closed) {
+      return;
+    }
     long index = recordCount++;
     unacknowledgedRecords.put(index, record);
-    if (epoch > 0 && !closed) {
-      loop.handleCompletion(
-          client.appendRecord(record.encodeJson(), APPEND_TIMEOUT),
-          _ -> {
-            unacknowledgedRecords.remove(index);
-            onDurable.run();
-          },
-          ControlLog::throwIfFenced);
-    }
+
+    loop.handleCompletion(
+        client.appendRecord(record.encodeJson(), APPEND_TIMEOUT),
+        _ -> {
+          unacknowledgedRecords.remove(index);
+          onDurable.run();
+        },
+        ControlLog::throwIfFenced);
   }
 
   /** Returns the records that the history may lack, for the results to include them anyway. */

@@ -96,17 +96,16 @@ final class ExitMonitor {
   }
 
   private void appendExit(TargetRole role, String name, String agent, String reason) {
-    if (context.log().getEpoch() > 0) {
-      context
-          .log()
-          .appendRecord(
-              new ProcessExited(
-                  System.currentTimeMillis(),
-                  role,
-                  name,
-                  agent,
-                  context.database().redactSecrets(reason)));
-    }
+
+    context
+        .log()
+        .appendRecord(
+            new ProcessExited(
+                System.currentTimeMillis(),
+                role,
+                name,
+                agent,
+                context.database().redactSecrets(reason)));
   }
 
   private void reportFailure(String name, String message) {

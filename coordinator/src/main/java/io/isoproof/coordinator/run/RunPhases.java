@@ -83,7 +83,7 @@ final class RunPhases {
   RunOutcome runPhases(boolean remoteChecker) {
     boolean sealed = context.log().getEpoch() > 0 && recordHistory();
     phase = RunPhase.CHECKING;
-    workers.disableRestarts();
+
     long checkStartMillis = EventLoop.getClockMillis();
     Optional<CheckerMessage.CheckFinished> check =
         checker.finishCheck(sealed, remoteChecker ? files.directory() : null);
@@ -228,7 +228,7 @@ final class RunPhases {
   }
 
   private boolean sealHistory() {
-    workers.disableRestarts();
+    workers.stopProcesses();
     sampler.stopSampling();
     enterPhase(RunPhase.SEALING, null);
     Duration timeout = context.getTimeouts().recorderMajority();

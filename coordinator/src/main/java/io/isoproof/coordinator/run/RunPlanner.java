@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.DatabasePlugin;
@@ -32,6 +33,14 @@ record RunPlanner(
   RunDescription planRun(DatabasePlugin plugin) {
     List<AgentDescription> agents = awaitAgents();
     rejectOtherRun(agents);
+    agents.stream()
+        .filter(agent -> !agent.version().equals(Machine.VERSION))
+        .findAny()
+        .ifPresent(
+            agent ->
+                messageSink.accept(
+                    "warning: agent %s has version %s, and this coordinator has %s"
+                        .formatted(agent.name(), agent.version(), Machine.VERSION)));
     Placement placement =
         new PlacementPlanner(manifest.configuration(), agents)
             .planPlacement(manifest.usesFleet(), plugin.getPortCount());

@@ -92,8 +92,16 @@ final class WorkerSupervisor {
     processes.forEach(process -> process.sendRequest(new WorkerRequest.Stop()));
   }
 
-  void disableRestarts() {
+  void stopProcesses() {
     mode = Mode.CLOSED;
+    processes.forEach(
+        process ->
+            process
+                .findReadyAgent()
+                .ifPresent(
+                    agent ->
+                        agent.postRequest(
+                            new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT))));
   }
 
   private void startMissingProcesses() {

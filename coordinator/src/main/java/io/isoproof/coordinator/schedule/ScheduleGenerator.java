@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -13,7 +14,9 @@ import java.util.SplittableRandom;
 public final class ScheduleGenerator {
   private final Map<TargetRole, List<String>> processNames;
   private final Random random;
-  private int anyTargetCount;
+
+  /** Whether the latest fault of each specification with an unspecified target hit primaries. */
+  private final Map<FaultSpecification, Boolean> targetedPrimaries = new HashMap<>();
 
   private ScheduleGenerator(Map<TargetRole, List<String>> processNames, long seed) {
     this.processNames = processNames;
@@ -77,7 +80,7 @@ public final class ScheduleGenerator {
       return specification;
     }
     if (selector == TargetSelector.ANY) {
-      selector = drawSelector(specification.role());
+      selector = drawSelector(specification);
     }
     List<String> candidates = processNames.get(specification.role());
     return selector == TargetSelector.PRIMARIES || candidates == null
@@ -86,8 +89,10 @@ public final class ScheduleGenerator {
             TargetSelector.NAMED, selector.selectTargets(candidates, random));
   }
 
-  private TargetSelector drawSelector(TargetRole role) {
-    if (role == TargetRole.DATABASE && anyTargetCount++ % 2 == 0) {
+  private TargetSelector drawSelector(FaultSpecification specification) {
+    if (specification.role() == TargetRole.DATABASE
+        && targetedPrimaries.merge(
+            specification, targetedPrimaries.size() % 2 == 0, (previous, _) -> !previous)) {
       return TargetSelector.PRIMARIES;
     }
     return random.nextBoolean() ? TargetSelector.ONE : TargetSelector.MINORITY;

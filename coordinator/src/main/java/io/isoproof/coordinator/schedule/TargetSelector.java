@@ -16,7 +16,7 @@ public enum TargetSelector {
   ALL,
   /** The primaries when the fault starts, or one node if the plugin reports none. */
   PRIMARIES,
-  /** {@link #PRIMARIES} for every second fault, otherwise {@link #ONE} or {@link #MINORITY}. */
+  /** {@link #PRIMARIES} every second time, otherwise {@link #ONE} or {@link #MINORITY}. */
   ANY,
   /** The processes in {@link FaultSpecification#targets()}. */
   NAMED;

@@ -1,0 +1,134 @@
+package io.isoproof.coordinator.fault;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.coordinator.schedule.FaultSpecification;
+import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.coordinator.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A coordinator that runs the real {@link FaultLog}. It goes on after it is fenced. */
+final class SimulatedCoordinator implements FaultEffects {
+  static final Duration HEAL_TIMEOUT = Duration.ofSeconds(5);
+  private static final FaultSpecification PAUSE =
+      new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
+
+  private final SimulatedClock clock;
+  private final SimulatedControlStreams controlStreams;
+  private final Map<String, SimulatedAgent> agents;
+  private final PlantedDefect defect;
+  private final int epoch;
+  private final FaultLog faultLog;
+  private int lastFaultId;
+  private boolean running = true;
+
+  SimulatedCoordinator(
+      SimulatedClock clock,
+      SimulatedControlStreams controlStreams,
+      Map<String, SimulatedAgent> agents,
+      PlantedDefect defect) {
+    this.clock = clock;
+    this.controlStreams = controlStreams;
+    this.agents = agents;
+    this.defect = defect;
+    epoch = controlStreams.acquireEpoch();
+    List<FaultRecord> faults = controlStreams.readLog().getLoggedFaults();
+    controlStreams.appendRecord(
+        epoch, new ControlRecord.CoordinatorStarted(0, epoch, "run", null, null, faults), () -> {});
+    lastFaultId = faults.isEmpty() ? 0 : faults.getLast().id();
+    faultLog = new FaultLog(this, HEAL_TIMEOUT, faults);
+    clock.scheduleRepeatedly(200, whileRunning(faultLog::processTimers));
+  }
+
+  FaultLog getFaultLog() {
+    return faultLog;
+  }
+
+  void crashCoordinator() {
+    running = false;
+  }
+
+  void startRandomFault() {
+    if (running) {
+      List<String> targets =
+          agents.keySet().stream().filter(_ -> clock.drawInteger(3) > 0).toList();
+      faultLog.startFault(
+          FaultRecord.createIntent(++lastFaultId, PAUSE, targets, 0),
+          clock.getNowMillis(),
+          100L + clock.drawInteger(4_000));
+    }
+  }
+
+  private Runnable whileRunning(Runnable action) {
+    return () -> {
+      if (running) {
+        action.run();
+      }
+    };
+  }
+
+  @Override
+  public long getClockMillis() {
+    return clock.getNowMillis();
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return clock.drawInteger(1_000_000);
+  }
+
+  @Override
+  public void appendRecord(FaultRecord fault, Runnable onDurable) {
+    controlStreams.appendRecord(epoch, fault, whileRunning(onDurable));
+  }
+
+  @Override
+  public void applyFault(
+      String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
+    sendCall(
+        agent,
+        machine -> machine.applyFault(epoch, fault.id(), new Fault.Pause(List.of()), leaseMillis),
+        onReply);
+  }
+
+  @Override
+  public void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply) {
+    boolean ignoresFailure = defect == PlantedDefect.FAILED_HEAL_COUNTED_AS_HEALED;
+    sendCall(
+        agent,
+        machine -> machine.healFault(epoch, fault.id()),
+        reply ->
+            onReply.accept(ignoresFailure ? new Reply(FaultStatus.State.HEALED, "", null) : reply));
+  }
+
+  /** Delivers a request late, twice or never. A timeout can precede the delivery. */
+  private void sendCall(String agent, SimulatedAgent.Call call, Consumer<Reply> onReply) {
+    AtomicBoolean answered = new AtomicBoolean();
+    Consumer<Reply> sendReply =
+        reply ->
+            clock.scheduleEvent(
+                clock.drawDelayMillis(),
+                whileRunning(
+                    () -> {
+                      if (!answered.getAndSet(true)) {
+                        onReply.accept(reply);
+                      }
+                    }));
+    boolean lost = clock.drawFailure(0.1);
+    int copyCount = lost ? 0 : clock.drawFailure(0.1) ? 2 : 1;
+    for (int copy = 0; copy < copyCount; copy++) {
+      clock.scheduleEvent(
+          clock.drawDelayMillis(), () -> sendReply.accept(agents.get(agent).serveCall(call)));
+    }
+    if (lost || clock.drawFailure(0.1)) {
+      sendReply.accept(Reply.fromFailure("timeout"));
+    }
+  }
+}

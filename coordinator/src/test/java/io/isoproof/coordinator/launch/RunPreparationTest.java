@@ -1,0 +1,57 @@
+package io.isoproof.coordinator.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.coordinator.config.FakePlugin;
+import io.isoproof.coordinator.config.LocalSettings;
+import io.isoproof.coordinator.config.TestFile;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.coordinator.status.RunStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunPreparationTest {
+  @TempDir Path parent;
+
+  private RunFiles createRun(String name, String... overrides) throws IOException {
+    return RunPreparation.createRun(
+        new TestFile(
+            FakePlugin.createConfiguration(overrides),
+            new LocalSettings(List.of(), Map.of(), Map.of(), null, 0)),
+        parent.resolve(name),
+        0);
+  }
+
+  private void createFinishedRun(String name, String... overrides)
+      throws IOException, InterruptedException {
+    RunFiles files = createRun(name, overrides);
+    files.tryWriteStatus(RunStatus.createIdle(files.readManifest(), RunOutcome.createUnknown("")));
+    Thread.sleep(2); // Run IDs are ordered by their milliseconds.
+  }
+
+  @Test
+  void retentionDeletesOnlyOldFinishedRunsOfTheSameTest() throws Exception {
+    createRun("unfinished");
+    createFinishedRun("other-test", "name=other");
+    createFinishedRun("oldest");
+    createFinishedRun("newer");
+    Files.createDirectory(parent.resolve("unrelated"));
+    assertThat(parent.resolve("oldest")).exists();
+    createRun("current", "recording.keep-runs=2");
+    assertThat(parent.toFile().list())
+        .containsExactlyInAnyOrder("unfinished", "other-test", "newer", "unrelated", "current");
+  }
+
+  @Test
+  void usedDirectoryIsRefused() throws IOException {
+    createRun("run");
+    assertThatThrownBy(() -> createRun("run")).hasMessageContaining("is not empty");
+  }
+}

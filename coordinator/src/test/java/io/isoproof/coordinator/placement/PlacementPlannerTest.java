@@ -1,0 +1,93 @@
+package io.isoproof.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.config.FakePlugin;
+import io.isoproof.coordinator.placement.Placement.Location;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+  private static final List<Role> ALL_ROLES =
+      List.of(Role.NODE, Role.RECORDER, Role.WORKER, Role.CHECKER);
+  private final List<AgentDescription> agents = new ArrayList<>();
+
+  private void addAgent(String name, String host, List<Role> roles) {
+    agents.add(
+        new AgentDescription(
+            name,
+            "1",
+            host,
+            7_000 + agents.size(),
+            false,
+            roles,
+            1,
+            4L << 30,
+            24L << 30,
+            Map.of(),
+            "/data",
+            null,
+            0));
+  }
+
+  private void addAgents(String prefix, int count, List<Role> roles) {
+    IntStream.range(0, count).forEach(index -> addAgent(prefix + index, prefix + index, roles));
+  }
+
+  private Placement planFleet(String... overrides) {
+    return new PlacementPlanner(FakePlugin.createConfiguration(overrides), agents)
+        .planPlacement(true, 3);
+  }
+
+  @Test
+  void largeFleetPacksNodesEvenlyAndLeavesRecordersAlone() {
+    addAgents("machine", 1_000, ALL_ROLES);
+    Placement placement = planFleet("database.nodes=2985", "recording.recorders=5");
+    Map<String, Long> nodeCounts =
+        placement.nodes().stream()
+            .collect(Collectors.groupingBy(Location::agent, Collectors.counting()));
+    assertThat(nodeCounts.values()).hasSize(995).containsOnly(3L);
+    assertThat(placement.recorders())
+        .map(Location::agent)
+        .doesNotHaveDuplicates()
+        .noneMatch(nodeCounts::containsKey);
+    assertThat(placement.nodes()).map(Location::formatAddress).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void rolesRestrictPlacementAndPortsFollowTheConfiguredOne() {
+    addAgents("db", 2, List.of(Role.NODE, Role.WORKER));
+    addAgents("log", 3, List.of(Role.RECORDER, Role.CHECKER));
+    Placement placement = planFleet("database.port=5000");
+    assertThat(placement.recorders()).map(Location::agent).containsExactly("log0", "log1", "log2");
+    assertThat(placement.nodes())
+        .map(Location::formatAddress)
+        .containsExactly("db0:5000", "db1:5000", "db0:5003");
+  }
+
+  @Test
+  void recordersAvoidAgentsThatShareAHost() {
+    List.of("x", "x", "x", "y", "z")
+        .forEach(host -> addAgent("agent" + agents.size(), host, ALL_ROLES));
+    assertThat(planFleet().recorders())
+        .map(Location::host)
+        .containsExactlyInAnyOrder("x", "y", "z");
+  }
+
+  @Test
+  void tooFewAgentsOrTooLittleDiskIsRefused() {
+    addAgents("machine", 3, ALL_ROLES);
+    assertThatThrownBy(() -> planFleet("recording.recorders=5"))
+        .hasMessageContaining("5 recorders need an agent each, but only 3");
+    assertThatThrownBy(() -> planFleet("duration=8h", "workload.rate=50000"))
+        .hasMessageContaining("of free disk on each of 3 machines, but only 0");
+    assertThat(planFleet("duration=2h", "workload.rate=50000").recorders()).hasSize(3);
+  }
+}

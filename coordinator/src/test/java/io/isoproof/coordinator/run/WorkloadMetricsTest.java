@@ -1,0 +1,60 @@
+package io.isoproof.coordinator.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.workload.Histograms;
+import io.isoproof.workload.WorkerStatus;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+
+class WorkloadMetricsTest {
+  private final WorkloadMetrics metrics = new WorkloadMetrics();
+
+  private void addStatus(long okCount, long nowMillis) {
+    String histogram = Histograms.encodeHistogram(new Histogram(Histograms.SIGNIFICANT_DIGITS));
+    metrics.addStatus(
+        new WorkerStatus(
+            0,
+            WorkerStatus.Phase.RUNNING,
+            List.of(),
+            okCount,
+            0,
+            0,
+            okCount,
+            0,
+            0,
+            histogram,
+            histogram,
+            null),
+        nowMillis);
+  }
+
+  @Test
+  void steadyRateStaysSteadyWhenStatusesArriveAroundSampleTimes() {
+    addStatus(1_000, 990);
+    metrics.takeCounts(1_000);
+    assertThat(metrics.takeCounts(2_000).okCount()).isBetween(980L, 1_020L);
+    addStatus(2_000, 2_010);
+    addStatus(3_000, 2_990);
+    assertThat(metrics.takeCounts(3_000).okCount()).isBetween(980L, 1_020L);
+  }
+
+  @Test
+  void resentStatusesAreCountedOnce() {
+    LongStream.of(100, 250, 100, 250, 300).forEach(okCount -> addStatus(okCount, 0));
+    assertThat(metrics.takeCounts(333).okCount() + metrics.takeCounts(5_000).okCount())
+        .isEqualTo(300);
+  }
+
+  @Test
+  void inheritedStreamCountsOnlyNewTransactions() {
+    metrics.addInheritedStream(0, 0);
+    metrics.addInheritedStream(7, 50);
+    addStatus(9_000, 0);
+    addStatus(9_100, 1_000);
+    assertThat(metrics.takeCounts(5_000).okCount()).isEqualTo(100);
+    assertThat(metrics.computeRecordedTotal()).isEqualTo(9_150);
+  }
+}
