@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -13,6 +14,7 @@ final class FileErrors {
   static BadInputException createBadInput(Path path, Exception exception) {
     String cause =
         switch (exception) {
+          case UncheckedIOException wrapper -> wrapper.getMessage() + ": " + wrapper.getCause();
           case NoSuchFileException _ -> "no such file or directory";
           case AccessDeniedException _ -> "permission denied";
           case FileAlreadyExistsException _ -> "exists and is not a directory";

@@ -54,7 +54,7 @@ record HistoryCheck(
     output.flush();
     if (outputDirectory != null) {
       try {
-        ReportDirectory.writeReport(report, outputDirectory);
+        ReportDirectory.writeReport(report, history, outputDirectory);
       } catch (IOException exception) {
         throw FileErrors.createBadInput(outputDirectory, exception);
       }

@@ -6,6 +6,7 @@ import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.history.run.RunHistory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -23,11 +24,16 @@ final class HistoryInput {
   /** Opens a run directory, a Jepsen file, or for {@code -} a Jepsen history on standard input. */
   static HistorySource openHistory(Path path, JepsenOptions options) {
     try {
-      if (path.equals(STANDARD_INPUT)) {
-        return JepsenHistory.readStream(System.in, options);
-      }
-      return Files.isDirectory(path)
-          ? openRun(path, options)
+      return Files.isDirectory(path) ? openRun(path, options) : readJepsenHistory(path, options);
+    } catch (IOException | UncheckedIOException | HistoryFormatException exception) {
+      throw FileErrors.createBadInput(path, exception);
+    }
+  }
+
+  static JepsenHistory readJepsenHistory(Path path, JepsenOptions options) {
+    try {
+      return path.equals(STANDARD_INPUT)
+          ? JepsenHistory.readStream(System.in, options)
           : JepsenHistory.readFile(path, options);
     } catch (IOException | HistoryFormatException exception) {
       throw FileErrors.createBadInput(path, exception);

@@ -1,6 +1,9 @@
 package io.isoproof.report;
 
+import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;
+import io.isoproof.report.html.HtmlReport;
+import io.isoproof.report.html.RunIndex;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -12,16 +15,21 @@ public final class ReportDirectory {
   private ReportDirectory() {}
 
   /** Writes results.json last, so its presence shows that the other files are complete. */
-  public static void writeReport(CheckReport report, Path directory) throws IOException {
+  public static void writeReport(CheckReport report, HistorySource history, Path directory)
+      throws IOException {
     Files.createDirectories(directory.resolve(ProofFile.DIRECTORY));
     Files.deleteIfExists(directory.resolve(ResultsJson.FILE_NAME));
     deleteProofs(directory.resolve(ProofFile.DIRECTORY));
     deleteProofs(directory.resolve(ProofFile.PERMITTED_DIRECTORY));
     writeProofs(report.listProofFiles(), directory);
     writeProofs(report.listPermittedProofFiles(), directory);
+    HtmlReport.writeReport(report, history, directory);
     TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
     TextFiles.replaceFile(
         directory.resolve(ResultsJson.FILE_NAME), ResultsJson.formatReport(report));
+    if (report.isRun()) {
+      RunIndex.refreshParentIndex(directory);
+    }
   }
 
   private static void writeProofs(List<ProofFile> files, Path directory) throws IOException {

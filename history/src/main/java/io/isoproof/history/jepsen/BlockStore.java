@@ -85,7 +85,6 @@ final class BlockStore implements AutoCloseable {
   }
 
   private UncheckedIOException wrapException(IOException exception) {
-    return new UncheckedIOException(
-        "cannot use a scratch file in " + directory + ": " + exception, exception);
+    return new UncheckedIOException("cannot use a scratch file in " + directory, exception);
   }
 }

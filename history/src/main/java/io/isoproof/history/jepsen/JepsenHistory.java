@@ -127,6 +127,10 @@ public final class JepsenHistory implements HistorySource {
     store.close();
   }
 
+  NameTable getNameTable() {
+    return names;
+  }
+
   private void readColumns(ByteReader reader, TransactionBlock target) {
     BlockCodec.readColumns(reader, target);
     long[] ends = target.getLatestEnds();
@@ -135,7 +139,8 @@ public final class JepsenHistory implements HistorySource {
     }
   }
 
-  private long addSkewBound(long endStamp) {
+  /** Returns the latest end of a transaction whose end stamp is {@code endStamp}. */
+  long addSkewBound(long endStamp) {
     return Math.min(endStamp, Timing.NO_END - skewBound) + skewBound;
   }
 }

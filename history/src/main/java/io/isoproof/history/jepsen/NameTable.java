@@ -10,7 +10,7 @@ import java.util.List;
  * adds names; afterwards any thread may read them.
  */
 final class NameTable {
-  private static final long FIRST_CODE = Long.MIN_VALUE;
+  static final long FIRST_CODE = Long.MIN_VALUE;
 
   private final Object2IntOpenHashMap<String> indexes = new Object2IntOpenHashMap<>();
   private final List<String> names = new ArrayList<>();
@@ -47,6 +47,11 @@ final class NameTable {
 
   String formatValue(long value) {
     return isNameCode(value) ? names.get(getIndex(value)) : Long.toString(value);
+  }
+
+  /** Returns the names in the order of their codes. */
+  List<String> getNames() {
+    return names;
   }
 
   void clear() {

@@ -1,0 +1,69 @@
+package io.isoproof.cli;
+
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.report.html.RunIndex;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Writes the report of one run, or the index of a directory of runs. */
+@Command(
+    name = "report",
+    description = "Writes a run's report again, or the index page of a directory of runs.",
+    footer = {
+      "%nFor a run, the exit code is that of its verdict.",
+      "%nExamples:",
+      "  isoproof report runs/latest",
+      "  isoproof report runs"
+    })
+@SuppressWarnings("NullAway.Init")
+final class ReportCommand implements Callable<Integer> {
+  @Spec private CommandSpec specification;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "DIR",
+      description = "A run directory, or the directory that holds the runs. Default: runs.")
+  private Path directory = Path.of("runs");
+
+  @Override
+  public Integer call() {
+    if (!Files.isDirectory(directory)) {
+      throw new BadInputException(
+          directory
+              + " is not a directory. For a Jepsen file, use 'isoproof check FILE --directory DIR'.");
+    }
+    PrintWriter output = specification.commandLine().getOut();
+    try {
+      return RunHistory.isRunDirectory(directory) ? writeRunReport(output) : writeIndex(output);
+    } catch (IOException | HistoryFormatException exception) {
+      throw FileErrors.createBadInput(directory, exception);
+    }
+  }
+
+  private int writeRunReport(PrintWriter output) {
+    try (HistorySource history = HistoryInput.openHistory(directory)) {
+      RunLog runLog = RunLog.readFromHistory(history);
+      return new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, output)
+          .checkHistory(history, HistoryCheck.createDefaultOptions(runLog), runLog);
+    }
+  }
+
+  private int writeIndex(PrintWriter output) throws IOException {
+    if (RunIndex.writeIndex(directory) == 0) {
+      throw new BadInputException(
+          directory + " has no recorded history and holds no run directory");
+    }
+    output.println(directory.resolve(RunIndex.FILE_NAME));
+    return ExitCode.VALID;
+  }
+}

@@ -1,0 +1,66 @@
+package io.isoproof.report.html;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.report.ProofFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Renders anomalies within {@link Limits#MAX_ANOMALY_BYTES}. One thread owns an instance. */
+final class AnomalyRenderer {
+  private final String historyPath;
+  private final Path outputDirectory;
+  private final TimeAxis axis;
+  private final List<FaultView> faults;
+  private int remainingBytes = Limits.MAX_ANOMALY_BYTES;
+
+  AnomalyRenderer(String historyPath, Path outputDirectory, TimeAxis axis, List<FaultView> faults) {
+    this.historyPath = historyPath;
+    this.outputDirectory = outputDirectory;
+    this.axis = axis;
+    this.faults = faults;
+  }
+
+  /** Each type gets an equal share of the remaining bytes, so that none displaces another. */
+  List<AnomalyGroup> renderGroups(List<ProofFile> files) {
+    Map<AnomalyType, List<ProofFile>> filesByType =
+        files.stream().collect(groupingBy(file -> file.proof().type(), TreeMap::new, toList()));
+    List<AnomalyGroup> groups = new ArrayList<>();
+    filesByType.forEach(
+        (type, examples) ->
+            groups.add(
+                renderGroup(
+                    type, examples, remainingBytes / (filesByType.size() - groups.size()))));
+    return groups;
+  }
+
+  private AnomalyGroup renderGroup(AnomalyType type, List<ProofFile> files, int maxBytes) {
+    List<String> rendered = new ArrayList<>();
+    int usedBytes = 0;
+    for (ProofFile file : files) {
+      AnomalyView view =
+          new AnomalyView(
+              file,
+              ProofExplainer.explainProof(file.proof()),
+              file.formatVerifyCommand(outputDirectory, historyPath),
+              axis,
+              faults);
+      String html = Templates.renderTemplate("anomaly.jte", view);
+      int byteCount = html.getBytes(UTF_8).length;
+      if (usedBytes + byteCount > maxBytes) {
+        break;
+      }
+      usedBytes += byteCount;
+      rendered.add(html);
+    }
+    remainingBytes -= usedBytes;
+    return new AnomalyGroup(type, rendered, files.subList(rendered.size(), files.size()));
+  }
+}

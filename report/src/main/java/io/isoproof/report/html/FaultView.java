@@ -1,0 +1,51 @@
+package io.isoproof.report.html;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isoproof.coordinator.log.FaultRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A fault on the report's time axis. */
+public record FaultView(FaultRecord record, TimeAxis axis) {
+  /** The interval that the plots shade, in seconds. {@code end} is null for a stuck fault. */
+  record Band(String kind, String label, double start, @Nullable Double end) {}
+
+  public String formatLabel() {
+    return Limits.truncateText(
+        "#" + record.id() + " " + record.specification().formatDescription());
+  }
+
+  public String formatStart() {
+    return axis.formatElapsedTime(getStartMicros());
+  }
+
+  public String formatEnd() {
+    return record.healedAtMillis() == null ? "never" : axis.formatElapsedTime(getEndMicros());
+  }
+
+  public String formatDetail() {
+    return Limits.truncateText(requireNonNullElse(record.detail(), ""));
+  }
+
+  boolean overlapsInterval(long startMicros, long endMicros) {
+    return record.effective() && getStartMicros() <= endMicros && startMicros <= getEndMicros();
+  }
+
+  Band createBand() {
+    return new Band(
+        record.specification().kind().toString(),
+        formatLabel(),
+        axis.toSeconds(getStartMicros()),
+        record.healedAtMillis() == null ? null : axis.toSeconds(getEndMicros()));
+  }
+
+  /** A fault can take effect at any time between its intent and its confirmation. */
+  private long getStartMicros() {
+    return record.intendedAtMillis() * 1000;
+  }
+
+  private long getEndMicros() {
+    Long healedAtMillis = record.healedAtMillis();
+    return healedAtMillis == null ? Long.MAX_VALUE : healedAtMillis * 1000;
+  }
+}

@@ -1,0 +1,33 @@
+@import io.isoproof.report.html.AnomalyGroup
+@import io.isoproof.report.html.ReportPage
+@param ReportPage page
+@template.layout(title = page.formatVerdict() + ": " + page.getName(), generator = "isoproof", content = @`
+  @template.summary(page = page)
+  @if(!page.anomalies().isEmpty())
+    <section id="anomalies">
+      <h2>Anomalies</h2>
+      @for(AnomalyGroup group : page.anomalies())
+        @template.anomalyGroup(group = group)
+      @endfor
+    </section>
+  @endif
+  @if(!page.plots().isEmpty())
+    @template.timeline(page = page)
+  @endif
+  @template.coverage(report = page.report())
+  @if(page.report().isRun())
+    @template.faults(page = page)
+  @endif
+  @if(!page.permittedAnomalies().isEmpty())
+    <section id="permitted">
+      <h2>Anomalies that only other models forbid</h2>
+      <p class="note">They do not affect the verdict.</p>
+      @for(AnomalyGroup group : page.permittedAnomalies())
+        <details>
+          <summary>${group.type().toString()}</summary>
+          @template.anomalyGroup(group = group)
+        </details>
+      @endfor
+    </section>
+  @endif
+`)

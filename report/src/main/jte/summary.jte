@@ -1,0 +1,71 @@
+@import io.isoproof.coordinator.log.FaultRecord
+@import io.isoproof.history.Gap
+@import io.isoproof.proof.ConsistencyModel
+@import io.isoproof.proof.OrderScope
+@import io.isoproof.report.html.AnomalyGroup
+@import io.isoproof.report.html.FaultView
+@import io.isoproof.report.html.Limits
+@import io.isoproof.report.html.ReportPage
+@param ReportPage page
+!{var result = page.report().result();}
+!{var stuckFaults = page.report().runLog().getStuckFaults();}
+<nav>
+  <strong>Isoproof</strong>
+  @if(!page.anomalies().isEmpty())<a href="#anomalies">Anomalies</a>@endif
+  @if(!page.plots().isEmpty())<a href="#timeline">Timeline</a>@endif
+  <a href="#coverage">Coverage</a>
+  @if(page.report().isRun())<a href="#faults">Faults</a>@endif
+  <a href="results.json">results.json</a>
+</nav>
+<header class="panel ${page.formatVerdict()}">
+  <h1><span id="verdict">${page.formatVerdict()}</span> <span class="name">${page.getName()}</span></h1>
+  <p id="reason">${result.reason()}</p>
+  <p class="note">${String.join(" · ", page.listFacts())}</p>
+  @if(!page.anomalies().isEmpty())
+    <ul class="scroll">
+      @for(AnomalyGroup group : page.anomalies())
+        <li><a href="#${group.type().toString()}">${group.type().toString()}</a>: ${group.type().getDescription()}</li>
+      @endfor
+    </ul>
+  @endif
+</header>
+@if(!stuckFaults.isEmpty())
+  <section id="stuck-faults" class="panel invalid">
+    <h2>Stuck faults: ${stuckFaults.size()}</h2>
+    <ul class="scroll">
+      @for(FaultRecord fault : Limits.truncateRows(stuckFaults))
+        !{var view = new FaultView(fault, page.axis());}
+        <li><strong>${view.formatLabel()}</strong> may still be active: ${view.formatDetail()}. To undo it, run
+          <code class="command">${fault.undoCommand()}</code></li>
+      @endfor
+    </ul>
+    @template.omittedRows(rowCount = stuckFaults.size())
+  </section>
+@endif
+@if(!result.gaps().isEmpty())
+  <section id="gaps" class="panel unknown">
+    <h2>Gaps in the history: ${result.gaps().size()}</h2>
+    <ul class="scroll">
+      @for(Gap gap : Limits.truncateRows(result.gaps()))
+        <li>${Limits.truncateText(gap.description())}</li>
+      @endfor
+    </ul>
+    @template.omittedRows(rowCount = result.gaps().size())
+  </section>
+@endif
+<section id="models" aria-label="Verdict for each consistency model">
+  @for(OrderScope scope : OrderScope.values())
+    <div>
+      <h3>${ReportPage.describeScope(scope)}</h3>
+      @for(ConsistencyModel model : ReportPage.listModels(scope))
+        <p id="model-${model.toString()}">
+          <span class="badge ${page.formatModelVerdict(model)}">${page.formatModelVerdict(model)}</span>
+          @if(result.models().contains(model))<strong>${model.toString()}</strong> <span class="note">claimed</span>@else${model.toString()}@endif
+        </p>
+      @endfor
+    </div>
+  @endfor
+</section>
+@if(result.modelVerdicts().size() < ConsistencyModel.values().length)
+  <p class="note">For a verdict on every model, check again with <code>--all-models</code>.</p>
+@endif

@@ -1,0 +1,130 @@
+package io.isoproof.report;
+
+import static io.isoproof.report.RunFixture.READ_SKEW;
+import static io.isoproof.report.RunFixture.SERIAL;
+import static io.isoproof.report.RunFixture.WRITE_SKEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.isoproof.checker.Verdict;
+import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.proof.json.ProofJson;
+import io.isoproof.proof.verify.ProofVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Element;
+
+class ReportDirectoryTest {
+  @TempDir private Path directory;
+
+  @Test
+  void writesEllesFieldsAndVerifiableProofs() throws IOException {
+    new RunFixture()
+        .addTransactions(READ_SKEW)
+        .addHealedFault(FaultKind.CRASH, 1, 2, true)
+        .writeReport(directory);
+
+    JsonNode results = readJson("results.json");
+    assertThat(results.fieldNames())
+        .toIterable()
+        .startsWith("valid?", "anomaly-types", "anomalies", "not", "also-not");
+    assertThat(results.get("valid?")).hasToString("false");
+    assertThat(results.get("anomaly-types")).hasToString("[\"G-single-item\"]");
+    assertThat(results.get("not").toString()).contains("\"snapshot-isolation\"");
+    assertThat(results.at("/statistics/transaction-count").asInt()).isEqualTo(2);
+    assertThat(results.at("/faults/0/state").asText()).isEqualTo("healed");
+    assertThat(results.at("/anomalies/G-single-item/0"))
+        .isEqualTo(readJson("proofs/G-single-item-1.json"));
+    ProofVerifier.verifyProof(
+        ProofJson.readProof(directory.resolve("proofs/G-single-item-1.json")));
+  }
+
+  @Test
+  void replacesOnlyItsOwnProofs() throws IOException {
+    new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    Path notes = Files.writeString(directory.resolve("proofs/notes-1.json"), "{}");
+
+    new RunFixture().addTransactions(WRITE_SKEW).writeReport(directory);
+
+    assertThat(notes).exists();
+    assertThat(directory.resolve("proofs")).isDirectoryNotContaining("glob:**/G*");
+    assertThat(directory.resolve("permitted-proofs/G2-item-1.json")).exists();
+    assertThat(readJson("results.json").get("valid?")).hasToString("true");
+  }
+
+  @Test
+  void anUnfinishedSweepPreventsAPassButNotAFailure() throws IOException {
+    new RunFixture().addTransactions(SERIAL).endSweep("timeout").writeReport(directory);
+    assertThat(readJson("results.json").get("valid?").asText()).isEqualTo("unknown");
+    assertThat(readJson("results.json").get("reason").asText()).contains("sweep", "timeout");
+
+    CheckReport report =
+        new RunFixture().addTransactions(READ_SKEW).endSweep("timeout").writeReport(directory);
+    assertThat(report.result().verdict()).isEqualTo(Verdict.INVALID);
+  }
+
+  @Test
+  void junitSuitePassesOnlyForAValidRunWithoutStuckFaults() throws Exception {
+    assertThat(countProblems(new RunFixture().addTransactions(SERIAL)))
+        .isEqualTo("0 failures, 0 errors");
+    assertThat(countProblems(new RunFixture().addTransactions(READ_SKEW)))
+        .isEqualTo("1 failures, 0 errors");
+    assertThat(countProblems(new RunFixture().addTransactions(SERIAL).addGap()))
+        .isEqualTo("0 failures, 1 errors");
+    assertThat(countProblems(new RunFixture().addTransactions(SERIAL).addStuckFault("n1", "undo")))
+        .isEqualTo("0 failures, 1 errors");
+  }
+
+  @Test
+  void markupAndControlCharactersStayInert() throws Exception {
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(SERIAL)
+            .addStuckFault("</error>&\u001b[2J", "undo")
+            .writeReport(directory);
+
+    assertThat(readSuite().getTextContent()).contains("</error>&\uFFFD[2J");
+    assertThat(TextReport.formatReport(report, null))
+        .contains("To undo it, run: undo")
+        .doesNotContain("\u001b");
+  }
+
+  @Test
+  void textExplainsTheShortestAnomaly() throws IOException {
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(READ_SKEW)
+            .addTransactions("[:r :z [9]]")
+            .writeReport(directory);
+
+    assertThat(TextReport.formatReport(report, Path.of("it's")))
+        .startsWith("my run: invalid\n")
+        .contains("T1 read key :z as [9]")
+        .contains("isoproof verify 'it'\\''s/proofs/garbage-read-1.json' --history 'my run'");
+  }
+
+  private String countProblems(RunFixture run) throws Exception {
+    run.writeReport(directory);
+    Element suite = readSuite();
+    return suite.getAttribute("failures")
+        + " failures, "
+        + suite.getAttribute("errors")
+        + " errors";
+  }
+
+  private Element readSuite() throws Exception {
+    return DocumentBuilderFactory.newDefaultInstance()
+        .newDocumentBuilder()
+        .parse(directory.resolve("junit.xml").toFile())
+        .getDocumentElement();
+  }
+
+  private JsonNode readJson(String path) throws IOException {
+    return new ObjectMapper().readTree(directory.resolve(path).toFile());
+  }
+}

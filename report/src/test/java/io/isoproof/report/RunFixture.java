@@ -1,0 +1,162 @@
+package io.isoproof.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.Checker;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.log.RunPhase;
+import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.coordinator.schedule.FaultSpecification;
+import io.isoproof.coordinator.schedule.ScheduleOptions;
+import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.coordinator.schedule.TargetSelector;
+import io.isoproof.history.jepsen.JepsenHistory;
+import io.isoproof.history.jepsen.JepsenOptions;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.workload.WorkloadOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/** Builds a run that claims snapshot isolation, checks it and writes its report. */
+final class RunFixture {
+  static final String[] SERIAL = {"[:append :x 1]", "[:r :x [1]]"};
+  static final String[] READ_SKEW = {"[:append :x 1] [:append :y 2]", "[:r :x []] [:r :y [2]]"};
+  static final String[] WRITE_SKEW = {"[:r :x []] [:append :y 1]", "[:r :y []] [:append :x 1]"};
+  static final String[] INTERMEDIATE_READ = {"[:append :z 1] [:append :z 2]", "[:r :z [1]]"};
+
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final ConsistencyModel MODEL = ConsistencyModel.SNAPSHOT_ISOLATION;
+
+  private final StringBuilder edn = new StringBuilder();
+  private final List<ControlRecord> records = new ArrayList<>();
+  private int transactionCount;
+  private int faultCount;
+
+  RunFixture(String testName, int sampleCount) {
+    TestConfiguration configuration =
+        new TestConfiguration(
+            testName,
+            Duration.ofSeconds(sampleCount),
+            7,
+            List.of(MODEL),
+            true,
+            false,
+            new TestConfiguration.DatabaseSection("reference", 3, List.of(), 0, Map.of(), false),
+            new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
+            new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),
+            ScheduleOptions.NONE,
+            null);
+    Placement placement = new Placement(List.of(), List.of());
+    records.add(
+        new ControlRecord.CoordinatorStarted(
+            START_MILLIS, 1, "id", configuration, placement, List.of()));
+    records.add(new ControlRecord.PhaseStarted(START_MILLIS, RunPhase.RUNNING, null));
+    for (int second = 1; second <= sampleCount; second++) {
+      records.add(createSample(second));
+    }
+    endSweep(null);
+  }
+
+  RunFixture() {
+    this("nightly", 60);
+  }
+
+  /** Adds committed transactions, each given as its micro-operations in EDN. */
+  RunFixture addTransactions(String... transactions) {
+    for (String microOperations : transactions) {
+      addTransaction(":type :ok, :node \"n2\", :value [" + microOperations + "]");
+    }
+    return this;
+  }
+
+  /** Adds a transaction that starts one second after the previous one, the first at 10 s. */
+  RunFixture addTransaction(String completionFields) {
+    long startNanos = toMillis(10 + transactionCount++) * 1_000_000;
+    edn.append("{:type :invoke, :time %d}%n".formatted(startNanos));
+    edn.append("{:time %d, %s}%n".formatted(startNanos + 2_000_000, completionFields));
+    return this;
+  }
+
+  RunFixture addGap() {
+    edn.append("{:type :invoke, :process 9}\n".repeat(2));
+    return this;
+  }
+
+  RunFixture addHealedFault(FaultKind kind, int startSecond, int endSecond, boolean effective) {
+    records.add(applyFault(kind, "n1", startSecond, effective).toHealed(toMillis(endSecond)));
+    return this;
+  }
+
+  RunFixture addStuckFault(String node, String undoCommand) {
+    records.add(
+        applyFault(FaultKind.PAUSE, node, 50, true)
+            .toStuck("the agent is unreachable", undoCommand));
+    return this;
+  }
+
+  RunFixture addProcessExit(String reason) {
+    records.add(
+        new ControlRecord.ProcessExited(toMillis(5), TargetRole.DATABASE, "n3", "a1", reason));
+    return this;
+  }
+
+  RunFixture endSweep(String failure) {
+    records.add(new ControlRecord.SweepEnded(toMillis(61), 800, failure));
+    return this;
+  }
+
+  CheckReport writeReport(Path directory) throws IOException {
+    byte[] input = edn.toString().getBytes(UTF_8);
+    try (JepsenHistory history =
+        JepsenHistory.readStream(new ByteArrayInputStream(input), new JepsenOptions(null, null))) {
+      CheckOptions options = CheckOptions.forModels(MODEL).withAllModels(true).withThreadCount(2);
+      CheckReport report =
+          new CheckReport("my run", Checker.check(history, options), new RunLog(records));
+      ReportDirectory.writeReport(report, history, directory);
+      return report;
+    }
+  }
+
+  private FaultRecord applyFault(FaultKind kind, String node, int second, boolean effective) {
+    FaultSpecification specification =
+        new FaultSpecification(kind, TargetRole.DATABASE, TargetSelector.ONE)
+            .withTargets(TargetSelector.NAMED, List.of(node));
+    return FaultRecord.createIntent(++faultCount, specification, List.of("a1"), toMillis(second))
+        .toApplied(toMillis(second), 0, effective, null);
+  }
+
+  private static MetricsSample createSample(int second) {
+    long noise = second * 7919L % 1009;
+    var latency =
+        new MetricsSample.Latency(2000 + noise, 6000 + noise, 12_000 + noise, 90_000 + noise);
+    var recorders = Collections.nCopies(5, new MetricsSample.RecorderHealth("r", true, true, 0, 0));
+    return new MetricsSample(
+        toMillis(second),
+        second * 1000L,
+        997,
+        39_000 + noise,
+        11_000 - noise,
+        noise,
+        0,
+        latency,
+        latency,
+        recorders,
+        List.of());
+  }
+
+  private static long toMillis(int second) {
+    return START_MILLIS + second * 1000L;
+  }
+}
