@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
   private final Protocol protocol;
   private final MessageCodec codec;
   private final ConnectionHandler handler;
+  private final Executor requestExecutor;
   private final Connection connection;
   private final CompletableFuture<Connection> handshake;
   private boolean accepted;
@@ -50,7 +52,9 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
       Side side,
       Protocol protocol,
       ConnectionHandler handler,
+      Executor requestExecutor,
       CompletableFuture<Connection> handshake) {
+    this.requestExecutor = requestExecutor;
     this.side = side;
     this.protocol = protocol;
     this.codec = new MessageCodec(protocol.requestTypes());
@@ -149,7 +153,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
         long requestId = payload.readLong();
         byte[] body = ByteBufUtil.getBytes(payload);
         if (type == FrameType.REQUEST) {
-          Thread.startVirtualThread(() -> serveRequest(requestId, body));
+          requestExecutor.execute(() -> serveRequest(requestId, body));
         } else {
           connection.completeRequest(type, requestId, body);
         }

@@ -151,7 +151,8 @@ public final class Transport implements AutoCloseable {
       tlsHandler.setHandshakeTimeoutMillis(0); // FrameDispatcher's timeout covers both handshakes.
       channel.pipeline().addLast(tlsHandler);
     }
-    new FrameDispatcher(channel, side, protocol, handler, handshake).installHandlers();
+    new FrameDispatcher(channel, side, protocol, handler, Thread::startVirtualThread, handshake)
+        .installHandlers();
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> action) {

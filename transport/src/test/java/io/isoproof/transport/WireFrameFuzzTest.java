@@ -74,14 +74,19 @@ class WireFrameFuzzTest {
     EmbeddedChannel channel = new EmbeddedChannel();
     Protocol protocol = new Protocol(scope, List.of(TestRequest.class), Duration.ZERO);
     new FrameDispatcher(
-            channel, FrameDispatcher.Side.LISTENER, protocol, handler, new CompletableFuture<>())
+            channel,
+            FrameDispatcher.Side.LISTENER,
+            protocol,
+            handler,
+            Runnable::run,
+            new CompletableFuture<>())
         .installHandlers();
     int split = stream.length / 2;
-    channel
-        .pipeline()
-        .fireChannelRead(
-            Unpooled.buffer().writeBytes(WireFrames.encodeHello()).writeBytes(stream, 0, split));
-    channel.pipeline().fireChannelRead(Unpooled.copiedBuffer(stream, split, stream.length - split));
+    channel.writeInbound(
+        Unpooled.buffer().writeBytes(WireFrames.encodeHello()).writeBytes(stream, 0, split));
+    if (channel.isOpen()) {
+      channel.writeInbound(Unpooled.copiedBuffer(stream, split, stream.length - split));
+    }
     channel.finishAndReleaseAll();
     return payloads;
   }

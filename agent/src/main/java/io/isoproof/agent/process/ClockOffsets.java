@@ -24,6 +24,7 @@ import java.util.Map;
 public final class ClockOffsets {
   private static final String LIBRARY_NAME = "libfaketimeMT.so.1";
   private static final String LIBRARY_VARIABLE = "ISOPROOF_FAKETIME_LIBRARY";
+  private static final String PID_FILE = ".pids";
   private static final long TOLERANCE_MILLIS = 2;
 
   private final Path directory;
@@ -55,12 +56,29 @@ public final class ClockOffsets {
                         + LIBRARY_VARIABLE));
   }
 
-  /** Returns the command prefix that makes a node's clock adjustable. */
-  synchronized List<String> prepareNode(String name) throws IOException {
+  /** Extends the command prefix {@code userPrefix} so that the node's clock is adjustable. */
+  synchronized List<String> prepareNode(String name, List<String> userPrefix) throws IOException {
     if (!faultIdsByNode.containsKey(name)) {
       writeOffset(name, 0);
     }
-    return createCommandPrefix(name);
+    String pidFile = directory.resolve(PID_FILE).toString();
+    return Commands.concatenate(
+        List.of("sh", "-c", "echo $$ >> \"$0\"; exec \"$@\"", pidFile),
+        Commands.concatenate(userPrefix, createCommandPrefix(name)));
+  }
+
+  /** Deletes the shared memory that libfaketime leaves behind for each killed process. */
+  synchronized void deleteSharedMemory() throws IOException {
+    Path pidFile = directory.resolve(PID_FILE);
+    if (!Files.exists(pidFile)) {
+      return;
+    }
+    for (String pid : Files.readAllLines(pidFile)) {
+      if (pid.matches("[0-9]+") && ProcessEntry.find(Long.parseLong(pid)).isEmpty()) {
+        Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + pid));
+        Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + pid));
+      }
+    }
   }
 
   private List<String> createCommandPrefix(String name) throws IOException {
@@ -71,7 +89,6 @@ public final class ClockOffsets {
         "FAKETIME_CACHE_DURATION=1",
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         "FAKETIME_FORCE_MONOTONIC_FIX=0",
-        "FAKETIME_DISABLE_SHM=1",
         "NO_FAKE_STAT=1");
   }
 
@@ -111,7 +128,7 @@ public final class ClockOffsets {
   }
 
   private void writeOffset(String name, long offsetMillis) throws IOException {
-    Path temporaryFile = Files.createDirectories(directory).resolve("." + name);
+    Path temporaryFile = Files.createDirectories(directory).resolve("." + name + ".tmp");
     Files.write(temporaryFile, formatOffset(offsetMillis));
     Files.move(temporaryFile, directory.resolve(name), ATOMIC_MOVE);
   }

@@ -62,7 +62,7 @@ final class NodePlanner {
         && !service.wipeCommand().isEmpty()) {
       runInNodeDirectory(name, Commands.concatenate(prefix, service.wipeCommand()));
     }
-    return new LaunchPlan(prependArguments(prefix, command), directory, null);
+    return new LaunchPlan(prependArguments(addClockPrefix(name, prefix), command), directory, null);
   }
 
   private void runInNodeDirectory(String name, List<String> command) throws IOException {
@@ -88,11 +88,15 @@ final class NodePlanner {
     if (mustLeaveRoot(launcher)) {
       prefix.addAll(createUserPrefix());
     }
+    return prefix;
+  }
+
+  private List<String> addClockPrefix(String name, List<String> prefix) {
     if (settings.getPublicAssignment().clockOffsetsEnabled()) {
       try {
-        prefix.addAll(clockOffsets.prepareNode(node.name()));
+        return clockOffsets.prepareNode(name, prefix);
       } catch (IOException e) {
-        LOGGER.warn("Clock offsets will have no effect on {}: {}", node.name(), e.getMessage());
+        LOGGER.warn("Clock offsets will have no effect on {}: {}", name, e.getMessage());
       }
     }
     return prefix;

@@ -135,6 +135,11 @@ public final class ProcessSupervisor {
         LOGGER.warn("Cannot archive node {}: {}", name, e.toString());
       }
     }
+    try {
+      clockOffsets.deleteSharedMemory();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the shared memory of libfaketime: {}", e.toString());
+    }
   }
 
   /** Records exits and restarts recorders. Returns whether any process needed that. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name unique in the fleet, and the same after a restart
  * @param host the address at which other machines reach this one
- * @param firstPort the first of the ports that the agent's processes may use
+ * @param firstPort the port of recorder 0. The other recorders' ports follow, then the nodes'.
  * @param nodeNamespaces whether each node gets a network namespace and an address of its own
  * @param roles the roles that the machine's configuration allows
  * @param missingCapabilities the faults that cannot be applied, each with the reason and the remedy
@@ -34,11 +34,6 @@ public record AgentDescription(
     long epoch) {
   private static final int RECORDER_PORT_COUNT = 16;
   private static final int NODES_PER_SUBNET = 250;
-
-  /** Returns the address of recorder {@code index} when it is placed on this machine. */
-  public String formatRecorderAddress(int index) {
-    return host + ":" + (firstPort + index);
-  }
 
   /** Returns the cluster's node {@code index}, with its address on this machine. */
   public Node createNode(int index, String nodeName, int portCount) {

@@ -150,7 +150,7 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
         new RunAssignment(
             "probe",
             new Cluster(runId, nodes, options),
-            List.of(description.formatRecorderAddress(0)),
+            List.of(description.host() + ":" + description.firstPort()),
             true);
     call(new AgentRequest.OpenRun(assignment, 1));
     run = assignment;

@@ -126,6 +126,11 @@ class ProcessFaultTest {
       assertThat(hasClockOffset(agent, "n2", 0)).isTrue();
       agent.healFault(1);
       waitUntil("the clock is restored", () -> hasClockOffset(agent, "n1", 0));
+
+      long pid = agent.getProcess("n1").pid();
+      agent.applyFault(2, new Fault.Crash(List.of("n1")));
+      agent.call(new AgentRequest.EndRun(false, false));
+      assertThat(Path.of("/dev/shm/faketime_shm_" + pid)).doesNotExist();
     }
   }
 
