@@ -57,8 +57,8 @@ class BinaryFormatFuzzTest {
     return addMutations(Stream.of(Arrays.copyOf(seal, seal.length - Checksums.BYTES)));
   }
 
-  @FuzzTest(maxDuration = "3m")
   @MethodSource("getBatchSeeds")
+  @FuzzTest(maxDuration = "3m")
   void aBatchIsRefusedOrSurvivesCompaction(byte[] input) {
     Batch batch = new Batch(0, 0, appendChecksum(input));
     try {
@@ -72,8 +72,8 @@ class BinaryFormatFuzzTest {
     assertThat(Segments.decode(Segments.encode(decoded))).isEqualTo(decoded);
   }
 
-  @FuzzTest(maxDuration = "3m")
   @MethodSource("getLogSeeds")
+  @FuzzTest(maxDuration = "3m")
   void theValidPrefixOfALogEncodesToTheSameBytes(byte[] input) {
     LogFormat.Scan scan = LogFormat.scanLog(input);
 
@@ -81,8 +81,8 @@ class BinaryFormatFuzzTest {
         .isEqualTo(Arrays.copyOf(input, scan.validLength()));
   }
 
-  @FuzzTest(maxDuration = "3m")
   @MethodSource("getSegmentSeeds")
+  @FuzzTest(maxDuration = "3m")
   void aSegmentIsRefusedOrHoldsTheBatchesThatItsSummaryLists(byte[] input) {
     byte[] contents = input.clone();
     List<Batch> batches;
@@ -96,8 +96,8 @@ class BinaryFormatFuzzTest {
         .isEqualTo(batches.size());
   }
 
-  @FuzzTest(maxDuration = "3m")
   @MethodSource("getSealSeeds")
+  @FuzzTest(maxDuration = "3m")
   void aSealIsRefusedOrRoundTrips(byte[] input) {
     Seal seal;
     try {
