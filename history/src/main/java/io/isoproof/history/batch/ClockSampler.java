@@ -14,6 +14,9 @@ public final class ClockSampler {
   /** Each end of a transaction's real-time interval widens by at most about this much. */
   public static final long SAMPLE_INTERVAL_MICROS = 10_000;
 
+  /** Stamps are rounded outward to 128 microseconds, which halves a sample's size in a segment. */
+  private static final long ROUNDING_MASK = 127;
+
   /** A clock has stopped once another has given this many samples since its last one. */
   private static final int HANDOVER_SAMPLE_COUNT = 8;
 
@@ -34,10 +37,18 @@ public final class ClockSampler {
   }
 
   /**
-   * Adds {@code sample} to the encoder unless its clock was sampled recently or has not advanced.
+   * Adds {@code measured} to the encoder unless its clock was sampled recently or has not advanced.
    * Call this for every reply, in order of arrival.
    */
-  public void offerSample(ClockSample sample) {
+  public void offerSample(ClockSample measured) {
+    ClockSample sample =
+        new ClockSample(
+            measured.stream(),
+            measured.recorder(),
+            measured.incarnation(),
+            measured.sendStamp() & ~ROUNDING_MASK,
+            measured.reading() & ~ROUNDING_MASK,
+            measured.receiveStamp() | ROUNDING_MASK);
     ClockState clock = getClockState(sample);
     ClockSample previous = clock.samples.peekLast();
     if (previous != null

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.HistoryFormatException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * A cursor over untrusted bytes. Every method throws {@link HistoryFormatException} on malformed
  * input. One thread owns an instance.
  */
 public final class ByteReader {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private final byte[] bytes;
   private final int limit;
   private int position;
@@ -97,8 +100,17 @@ public final class ByteReader {
 
   public String readString() {
     int length = readCount("string length");
+    int start = position;
     position += length;
-    return new String(bytes, position - length, length, UTF_8);
+    String value = new String(bytes, start, length, UTF_8);
+    // The constructor replaces malformed input, which would make compaction lossy.
+    if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      byte[] encoded = value.getBytes(UTF_8);
+      if (!Arrays.equals(encoded, 0, encoded.length, bytes, start, position)) {
+        throw new HistoryFormatException("malformed UTF-8 in the string at offset " + start);
+      }
+    }
+    return value;
   }
 
   /** Reads a format version, which must equal {@code expectedVersion}. */

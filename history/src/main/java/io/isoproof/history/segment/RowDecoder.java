@@ -149,7 +149,7 @@ public final class RowDecoder {
 
   private void readOperations(ColumnReader columns, TransactionBlock target, int payloadBytes) {
     int operationCount = target.getOperationCount();
-    long[] arguments = columns.readColumn(operationCount, target.getArguments());
+    columns.readColumn(operationCount, target.getArguments());
     int valueCount = columns.readCount("append count");
     values = columns.readColumn(valueCount, LongArrays.grow(values, operationCount, 0));
     int lengthCount = columns.readCount("read count");
@@ -160,33 +160,44 @@ public final class RowDecoder {
     offsetsByKey = IntArrays.grow(offsetsByKey, target.getKeyCount(), 0);
     Arrays.fill(offsetsByKey, 0, target.getKeyCount(), 0);
 
+    resolveArguments(target, valueCount, lengthCount, offsetCount, payloadBytes);
+  }
+
+  /**
+   * Replaces the stored kinds in the arguments column by the arguments. Kinds are unpredictable, so
+   * the loop selects with masks instead of branches.
+   */
+  private void resolveArguments(
+      TransactionBlock target, int valueCount, int lengthCount, int offsetCount, int payloadBytes) {
+    int operationCount = target.getOperationCount();
+    long[] arguments = target.getArguments();
     byte[] kinds = target.getKinds();
     int[] keyIndexes = target.getKeyIndexes();
-    int elementCount = target.getElementCount();
     int valueIndex = 0;
     int lengthIndex = 0;
     int offsetIndex = 0;
+    long maxReadEnd = 0;
     long totalLength = 0;
     for (int operation = 0; operation < operationCount; operation++) {
-      long kind = checkBound("kind", arguments[operation], RowFormat.READ_AT_NEW_OFFSET);
-      if (kind == TransactionBlock.APPEND) {
-        kinds[operation] = TransactionBlock.APPEND;
-        arguments[operation] = values[valueIndex++];
-      } else if (kind == TransactionBlock.READ_WITHOUT_RESULT) {
-        kinds[operation] = TransactionBlock.READ_WITHOUT_RESULT;
-        arguments[operation] = 0;
-      } else {
-        if (kind == RowFormat.READ_AT_NEW_OFFSET) {
-          offsetsByKey[keyIndexes[operation]] =
-              (int) checkBound("read offset", column[offsetIndex++], elementCount);
-        }
-        int offset = offsetsByKey[keyIndexes[operation]];
-        int length = (int) checkBound("read length", lengths[lengthIndex++], elementCount - offset);
-        totalLength += length;
-        kinds[operation] = TransactionBlock.READ;
-        arguments[operation] = TransactionBlock.packRead(offset, length);
-      }
+      int kind = (int) arguments[operation] & RowFormat.KIND_MASK;
+      int appendMask = (kind - 1) >> 31;
+      int readMask = -(kind & TransactionBlock.READ);
+      int newOffsetMask = readMask & -(kind >> 1);
+      int keyIndex = keyIndexes[operation];
+      int offset =
+          ((int) column[offsetIndex] & newOffsetMask) | (offsetsByKey[keyIndex] & ~newOffsetMask);
+      int length = (int) lengths[lengthIndex] & readMask & Integer.MAX_VALUE;
+      offsetsByKey[keyIndex] = offset;
+      kinds[operation] = (byte) (kind + 2 * newOffsetMask);
+      arguments[operation] =
+          (values[valueIndex] & appendMask) | TransactionBlock.packRead(offset & readMask, length);
+      maxReadEnd = Math.max(maxReadEnd, Integer.toUnsignedLong(offset) + length);
+      totalLength += length;
+      valueIndex -= appendMask;
+      lengthIndex -= readMask;
+      offsetIndex -= newOffsetMask;
     }
+    checkBound("end of a read", maxReadEnd, target.getElementCount());
     checkBound("append count", valueIndex, valueCount);
     checkBound("read count", lengthIndex, lengthCount);
     checkBound("list count", offsetIndex, offsetCount);

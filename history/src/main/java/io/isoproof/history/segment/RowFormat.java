@@ -11,5 +11,7 @@ final class RowFormat {
   /** The stored kind of a read whose pool offset differs from that of its key's previous read. */
   static final int READ_AT_NEW_OFFSET = 3;
 
+  static final int KIND_MASK = 3;
+
   private RowFormat() {}
 }

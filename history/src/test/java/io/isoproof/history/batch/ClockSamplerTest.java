@@ -23,6 +23,14 @@ class ClockSamplerTest {
   }
 
   @Test
+  void roundsStampsOutward() {
+    sampler.offerSample(new ClockSample(0, 0, 1, 130, 1_000, 140));
+    decodeEvents();
+
+    assertThat(samples).containsExactly(new ClockSample(0, 0, 1, 128, 896, 255));
+  }
+
+  @Test
   void recordsOneHandoverEachTimeAClockStops() {
     offerRoundTrips(0, 100, 0, 1);
     offerRoundTrips(100, 1_000, 1);
@@ -54,7 +62,7 @@ class ClockSamplerTest {
   }
 
   private static ClockSample createSample(int recorder, long millis) {
-    return new ClockSample(0, recorder, 1, millis * 1000, millis * 1000 + 300, millis * 1000 + 600);
+    return new ClockSample(0, recorder, 1, millis * 1024, millis * 1024 + 256, millis * 1024 + 511);
   }
 
   private void decodeEvents() {

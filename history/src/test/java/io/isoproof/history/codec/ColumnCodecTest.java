@@ -58,6 +58,18 @@ class ColumnCodecTest {
         .hasMessage("key count is 2147483647, but the limit is 100");
   }
 
+  @Test
+  void refusesMalformedUtf8ButKeepsARealReplacementCharacter() {
+    ByteWriter writer = new ByteWriter();
+    String replacementCharacter = Character.toString(0xFFFD);
+    writer.writeString(replacementCharacter);
+    writer.writeBytes(new byte[] {1, (byte) 0xFF});
+    ByteReader reader = ByteReader.ofChecksummed(writer.toChecksummedArray());
+
+    assertThat(reader.readString()).isEqualTo(replacementCharacter);
+    assertThatThrownBy(reader::readString).hasMessageContaining("malformed UTF-8");
+  }
+
   private static ColumnReader createReader(ColumnWriter writer, int maxCount) {
     return new ColumnReader(ByteReader.ofChecksummed(writer.toChecksummedArray()), maxCount);
   }

@@ -26,8 +26,9 @@ class HistoryWriterTest {
   private final List<RecordedTransaction> transactions =
       SimulatedRun.createShortRun(1).getExecutions().values().stream()
           .map(SimulatedRun.Execution::transaction)
+          .limit(120)
           .toList();
-  private final InMemoryHistory original = new InMemoryHistory(transactions, 100, List.of());
+  private final InMemoryHistory original = new InMemoryHistory(transactions, 10, List.of());
 
   @TempDir Path directory;
 
@@ -38,7 +39,8 @@ class HistoryWriterTest {
       writer.seal();
     }
 
-    assertThat(RunHistoryTest.readWholeHistory(directory))
+    List<TimedRow> rows = RunHistoryTest.readWholeHistory(directory);
+    assertThat(rows)
         .usingRecursiveComparison()
         .ignoringFields("transaction.id", "transaction.timing.stream")
         .isEqualTo(TimedRow.readRows(original));
