@@ -5,17 +5,18 @@ import io.isoproof.checker.inference.Finding;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.checker.search.CycleSearch;
+import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Chooses a bounded number of examples of each type and proves them. The pipeline's thread owns it.
@@ -92,14 +93,28 @@ final class ProofCollector {
   }
 
   private List<Proof> proveAll(List<Finding> findings, List<CycleCandidate> cycles) {
-    // Minimization can reach a write cycle through a key with incompatible reads. Such a key has no
-    // order, so that cycle counts only if the search found one too.
-    boolean hasWriteCycle =
-        cycles.stream().anyMatch(cycle -> cycle.type().getCycleClass() == CycleClass.G0);
-    Stream<Proof> cycleProofs =
-        factory.proveCycles(cycles).stream()
-            .filter(proof -> proof.type().getCycleClass() != CycleClass.G0 || hasWriteCycle);
-    return Stream.concat(factory.proveFindings(findings).stream(), cycleProofs).distinct().toList();
+
+    Set<Proof> proofs = new LinkedHashSet<>(factory.proveFindings(findings));
+    List<Proof> cycleProofs = factory.proveCycles(cycles);
+    cycleProofs.stream().filter(proof -> agreesWithSearch(proof, cycles)).forEach(proofs::add);
+    for (int index = 0; index < cycles.size(); index++) {
+      AnomalyType type = cycles.get(index).type();
+      if (type.getCycleClass() == CycleClass.G0
+          && proofs.stream().noneMatch(proof -> CycleTypes.includes(type, proof.type()))) {
+        proofs.add(cycleProofs.get(index));
+      }
+    }
+    return List.copyOf(proofs);
+  }
+
+  /**
+   * Minimization can reach a write cycle through a key with incompatible reads, which has no order.
+   * Such a proof would change the verdict for read-uncommitted, so it is used only if a write cycle
+   * that the search found has no other.
+   */
+  private static boolean agreesWithSearch(Proof proof, List<CycleCandidate> cycles) {
+    return proof.type().getCycleClass() != CycleClass.G0
+        || cycles.stream().anyMatch(cycle -> CycleTypes.includes(proof.type(), cycle.type()));
   }
 
   /** Returns the first finding in each of several equal ranges of ranks. */

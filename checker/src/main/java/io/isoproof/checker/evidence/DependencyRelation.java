@@ -76,14 +76,16 @@ final class DependencyRelation {
     }
   }
 
-  DependencyRelation(
-      TransactionCache history,
-      Timeline timeline,
-      LongFunction<KeyView> keyLoader,
-      List<LoadedTransaction> transactions) {
+  DependencyRelation(TransactionCache history, Timeline timeline, LongFunction<KeyView> keyLoader) {
     this.history = history;
     this.timeline = timeline;
     this.keyLoader = keyLoader;
+  }
+
+  /** Sets the transactions. A later call passes a subset, and keeps every dependency within it. */
+  void restrictTo(List<LoadedTransaction> transactions) {
+    orders.values().removeIf(Optional::isEmpty);
+    transactionsByKey.clear();
     for (LoadedTransaction transaction : transactions) {
       transaction
           .getKeys()

@@ -6,6 +6,7 @@ import io.isoproof.proof.Claim;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Locates the operations behind one {@link Finding}. One thread owns an instance. */
 final class DirectClaims {
@@ -59,38 +60,47 @@ final class DirectClaims {
   }
 
   private ObservedRead findReadWithElement() {
-    return reader.findRead(key, read -> read.values().contains(value));
+    return findReadWhere(_ -> true);
   }
 
-  /** Returns the element at {@code distance} from the finding's element in {@code values}. */
-  private String formatNeighbor(LongList values, int distance) {
-    return history.formatElement(values.getLong(values.indexOf(value) + distance));
+  /** Returns the reader's first read that contains the element and satisfies {@code filter}. */
+  private ObservedRead findReadWhere(Predicate<LongList> filter) {
+    return reader.findRead(
+        key, read -> read.values().contains(value) && filter.test(read.values()));
   }
 
   private Claim createIntermediateRead() {
+    LongList appends = loadOther().getAppends(key);
+    long later = appends.getLong(appends.indexOf(value) + 1);
+    ObservedRead read = findReadWhere(values -> !values.contains(later));
     return new Claim.IntermediateRead(
-        findReadWithElement().reference(),
-        finding.other(),
-        formatElement(),
-        formatNeighbor(loadOther().getAppends(key), 1));
+        read.reference(), finding.other(), formatElement(), history.formatElement(later));
   }
 
   private Claim createReorderedAppends() {
+    long earlier = getPrecedingValue(loadOther().getAppends(key));
+    ObservedRead read =
+        findReadWhere(values -> !values.subList(0, values.indexOf(value)).contains(earlier));
     return new Claim.ReorderedAppends(
-        findReadWithElement().reference(),
-        finding.other(),
-        formatNeighbor(loadOther().getAppends(key), -1),
-        formatElement());
+        read.reference(), finding.other(), history.formatElement(earlier), formatElement());
   }
 
   private Claim createDirtyUpdate() {
-    ObservedRead read = findReadWithElement();
+    LongList failedAppends = history.loadTransaction(finding.failedWriter()).getAppends(key);
+    ObservedRead read =
+        findReadWhere(
+            values ->
+                values.indexOf(value) > 0 && failedAppends.contains(getPrecedingValue(values)));
     return new Claim.DirtyUpdate(
         read.reference(),
         finding.failedWriter(),
-        formatNeighbor(read.values(), -1),
+        history.formatElement(getPrecedingValue(read.values())),
         finding.other(),
         formatElement());
+  }
+
+  private long getPrecedingValue(LongList values) {
+    return values.getLong(values.indexOf(value) - 1);
   }
 
   private Claim createInternal() {

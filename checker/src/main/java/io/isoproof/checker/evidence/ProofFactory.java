@@ -54,8 +54,12 @@ public final class ProofFactory {
         (worker, candidate) ->
             proveClaim(
                 worker,
-                new CycleMinimizer(history, timeline, key -> inference.loadKey(worker, key))
-                    .minimizeCycle(candidate)));
+                new CycleMinimizer(
+                        new DependencyRelation(
+                            history, timeline, key -> inference.loadKey(worker, key)))
+                    .minimizeWalk(
+                        candidate.ranks().longStream().mapToObj(history::loadTransaction).toList(),
+                        candidate.type())));
   }
 
   /**

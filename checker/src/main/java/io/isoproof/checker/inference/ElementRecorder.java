@@ -73,20 +73,23 @@ final class ElementRecorder {
     readCount++;
     int offset = TransactionBlock.getReadOffset(range);
     int length = TransactionBlock.getReadLength(range);
-    if (OperationHeader.isSweep(header)) {
-      state.markSweep(rank);
-    }
+    boolean isSweep = OperationHeader.isSweep(header);
     int knownLength = offset == matchedOffset ? matchedLength : 0;
     if (length > knownLength) {
       if (!mergeRead(state, rank, pool, offset, knownLength, length)) {
         discardOrder(state);
         recordDivergentRead(state, rank, pool, offset, length);
+        if (isSweep) {
+          markSweptElements(state, rank, pool, offset, length);
+        }
         return false;
       }
       matchedOffset = offset;
       matchedLength = length;
     }
-    state.markPrefixRead(length);
+    if (isSweep) {
+      state.markSweepRead(rank, length);
+    }
     state.waitingReads.add(KeyState.packRead(rank, length));
     return true;
   }
@@ -119,7 +122,7 @@ final class ElementRecorder {
   }
 
   private void recordDivergentRead(KeyState state, long rank, long[] pool, int offset, int length) {
-    if (offset != divergentOffset || state.sweepReader != KeyState.NONE) {
+    if (offset != divergentOffset) {
       divergentOffset = offset;
       divergentLength = 0;
       divergentElements.clear();
@@ -132,9 +135,14 @@ final class ElementRecorder {
         findings.addFinding(AnomalyType.DUPLICATE_ELEMENTS, state, rank, 0, value);
       }
       divergentElements.set(element);
-      if (state.sweepReader != KeyState.NONE) {
-        state.sweptElements.set(element);
-      }
+    }
+  }
+
+  private static void markSweptElements(
+      KeyState state, long rank, long[] pool, int offset, int length) {
+    state.markSweepRead(rank, 0);
+    for (int index = offset; index < offset + length; index++) {
+      state.sweptElements.set(state.elements.findElement(pool[index]));
     }
   }
 

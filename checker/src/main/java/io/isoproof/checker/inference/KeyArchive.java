@@ -132,9 +132,8 @@ final class KeyArchive {
       if (slotValue != 0) {
         long rank = (slotValue >>> 1) - 1;
         if ((slotValue & 1) != 0) {
-          state.markSweep(rank);
+          state.markSweepRead(rank, state.length);
         }
-        state.markPrefixRead(state.length);
         state.tailReaders.add(rank);
         state.endRank = rank + 1;
       }

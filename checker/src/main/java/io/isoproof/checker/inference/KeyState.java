@@ -70,7 +70,7 @@ final class KeyState {
   /** The rank of the first transaction of the final sweep that read the key. */
   long sweepReader;
 
-  /** The longest prefix of the version order that a read from {@link #sweepReader} on returned. */
+  /** The longest prefix of the version order that a read of the final sweep returned. */
   int sweptLength;
 
   /** The other elements that those reads returned. */
@@ -121,18 +121,12 @@ final class KeyState {
     orderElements[length++] = element;
   }
 
-  /** Notes that the transaction at {@code rank} belongs to the final sweep and read the key. */
-  void markSweep(long rank) {
+  /** Notes a read of the final sweep that returned {@code prefixLength} elements of the order. */
+  void markSweepRead(long rank, int prefixLength) {
     if (sweepReader == NONE) {
       sweepReader = rank;
     }
-  }
-
-  /** Notes a read of a prefix of the version order, for the durability check. */
-  void markPrefixRead(int readLength) {
-    if (sweepReader != NONE) {
-      sweptLength = Math.max(sweptLength, readLength);
-    }
+    sweptLength = Math.max(sweptLength, prefixLength);
   }
 
   /** Returns whether the key has one version order, in which every writer is known. */

@@ -1,0 +1,144 @@
+package io.isoproof.checker;
+
+import static io.isoproof.checker.Histories.parseHistory;
+import static io.isoproof.checker.Histories.parseTransactions;
+import static io.isoproof.proof.ConsistencyModel.READ_COMMITTED;
+import static io.isoproof.proof.ConsistencyModel.REPEATABLE_READ;
+import static io.isoproof.proof.ConsistencyModel.SERIALIZABLE;
+import static io.isoproof.proof.ConsistencyModel.SNAPSHOT_ISOLATION;
+import static io.isoproof.proof.ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.proof.AnomalyType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckerTest {
+  private static final CheckOptions OPTIONS = CheckOptions.forModels(SNAPSHOT_ISOLATION);
+
+  @Test
+  void writeSkewIsValidUnderSnapshotIsolationAndRulesOutOtherModels() {
+    CheckResult result =
+        Checker.check(parseHistory("rx ay1", "ry ax1"), OPTIONS.withAllModels(true));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.VALID);
+    assertThat(result.proofs()).isEmpty();
+    assertThat(result.permittedProofs()).containsOnlyKeys(AnomalyType.G2_ITEM);
+    assertThat(result.violatedModels().not()).containsExactly(REPEATABLE_READ);
+    assertThat(result.modelVerdicts())
+        .containsEntry(STRONG_SNAPSHOT_ISOLATION, Verdict.VALID)
+        .containsEntry(SERIALIZABLE, Verdict.INVALID);
+  }
+
+  @Test
+  void lostWriteInvalidatesRunButNotModelWithoutRealTime() {
+    CheckResult result = Checker.check(parseHistory("@0-1 ax1", "@2-3 sweep rx"), OPTIONS);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
+    assertThat(result.modelVerdicts())
+        .containsExactly(Map.entry(SNAPSHOT_ISOLATION, Verdict.VALID));
+    assertThat(result.violatedModels().not()).containsExactly(STRONG_SNAPSHOT_ISOLATION);
+  }
+
+  @Test
+  void extraAnomalyTypeInvalidatesHistoryThatModelPermits() {
+    CheckOptions options =
+        CheckOptions.forModels(READ_COMMITTED)
+            .withExtraAnomalyTypes(Set.of(AnomalyType.G_SINGLE_ITEM));
+    HistorySource readSkew = parseHistory("ax1 ay1", "rx1 az1", "rz1 aw1", "rw1 ry");
+
+    assertThat(Histories.checkWithTuning(readSkew, options, Histories.MINIMAL_TUNING).verdict())
+        .isEqualTo(Verdict.INVALID);
+    assertThat(Checker.check(parseHistory("ax1", "ay1", "rx1 ry", "rx ry1"), options).verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void gapGivesUnknownAndOnlyAnomaliesThatItCannotRefute() {
+    List<Gap> gaps = List.of(new Gap("stream 1", 3, 4, "Batches 3 to 4 of stream 1 are missing."));
+    List<RecordedTransaction> transactions =
+        parseTransactions("@0-1 ax1", "@2-3 sweep rx", "ry9", "fail az1", "rz1");
+
+    CheckResult result = Checker.check(new InMemoryHistory(transactions, 2, gaps), OPTIONS);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(result.gaps()).isEqualTo(gaps);
+    assertThat(result.proofs()).containsOnlyKeys(AnomalyType.G1A);
+  }
+
+  @Test
+  void historyWithoutCommitIsUnknown() {
+    assertThat(Checker.check(parseHistory(), Histories.ALL_MODELS).verdict())
+        .isEqualTo(Verdict.UNKNOWN);
+    assertThat(Checker.check(parseHistory("fail ax1", "info ax2"), OPTIONS).verdict())
+        .isEqualTo(Verdict.UNKNOWN);
+  }
+
+  @Test
+  void elementAppendedTwiceIsInputError() {
+    assertThatThrownBy(() -> Checker.check(parseHistory("fail ax7", "ax7"), OPTIONS))
+        .isInstanceOf(HistoryFormatException.class)
+        .hasMessageContaining("element 7")
+        .hasMessageContaining("t0 and t1");
+  }
+
+  @Test
+  void unusableScratchDirectoryIsNamed(@TempDir Path directory) throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+    CheckOptions options = OPTIONS.withMemoryLimitBytes(1).withScratchDirectory(file);
+
+    assertThatThrownBy(() -> Checker.check(parseHistory("ax1", "rx1"), options))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("cannot write a scratch file in " + file);
+  }
+
+  @Test
+  void statisticsCountCommittedOperations() {
+    HistorySource history =
+        parseHistory("ax1", "info ax2 ay1", "info az1", "fail ax3 rx", "rx1", "az2", "sweep rx12");
+
+    CheckStatistics statistics = Checker.check(history, OPTIONS).statistics();
+
+    assertThat(statistics).isEqualTo(new CheckStatistics(7, 4, 1, 2, 1, 1, 3, 2, 4, 2, 4, 1));
+    assertThat(statistics.getContention()).isEqualTo(0.5);
+  }
+
+  @Test
+  void liveCheckReportsAnomalyOnceAndBeforeHistoryEnds() {
+    GrowingHistory history =
+        new GrowingHistory(
+            new InMemoryHistory(parseTransactions("ax1 ry1", "ay1 rx1", "rz", "rz"), 1, List.of()));
+    List<Integer> blockCounts = new ArrayList<>();
+
+    Histories.checkWithTuning(
+        history,
+        OPTIONS.withAnomalyListener(_ -> blockCounts.add(history.getBlockCount())),
+        Histories.MINIMAL_TUNING);
+
+    assertThat(blockCounts).containsExactly(2);
+  }
+
+  @Test
+  void liveCheckEndsWhenInterrupted() {
+    GrowingHistory history =
+        new GrowingHistory(new InMemoryHistory(parseTransactions("rx", "rx"), 1, List.of()));
+    Thread.currentThread().interrupt();
+
+    assertThatThrownBy(() -> Checker.follow(history, OPTIONS))
+        .isInstanceOf(InterruptedException.class);
+  }
+}

@@ -1,0 +1,159 @@
+package io.isoproof.checker;
+
+import static io.isoproof.checker.Histories.findAnomalies;
+import static io.isoproof.proof.AnomalyType.G0;
+import static io.isoproof.proof.AnomalyType.G1C_PROCESS;
+import static io.isoproof.proof.AnomalyType.G_NONADJACENT_ITEM;
+import static io.isoproof.proof.AnomalyType.G_SINGLE_ITEM;
+import static io.isoproof.proof.AnomalyType.G_SINGLE_ITEM_PROCESS;
+import static io.isoproof.proof.AnomalyType.G_SINGLE_ITEM_REALTIME;
+import static io.isoproof.proof.AnomalyType.INCOMPATIBLE_ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.Claim;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.Edge;
+import io.isoproof.proof.Proof;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CycleAnomalyTest {
+  @ParameterizedTest
+  @CsvSource({
+    "G0, ax1 ay2; ax2 ay1; rx12; ry12",
+    "G1C, ax1 ry1; ay1 rx1",
+    "G_SINGLE_ITEM, ax1 ay1; rx1 ry",
+    "G_NONADJACENT_ITEM, ax1; ay1; rx1 ry; rx ry1",
+    "G2_ITEM, rx ay1; ry ax1",
+    "G0_PROCESS, p1 ax2; p1 ax1; rx12",
+    "G1C_PROCESS, p1 rx1; p1 ax1",
+    "G_SINGLE_ITEM_PROCESS, p1 ax1; p1 rx",
+    "G_NONADJACENT_ITEM_PROCESS, p1 ax1; p2 ay1; p1 ry; p2 rx",
+    "G2_ITEM_PROCESS, p1 ax1; p1 ry; rx ay1",
+    "G0_REALTIME, @0-1 ax2; @2-3 ax1; rx12",
+    "G1C_REALTIME, @0-1 rx1; @2-3 ax1",
+    "G_SINGLE_ITEM_REALTIME, @0-1 ax1; @2-3 rx",
+    "G_NONADJACENT_ITEM_REALTIME, @0-1 ax1; @2-3 ry; ay1; ry1 rx",
+    "G2_ITEM_REALTIME, @0-1 ax1; @2-3 ry; rx ay1"
+  })
+  void namesEachTypeOfCycle(AnomalyType expected, String history) {
+    assertThat(findAnomalies(history.split("; ", -1))).containsExactly(expected);
+  }
+
+  @Test
+  void realtimeEdgeMayLeadToLowerRank() {
+    assertThat(findAnomalies("@2-3 rx", "ry", "ry", "@0-1 ax1"))
+        .containsExactly(G_SINGLE_ITEM_REALTIME);
+  }
+
+  @Test
+  void touchingIntervalsAreConcurrent() {
+    assertThat(findAnomalies("@0-2 ax1", "@2-3 rx")).isEmpty();
+  }
+
+  @Test
+  void indeterminateTransactionHasNoOutgoingOrderEdge() {
+    assertThat(findAnomalies("p1 @0-1 info ax1", "p1 @2-3 rx", "@4-5 rx1")).isEmpty();
+  }
+
+  @Test
+  void indeterminateTransactionHasIncomingOrderEdges() {
+    assertThat(findAnomalies("p1 rx1", "p1 info ax1")).containsExactly(G1C_PROCESS);
+  }
+
+  @Test
+  void processOrderSkipsFailedAndIndeterminateTransactions() {
+    assertThat(findAnomalies("p1 ax1", "p1 fail ay1", "p1 info az1", "p1 rx"))
+        .containsExactly(G_SINGLE_ITEM_PROCESS);
+  }
+
+  @Test
+  void findsCycleWhoseLowestTransactionIsIndeterminate() {
+    assertThat(findAnomalies("info ax1 ay1", "rz", "rz", "rx1 ry")).containsExactly(G_SINGLE_ITEM);
+  }
+
+  @Test
+  void findsCycleOfIndeterminateTransactionsOnly() {
+    assertThat(findAnomalies("rx12", "ry12", "info ax1 ay2", "info ax2 ay1")).containsExactly(G0);
+  }
+
+  @Test
+  void readerWithUnreadAppendDoesNotPrecedeItself() {
+    assertThat(findAnomalies("rx ax1", "ax2", "rx", "rx")).isEmpty();
+  }
+
+  @Test
+  void readerWithUnreadAppendCommitsBeforeOtherUnreadAppenders() {
+    assertThat(findAnomalies("ay1 rx ax1", "ax2 ry")).containsExactly(G_SINGLE_ITEM);
+  }
+
+  @Test
+  void lateIncompatibleReadRetractsEdgesOfItsKey() {
+    assertThat(findAnomalies("ax1 ay2", "ax2 ay1", "rx12 ry12", "rx ry1", "rx21"))
+        .containsExactly(INCOMPATIBLE_ORDER);
+  }
+
+  @Test
+  void retractionKeepsSameEdgeFromAnotherKey() {
+    assertThat(findAnomalies("ax1 az1 ay2", "ax2 az2 ay1", "rx12 ry12 rz12", "rx21"))
+        .containsExactly(INCOMPATIBLE_ORDER, G0);
+  }
+
+  @Test
+  void transitiveOrdersAreOneStep() {
+    HistorySource history =
+        Histories.parseHistory("ax1 ay1", "ax2", "ax3", "p1 rx123", "p1 rz", "p1 rz", "p1 ry");
+
+    List<Proof> proofs =
+        Checker.check(history, Histories.ALL_MODELS).proofs().get(G_SINGLE_ITEM_PROCESS);
+
+    assertThat(((Claim.Cycle) proofs.getFirst().claim()).edges())
+        .extracting(Edge::from)
+        .containsExactly(0L, 3L, 6L);
+  }
+
+  @Test
+  void reportsRareSevereCyclesAmongManyOthersWithBoundedExamples() {
+    List<String> lines = new ArrayList<>();
+    for (int key = 1000; key < 41_000; key += 2) {
+      String pattern =
+          switch (key) {
+            case 7000 -> "aX1 aY2;aX2 aY1;rX12;rY12";
+            case 30_000 -> "aX1 aY1;rX1 rY";
+            default -> "aX1;aY1;rX1 rY;rX rY1";
+          };
+      Collections.addAll(
+          lines, pattern.replace('X', (char) key).replace('Y', (char) (key + 1)).split(";", -1));
+    }
+
+    CheckResult result =
+        Checker.check(
+            Histories.parseHistory(lines.toArray(String[]::new)),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
+
+    assertThat(result.proofs()).containsOnlyKeys(G0, G_SINGLE_ITEM, G_NONADJACENT_ITEM);
+    assertThat(result.proofs().get(G_NONADJACENT_ITEM))
+        .hasSizeBetween(2, 8)
+        .anyMatch(proof -> proof.transactions().getFirst().rank() > lines.size() / 2);
+  }
+
+  @Test
+  void findsCycleBeyondSearchBudgetOfItsPage() {
+    String[] lines = new String[200_000];
+    Arrays.fill(lines, "p1 rz");
+    lines[0] = "p1 ax1";
+    lines[lines.length - 1] = "p1 rx";
+
+    CheckResult result = Checker.check(Histories.parseHistory(lines), Histories.ALL_MODELS);
+
+    assertThat(result.proofs()).containsOnlyKeys(G_SINGLE_ITEM_PROCESS);
+    assertThat(result.proofs().get(G_SINGLE_ITEM_PROCESS).getFirst().transactions()).hasSize(2);
+  }
+}

@@ -1,0 +1,81 @@
+package io.isoproof.checker.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StorageTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void packedColumnReturnsValuesOfEveryWidth(long residentLimitBytes) {
+    SplittableRandom random = new SplittableRandom(1);
+    try (MemoryPool pool = new MemoryPool(residentLimitBytes, directory)) {
+      PackedColumnWriter writer = new PackedColumnWriter(new BumpAllocator(pool));
+      for (int width = 0; width <= Long.SIZE; width++) {
+        long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width);
+        long base = random.nextLong();
+        long[] values = random.longs(150).map(value -> base + (value & mask)).toArray();
+
+        PackedColumn column = writer.writeColumn(values, values.length);
+
+        assertThat(IntStream.range(0, column.size()).mapToLong(column::get).toArray())
+            .isEqualTo(values);
+      }
+    }
+  }
+
+  @Test
+  void varintsKeepExtremeValues() {
+    long[] values = {0, -1, 64, Long.MIN_VALUE, Long.MAX_VALUE};
+    try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
+      VarintWriter writer = new VarintWriter();
+      Arrays.stream(values).forEach(writer::writeSigned);
+      VarintReader reader = new VarintReader();
+      reader.setAddress(writer.storeRecord(new BumpAllocator(pool)));
+
+      assertThat(LongStream.generate(reader::readSigned).limit(values.length).toArray())
+          .isEqualTo(values);
+    }
+  }
+
+  @Test
+  void mapKeepsEntriesWhileItGrowsIntoScratchFiles() {
+    Map<Long, Long> expected = new HashMap<>();
+    Map<Long, Long> actual = new HashMap<>();
+    try (MemoryPool pool = new MemoryPool(10_000, directory)) {
+      OffHeapLongMap map = new OffHeapLongMap(pool);
+      for (long index = 0; index < 20_000; index++) {
+        map.put((index % 15_000) << 40, index + 1);
+        expected.put((index % 15_000) << 40, index + 1);
+      }
+      map.forEach(actual::put);
+
+      assertThat(actual).isEqualTo(expected);
+      assertThat(map.get(0)).isEqualTo(15_001);
+      assertThat(map.get(1)).isEqualTo(OffHeapLongMap.ABSENT);
+    }
+  }
+
+  @Test
+  void releasedExtentIsReused() {
+    try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
+      Extent extent = pool.allocateExtent(8192, 8192);
+      pool.releaseRange(extent.address(), extent.byteCount());
+
+      assertThat(pool.allocateExtent(8193, 8193)).isNotEqualTo(extent);
+      assertThat(pool.allocateExtent(100, 100)).isEqualTo(extent);
+    }
+  }
+}
