@@ -32,7 +32,7 @@ record AnomalyTemplate(List<Step> steps, List<long[]> finalLists) {
       case GARBAGE_READ ->
           ofSingleKey(new long[] {1}, createOk(createAppend(1)), createOk(createRead(1, 99)));
       case DUPLICATE_ELEMENTS ->
-          ofSingleKey(new long[] {1, 1}, createOk(createAppend(1)), createOk(createRead(1, 1)));
+          ofSingleKey(new long[] {1}, createOk(createAppend(1)), createOk(createRead(1, 1)));
       case LOST_WRITE -> ofSingleKey(new long[0], createOk(createAppend(1)));
       case G1A -> ofSingleKey(new long[0], createFailed(createAppend(1)), createOk(createRead(1)));
       case G1B ->

@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks.generator;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /**
  * One list of the simulated database. The simulation thread owns it; other threads may read a
@@ -46,6 +47,12 @@ final class SimulatedKey {
       visibleLength--;
     }
     return visibleLength;
+  }
+
+  /** Returns the length of a random version, which never splits the appends of a transaction. */
+  int chooseVersionLength(SplittableRandom random) {
+    int minLength = random.nextInt(length + 1);
+    return minLength == 0 ? 0 : getLengthAt(commitIndexes[minLength - 1]);
   }
 
   int incrementAppendCount(int stream) {

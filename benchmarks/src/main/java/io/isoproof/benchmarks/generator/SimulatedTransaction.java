@@ -35,8 +35,8 @@ final class SimulatedTransaction {
 
   void takeCurrentSnapshot(SplittableRandom random) {
     for (int index = 0; index < operationCount; index++) {
-      int length = keys[index].getLength();
-      visibleLengths[index] = isolation == Isolation.BROKEN ? random.nextInt(length + 1) : length;
+      SimulatedKey key = keys[index];
+      visibleLengths[index] = isolation == Isolation.BROKEN ? key.chooseVersionLength(random) : key.getLength();
     }
   }
 
