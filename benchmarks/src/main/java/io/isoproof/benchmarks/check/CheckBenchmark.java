@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     footer = {
       "%nExamples:",
-      "  bin/benchmark check --transactions 360m --check-options '--memory 8g'",
+      "  bin/benchmark check --transactions 360m --check-options='--memory 8g'",
       "  bin/benchmark check --transactions 20m --plant G0,lost-write",
       "  bin/benchmark check --transactions 20m --format edn",
       "  bin/benchmark check --transactions 20m --all-scenarios"

@@ -36,7 +36,8 @@ final class SimulatedTransaction {
   void takeCurrentSnapshot(SplittableRandom random) {
     for (int index = 0; index < operationCount; index++) {
       SimulatedKey key = keys[index];
-      visibleLengths[index] = isolation == Isolation.BROKEN ? key.chooseVersionLength(random) : key.getLength();
+      visibleLengths[index] =
+          isolation == Isolation.BROKEN ? key.chooseVersionLength(random) : key.getLength();
     }
   }
 

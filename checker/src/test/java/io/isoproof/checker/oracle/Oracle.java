@@ -1,0 +1,139 @@
+package io.isoproof.checker.oracle;
+
+import io.isoproof.history.MicroOperation.Append;
+import io.isoproof.history.MicroOperation.Read;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.proof.ConsistencyModel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides a small history by trying every outcome of its indeterminate transactions and every
+ * execution. It knows no dependency graph and no anomaly type.
+ */
+record Oracle(List<RecordedTransaction> history) {
+  boolean satisfiesModel(ConsistencyModel model) {
+    return readsOnlyAppendedElements() && searchOutcomes(model, 0, List.of());
+  }
+
+  /**
+   * Returns whether the sweep lacks an append that was known to be committed before it started.
+   *
+   * @param requireCertainty whether to exclude an append that is in a read which may follow the
+   *     sweep's start
+   */
+  boolean hasLostWrite(boolean requireCertainty) {
+    for (RecordedTransaction sweep : history.stream().filter(RecordedTransaction::sweep).toList()) {
+      List<RecordedTransaction> finalReaders =
+          requireCertainty
+              ? history.stream().filter(reader -> !endsBefore(reader, sweep)).toList()
+              : List.of(sweep);
+      if (history.stream()
+          .filter(writer -> isConfirmedBefore(writer, sweep))
+          .flatMap(Oracle::streamAppends)
+          .anyMatch(
+              append ->
+                  readsKey(sweep, append.key())
+                      && finalReaders.stream().noneMatch(reader -> observes(reader, append)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether two committed transactions have unread appends to a key that neither read. */
+  boolean hasBlindUnreadAppends() {
+    List<Long> keys = new ArrayList<>();
+    for (RecordedTransaction writer : history) {
+      streamAppends(writer)
+          .filter(
+              append ->
+                  isKnownCommitted(writer)
+                      && !isObserved(append)
+                      && !readsKey(writer, append.key()))
+          .map(Append::key)
+          .distinct()
+          .forEach(keys::add);
+    }
+    return Set.copyOf(keys).size() < keys.size();
+  }
+
+  static boolean endsBefore(RecordedTransaction first, RecordedTransaction second) {
+    return first.timing().endStamp() < second.timing().startStamp();
+  }
+
+  static Stream<Append> streamAppends(RecordedTransaction transaction) {
+    return transaction.microOperations().stream()
+        .filter(Append.class::isInstance)
+        .map(Append.class::cast);
+  }
+
+  /** Returns the reads whose results the client can rely on. */
+  static Stream<Read> streamReads(RecordedTransaction transaction) {
+    return transaction.microOperations().stream()
+        .filter(operation -> transaction.outcome() == Outcome.OK && operation instanceof Read)
+        .map(Read.class::cast);
+  }
+
+  private boolean searchOutcomes(
+      ConsistencyModel model, int index, List<RecordedTransaction> committed) {
+    if (index == history.size()) {
+      return new ExecutionSearch(model.toString(), committed).findExecution();
+    }
+    RecordedTransaction transaction = history.get(index);
+    return (!isKnownCommitted(transaction) && searchOutcomes(model, index + 1, committed))
+        || (transaction.outcome() != Outcome.FAIL
+            && searchOutcomes(
+                model,
+                index + 1,
+                Stream.concat(committed.stream(), Stream.of(transaction)).toList()));
+  }
+
+  private boolean readsOnlyAppendedElements() {
+    List<Append> appends = history.stream().flatMap(Oracle::streamAppends).toList();
+    return history.stream()
+        .flatMap(Oracle::streamReads)
+        .allMatch(
+            read ->
+                read.values().stream()
+                        .filter(value -> appends.contains(new Append(read.key(), value)))
+                        .distinct()
+                        .count()
+                    == read.values().size());
+  }
+
+  private boolean isKnownCommitted(RecordedTransaction transaction) {
+    return transaction.outcome() == Outcome.OK
+        || (transaction.outcome() == Outcome.INDETERMINATE
+            && streamAppends(transaction).anyMatch(this::isObserved));
+  }
+
+  private boolean isConfirmedBefore(RecordedTransaction writer, RecordedTransaction sweep) {
+    return history.stream()
+        .filter(witness -> endsBefore(witness, sweep))
+        .anyMatch(
+            witness ->
+                switch (writer.outcome()) {
+                  case OK -> witness.equals(writer);
+                  case INDETERMINATE ->
+                      streamAppends(writer).anyMatch(each -> observes(witness, each));
+                  case FAIL -> false;
+                });
+  }
+
+  private boolean isObserved(Append append) {
+    return history.stream().anyMatch(reader -> observes(reader, append));
+  }
+
+  private static boolean observes(RecordedTransaction reader, Append append) {
+    return streamReads(reader)
+        .anyMatch(read -> read.key() == append.key() && read.values().contains(append.value()));
+  }
+
+  private static boolean readsKey(RecordedTransaction reader, long key) {
+    return streamReads(reader).anyMatch(read -> read.key() == key);
+  }
+}

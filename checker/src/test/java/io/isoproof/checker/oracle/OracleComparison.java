@@ -1,0 +1,157 @@
+package io.isoproof.checker.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Verdict;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.verify.HistoryVerifier;
+import io.isoproof.proof.verify.ProofVerifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Asserts the properties of a checker on one history, and counts what it saw. Thread-safe. */
+final class OracleComparison {
+  private static final int VARIANT_ODDS = 8;
+  private static final List<ConsistencyModel> MODELS = List.of(ConsistencyModel.values());
+
+  private final BiFunction<HistorySource, CheckOptions, CheckResult> checker;
+  private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+
+  OracleComparison(BiFunction<HistorySource, CheckOptions, CheckResult> checker) {
+    this.checker = checker;
+  }
+
+  Map<String, Long> getCounts() {
+    return counts;
+  }
+
+  /** Checks all models, and for some seeds one variant of the check. */
+  void assertProperties(List<RecordedTransaction> history, long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    ConsistencyModel model = MODELS.get(random.nextInt(MODELS.size()));
+    CheckOptions options = CheckOptions.forModels(model).withAllModels(true).withThreadCount(1);
+    HistorySource source = new InMemoryHistory(history, 1 << random.nextInt(4), List.of());
+    CheckResult result = checker.apply(source, options);
+    assertVerdicts(new Oracle(history), result);
+    assertProofs(source, result);
+    switch (random.nextInt(VARIANT_ODDS)) {
+      case 0 -> {
+        CheckOptions otherResources =
+            options
+                .withThreadCount(random.nextInt(2, 6))
+                .withMemoryLimitBytes(1L << random.nextInt(28));
+        assertThat(checker.apply(source, otherResources)).isEqualTo(result);
+        addCount("variant with other resources");
+      }
+      case 1 -> {
+        assertThat(checker.apply(source, options.withAllModels(false)).verdict())
+            .as("verdict for %s alone", model)
+            .isEqualTo(result.verdict());
+        addCount("variant with one model");
+      }
+      case 2 -> assertSoundnessWithGap(history, options, random);
+      default -> {}
+    }
+  }
+
+  private void assertVerdicts(Oracle oracle, CheckResult result) {
+    List<ConsistencyModel> violatedModels = listViolatedModels(result);
+    for (ConsistencyModel model : MODELS) {
+      boolean isValid = oracle.satisfiesModel(model);
+      addCount(model + (isValid ? " valid" : " invalid"));
+      if (isValid) {
+        assertThat(violatedModels).as("false anomaly").doesNotContain(model);
+      } else if (!violatedModels.contains(model)) {
+        assertThat(isStatedLimit(oracle, model, result))
+            .as("missed violation of %s", model)
+            .isTrue();
+        addCount(model + " stated limit");
+      }
+    }
+    boolean hasLostWrite = result.proofs().containsKey(AnomalyType.LOST_WRITE);
+    assertThat(hasLostWrite)
+        .as("lost write")
+        .isIn(
+            oracle.hasLostWrite(/* requireCertainty= */ true),
+            oracle.hasLostWrite(/* requireCertainty= */ false));
+    boolean isInvalid = hasLostWrite || violatedModels.containsAll(result.models());
+    boolean hasCommit =
+        oracle.history().stream().anyMatch(transaction -> transaction.outcome() == Outcome.OK);
+    assertThat(result.verdict())
+        .isEqualTo(!hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : Verdict.VALID);
+  }
+
+  /**
+   * Only snapshot isolation depends on the order of unread appends. In Elle's read-uncommitted, a
+   * key may have incompatible orders, which no execution of the oracle produces.
+   */
+  private static boolean isStatedLimit(Oracle oracle, ConsistencyModel model, CheckResult result) {
+    return (model.toString().endsWith("snapshot-isolation") && oracle.hasBlindUnreadAppends())
+        || (model.toString().endsWith("read-uncommitted")
+            && streamProofs(result)
+                .anyMatch(proof -> proof.type() == AnomalyType.INCOMPATIBLE_ORDER));
+  }
+
+  private void assertProofs(HistorySource source, CheckResult result) {
+    for (Proof proof : streamProofs(result).toList()) {
+      ProofVerifier.verifyProof(proof);
+      new HistoryVerifier(source).confirmProof(proof);
+      assertThat(MODELS)
+          .filteredOn(model -> model.forbids(proof.type()))
+          .isSubsetOf(listViolatedModels(result));
+      addCount("proof of " + proof.type());
+    }
+  }
+
+  /** Whatever is reported after a range is deleted must be true of the complete history. */
+  private void assertSoundnessWithGap(
+      List<RecordedTransaction> history, CheckOptions options, SplittableRandom random) {
+    List<RecordedTransaction> remaining = new ArrayList<>(history);
+    int first = random.nextInt(history.size() + 1);
+    remaining.subList(first, Math.min(history.size(), first + random.nextInt(1, 3))).clear();
+    List<Gap> gaps = List.of(new Gap("stream 0", first, Gap.UNBOUNDED, "deleted range"));
+    HistorySource source = new InMemoryHistory(remaining, 2, gaps);
+
+    CheckResult result = checker.apply(source, options);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(result.gaps()).isEqualTo(gaps);
+    assertThat(result.modelVerdicts()).doesNotContainValue(Verdict.VALID);
+    assertThat(result.proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
+    assertThat(listViolatedModels(result))
+        .as("violated despite a gap")
+        .noneMatch(new Oracle(history)::satisfiesModel);
+    assertProofs(source, result);
+    addCount("variant with a gap");
+  }
+
+  private static List<ConsistencyModel> listViolatedModels(CheckResult result) {
+    return Stream.concat(
+            result.violatedModels().not().stream(), result.violatedModels().alsoNot().stream())
+        .toList();
+  }
+
+  private static Stream<Proof> streamProofs(CheckResult result) {
+    return Stream.of(result.proofs(), result.permittedProofs())
+        .flatMap(proofs -> proofs.values().stream())
+        .flatMap(List::stream);
+  }
+
+  private void addCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
+}
