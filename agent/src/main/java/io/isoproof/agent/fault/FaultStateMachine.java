@@ -70,8 +70,11 @@ public final class FaultStateMachine {
         currentEpoch = Math.max(currentEpoch, epoch);
         durableEpoch = currentEpoch;
       }
-      case UndoLog.Intent(long faultId, Fault fault) ->
-          openFaults.put(faultId, new OpenFault(faultId, fault, clockMillis.getAsLong()));
+      case UndoLog.Intent(long faultId, Fault fault) -> {
+        // An earlier resolution reached the disk although its write failed, so it never counted.
+        resolvedFaults.remove(faultId);
+        openFaults.put(faultId, new OpenFault(faultId, fault, clockMillis.getAsLong()));
+      }
       case UndoLog.Resolution(FaultStatus status) -> {
         openFaults.remove(status.faultId());
         resolvedFaults.put(status.faultId(), status);

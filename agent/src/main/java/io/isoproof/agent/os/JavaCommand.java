@@ -8,6 +8,8 @@ import java.util.List;
 /** Builds command lines that run {@code isoproof} with this JVM's runtime and class path. */
 public final class JavaCommand {
   private static final String MAIN_CLASS = "io.isoproof.cli.Main";
+  private static final List<String> INHERITED_PREFIXES =
+      List.of("--", "-Disoproof.", "-Djava.io.tmpdir=");
 
   private JavaCommand() {}
 
@@ -19,7 +21,7 @@ public final class JavaCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     getJavaOptions().stream()
-        .filter(option -> option.startsWith("--") || option.startsWith("-Disoproof."))
+        .filter(option -> INHERITED_PREFIXES.stream().anyMatch(option::startsWith))
         .filter(option -> !javaOptions.contains(option))
         .forEach(command::add);
     command.addAll(javaOptions);

@@ -18,6 +18,7 @@ public record ProcessEntry(
     long parentPid,
     long sessionId,
     long cpuMillis,
+    long exitedChildrenCpuMillis,
     int threadCount,
     long startTicks) {
   private static final File PROC = new File("/proc");
@@ -103,16 +104,14 @@ public record ProcessEntry(
   static ProcessEntry parseStat(String line) {
     // The command name may contain spaces and parentheses. Index 0 is field 3 of the manual.
     String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 21);
-    long cpuTicks = 0;
-    for (int index = 11; index <= 14; index++) {
-      cpuTicks += Long.parseLong(fields[index]);
-    }
+
     return new ProcessEntry(
         Long.parseLong(line.substring(0, line.indexOf(' '))),
         fields[0].charAt(0),
         Long.parseLong(fields[1]),
         Long.parseLong(fields[3]),
-        cpuTicks * MILLIS_PER_TICK,
+        (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) * MILLIS_PER_TICK,
+        (Long.parseLong(fields[13]) + Long.parseLong(fields[14])) * MILLIS_PER_TICK,
         Integer.parseInt(fields[17]),
         Long.parseLong(fields[19]));
   }

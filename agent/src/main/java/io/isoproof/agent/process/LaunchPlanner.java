@@ -31,6 +31,9 @@ final class LaunchPlanner {
           "-Xlog:disable",
           "-Xlog:all=warning:stderr");
 
+  private static final List<String> DEFAULT_CHECKER_JAVA_OPTIONS =
+      List.of("-XX:+UseParallelGC", "-XX:MaxRAMPercentage=50");
+
   private final AgentConfiguration configuration;
   private final PluginSettings settings;
   private final RunAssignment run;
@@ -109,9 +112,10 @@ final class LaunchPlanner {
 
   private LaunchPlan planJvm(
       Role role, List<String> prefix, List<String> arguments, @Nullable Object firstInput) {
+    List<String> defaults = role == Role.CHECKER ? DEFAULT_CHECKER_JAVA_OPTIONS : List.of();
     List<String> javaOptions =
         Commands.concatenate(
-            COMMON_JAVA_OPTIONS, configuration.javaOptions().getOrDefault(role, List.of()));
+            COMMON_JAVA_OPTIONS, configuration.javaOptions().getOrDefault(role, defaults));
     List<String> command =
         Commands.concatenate(prefix, JavaCommand.createCommand(javaOptions, arguments));
     return new LaunchPlan(

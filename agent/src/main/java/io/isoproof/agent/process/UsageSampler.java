@@ -28,7 +28,9 @@ final class UsageSampler {
         process.tree().pid(),
         process.unplannedExitCount(),
         process.lastExit(),
-        members.stream().mapToLong(ProcessEntry::cpuMillis).sum(),
+        members.stream()
+            .mapToLong(member -> member.cpuMillis() + member.exitedChildrenCpuMillis())
+            .sum(),
         members.stream().mapToLong(ProcessEntry::readResidentBytes).sum());
   }
 

@@ -42,6 +42,14 @@ class FaultStateMachineTest {
   }
 
   @Test
+  void restartHealsAFaultThatWasAppliedAfterAFailedWriteOfItsHeal() throws IOException {
+    fake.entries.add(new UndoLog.Resolution(new FaultStatus(7, State.HEALED, "never applied")));
+    applyFault(1, 7);
+    restartAgent();
+    assertThat(fake.activeFaultIds).isEmpty();
+  }
+
+  @Test
   void staleEpochIsRejectedEvenAfterARestart() throws IOException {
     machine.acceptEpoch(2);
     restartAgent();

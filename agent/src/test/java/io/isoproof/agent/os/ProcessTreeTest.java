@@ -66,6 +66,6 @@ class ProcessTreeTest {
     assertThat(
             ProcessEntry.parseStat(
                 "42 (a) S (b) T 7 8 9 0 -1 0 0 0 0 0 1 2 3 4 20 0 5 0 777 1000 50"))
-        .isEqualTo(new ProcessEntry(42, 'T', 7, 9, 100, 5, 777));
+        .isEqualTo(new ProcessEntry(42, 'T', 7, 9, 30, 70, 5, 777));
   }
 }
