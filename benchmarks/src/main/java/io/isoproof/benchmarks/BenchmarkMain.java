@@ -4,6 +4,7 @@ import io.isoproof.benchmarks.check.CheckBenchmark;
 import io.isoproof.benchmarks.check.TimeoutBenchmark;
 import io.isoproof.benchmarks.history.CompressionBenchmark;
 import io.isoproof.benchmarks.history.HistoryReadBenchmark;
+import io.isoproof.benchmarks.recording.RecordingBenchmark;
 import io.isoproof.cli.ExitCode;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
     exitCodeOnInvalidInput = ExitCode.BAD_INPUT,
     subcommands = {
       CheckBenchmark.class,
+      RecordingBenchmark.class,
       TimeoutBenchmark.class,
       HistoryReadBenchmark.class,
       CompressionBenchmark.class,

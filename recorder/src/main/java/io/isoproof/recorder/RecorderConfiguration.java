@@ -16,6 +16,9 @@ public record RecorderConfiguration(
     RecorderGroup group, int index, Path directory, long maxBytes, ClockFault clockFault) {
   public static final long UNLIMITED_BYTES = Long.MAX_VALUE;
 
+  /** JVM options for a recorder process; journal/recorder-storage.md compares the collectors. */
+  public static final List<String> JAVA_OPTIONS = List.of("-Xmx1g");
+
   public RecorderConfiguration {
     if (index < 0 || index >= group.addresses().size()) {
       throw new IllegalArgumentException(

@@ -33,9 +33,11 @@ final class LatencyTracker {
 
   WriterStatistics takeStatistics(long nowNanos) {
     updateLongestStall(nowNanos);
-    Histogram interval = latencyMicros;
+    WriterStatistics statistics =
+        new WriterStatistics(latencyMicros, TimeUnit.NANOSECONDS.toMicros(longestStallNanos));
     latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
-    return new WriterStatistics(interval, TimeUnit.NANOSECONDS.toMicros(longestStallNanos));
+    longestStallNanos = 0;
+    return statistics;
   }
 
   private void updateLongestStall(long nowNanos) {

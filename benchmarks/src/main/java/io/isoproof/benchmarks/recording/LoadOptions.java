@@ -1,0 +1,34 @@
+package io.isoproof.benchmarks.recording;
+
+import java.time.Duration;
+
+/**
+ * The size of a {@link RecordingLoad}.
+ *
+ * @param rate transactions a second over all streams, or {@link #UNLIMITED_RATE}
+ */
+public record LoadOptions(int streamCount, long rate) {
+  public static final long UNLIMITED_RATE = 0;
+  private static final int WORKER_COUNT = 400;
+  private static final int LIVE_KEYS_PER_WORKER = 25;
+
+  public LoadOptions {
+    if (streamCount < 1 || rate < 0) {
+      throw new IllegalArgumentException(
+          "expected streamCount >= 1 and rate >= 0, got " + streamCount + " and " + rate);
+    }
+  }
+
+  int getWorkersPerStream() {
+    return Math.ceilDiv(WORKER_COUNT, streamCount);
+  }
+
+  int getLiveKeysPerStream() {
+    return LIVE_KEYS_PER_WORKER * getWorkersPerStream();
+  }
+
+  /** Like worker processes, all streams together send at most 4,000 batches a second. */
+  Duration getBatchInterval() {
+    return Duration.ofNanos(250_000L * Math.max(8, streamCount));
+  }
+}
