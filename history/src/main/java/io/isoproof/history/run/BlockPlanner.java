@@ -54,9 +54,9 @@ final class BlockPlanner {
   }
 
   /** Returns the rest of the history up to {@code finalSeal}, and records what is missing. */
-  List<Segment> planRemaining(List<List<Segment>> segmentsByCopy, @Nullable Seal finalSeal) {
+  List<Segment> planRemaining(RunCopies.Scan scan, @Nullable Seal finalSeal) {
     seal = finalSeal;
-    List<Deque<Segment>> queues = toQueues(segmentsByCopy);
+    List<Deque<Segment>> queues = toQueues(scan.segmentsByCopy());
     List<Segment> planned = planSegments(queues);
     while (queues.stream().anyMatch(queue -> !queue.isEmpty())) {
       if (!skipMissingBatches(queues)) {
@@ -66,9 +66,8 @@ final class BlockPlanner {
       }
       planned.addAll(planSegments(queues));
     }
-    if (finalSeal != null) {
-      finalSeal.batchCounts().forEach(this::skipTo);
-    } else {
+    scan.expectedCounts().forEach(this::skipTo);
+    if (finalSeal == null) {
       corruptRanges.forEach(range -> skipTo(range.stream(), range.to()));
     }
     return planned;

@@ -32,8 +32,10 @@ final class RunCopies {
    *
    * @param whole for a sealed run, whether they cover the seal; for an unsealed run, whether they
    *     include intact copies from a majority of the recorders
+   * @param expectedCounts the number of batches that each stream must at least have
    */
-  record Scan(List<List<Segment>> segmentsByCopy, boolean whole) {}
+  record Scan(
+      List<List<Segment>> segmentsByCopy, boolean whole, Map<Integer, Long> expectedCounts) {}
 
   RunCopies(Path runDirectory) {
     recordersDirectory = runDirectory.resolve(RunLayout.RECORDERS_DIRECTORY);
@@ -77,11 +79,12 @@ final class RunCopies {
     List<List<Segment>> segmentsByCopy = new ArrayList<>();
     for (RecorderCopy copy : listCopies()) {
       segmentsByCopy.add(copy.scanFiles());
-      if (StreamRanges.coversSeal(segmentsByCopy.stream().flatMap(List::stream), seal)) {
-        return new Scan(segmentsByCopy, true);
+      if (StreamRanges.coversBatches(
+          segmentsByCopy.stream().flatMap(List::stream), seal.batchCounts())) {
+        return new Scan(segmentsByCopy, true, seal.batchCounts());
       }
     }
-    return new Scan(segmentsByCopy, false);
+    return new Scan(segmentsByCopy, false, seal.batchCounts());
   }
 
   /**
@@ -91,6 +94,7 @@ final class RunCopies {
   synchronized Scan scanUnsealedRun() {
     List<List<Segment>> segmentsByCopy = scanAllCopies();
     Set<Integer> intactRecorders = new HashSet<>();
+    Map<Integer, Long> knownCounts = new HashMap<>();
     int recorderCount = 0;
     for (int index = 0; index < segmentsByCopy.size(); index++) {
       RecorderCopy copy = copies.get(index);
@@ -99,12 +103,18 @@ final class RunCopies {
         continue;
       }
       recorderCount = Math.max(recorderCount, membership.get().recorderCount());
-      List<StreamRange> coverage = StreamRanges.getCoverage(segmentsByCopy.get(index).stream());
-      if (!copy.isDamaged() && coverage.stream().allMatch(range -> range.from() == 0)) {
+      Map<Integer, Long> batchCounts = membership.get().batchCounts();
+      batchCounts.forEach((stream, count) -> knownCounts.merge(stream, count, Math::max));
+      List<Segment> segments = segmentsByCopy.get(index);
+      if (!copy.isDamaged()
+          && !StreamRanges.hasHole(segments.stream())
+          && StreamRanges.coversBatches(segments.stream(), batchCounts)) {
         intactRecorders.add(membership.get().recorderIndex());
       }
     }
-    return new Scan(segmentsByCopy, intactRecorders.size() > recorderCount / 2);
+    // If a majority is intact, what only a damaged copy had was never acknowledged.
+    boolean whole = intactRecorders.size() > recorderCount / 2;
+    return new Scan(segmentsByCopy, whole, whole ? Map.of() : knownCounts);
   }
 
   private List<RecorderCopy> listCopies() {

@@ -235,7 +235,7 @@ public final class RunHistory implements HistorySource {
   }
 
   private void completeHistory(RunCopies.Scan scan, @Nullable Seal seal) {
-    addSegments(planner.planRemaining(scan.segmentsByCopy(), seal));
+    addSegments(planner.planRemaining(scan, seal));
     if (seal != null) {
       importMetadata = seal.importMetadata();
       importMetadata.gaps().forEach(gaps::addGap);

@@ -2,7 +2,6 @@ package io.isoproof.history.run;
 
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.StreamRange;
-import io.isoproof.history.storage.Seal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,13 +39,18 @@ final class StreamRanges {
     return mergeRanges(segments.flatMap(segment -> segment.getSummary().ranges().stream()));
   }
 
-  /** Returns whether {@code segments} together hold every batch that {@code seal} lists. */
-  static boolean coversSeal(Stream<Segment> segments, Seal seal) {
+  /** Returns whether {@code segments} lack a batch that precedes one that they hold. */
+  static boolean hasHole(Stream<Segment> segments) {
+    return getCoverage(segments).stream().anyMatch(range -> range.from() > 0);
+  }
+
+  /** Returns whether {@code segments} together hold the first batches of each stream. */
+  static boolean coversBatches(Stream<Segment> segments, Map<Integer, Long> batchCounts) {
     Map<Integer, Long> prefixLengths =
         getCoverage(segments).stream()
             .filter(range -> range.from() == 0)
             .collect(Collectors.toMap(StreamRange::stream, StreamRange::to));
-    return seal.batchCounts().entrySet().stream()
+    return batchCounts.entrySet().stream()
         .allMatch(entry -> prefixLengths.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
   }
 }

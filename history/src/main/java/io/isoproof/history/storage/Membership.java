@@ -2,14 +2,23 @@ package io.isoproof.history.storage;
 
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
+import java.util.Map;
 
 /**
  * A recorder's position in its group. A recorder writes this file once it has caught up for the
  * first time, so a directory without it does not count toward the majority that shows an unsealed
  * history to be whole.
+ *
+ * @param batchCounts how many batches of each stream the directory held durably when the file was
+ *     written. A directory that holds fewer has lost its end
  */
-public record Membership(int recorderIndex, int recorderCount) {
+public record Membership(int recorderIndex, int recorderCount, Map<Integer, Long> batchCounts) {
   private static final int VERSION = 1;
+
+  /** Creates the membership of a recorder that holds no batch yet. */
+  public Membership(int recorderIndex, int recorderCount) {
+    this(recorderIndex, recorderCount, Map.of());
+  }
 
   /** Returns the contents of the membership file. */
   public byte[] toBytes() {
@@ -17,6 +26,7 @@ public record Membership(int recorderIndex, int recorderCount) {
     writer.writeByte(VERSION);
     writer.writeUnsigned(recorderCount);
     writer.writeUnsigned(recorderIndex);
+    BatchCounts.writeCounts(writer, batchCounts);
     return writer.toChecksummedArray();
   }
 
@@ -26,7 +36,8 @@ public record Membership(int recorderIndex, int recorderCount) {
     reader.readVersion("membership", VERSION);
     int recorderCount = reader.readBoundedInt("recorder count", Integer.MAX_VALUE);
     int recorderIndex = reader.readBoundedInt("recorder index", recorderCount - 1);
+    Map<Integer, Long> batchCounts = BatchCounts.readCounts(reader);
     reader.requireEnd();
-    return new Membership(recorderIndex, recorderCount);
+    return new Membership(recorderIndex, recorderCount, batchCounts);
   }
 }

@@ -1,6 +1,5 @@
 package io.isoproof.history.storage;
 
-import io.isoproof.history.batch.Batch;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import java.util.Collections;
@@ -29,12 +28,7 @@ public record Seal(int epoch, Map<Integer, Long> batchCounts, ImportMetadata imp
     ByteWriter writer = new ByteWriter();
     writer.writeByte(VERSION);
     writer.writeSigned(epoch);
-    writer.writeUnsigned(batchCounts.size());
-    batchCounts.forEach(
-        (stream, batchCount) -> {
-          writer.writeSigned(stream);
-          writer.writeUnsigned(batchCount);
-        });
+    BatchCounts.writeCounts(writer, batchCounts);
     importMetadata.writeTo(writer);
     return writer.toChecksummedArray();
   }
@@ -44,11 +38,7 @@ public record Seal(int epoch, Map<Integer, Long> batchCounts, ImportMetadata imp
     ByteReader reader = ByteReader.ofChecksummed(bytes);
     reader.readVersion("seal", VERSION);
     int epoch = reader.readSignedInt();
-    Map<Integer, Long> batchCounts = new TreeMap<>();
-    for (int remaining = reader.readCount("stream count"); remaining > 0; remaining--) {
-      batchCounts.put(
-          reader.readSignedInt(), reader.readBoundedLong("batch count", Batch.MAX_SEQUENCE));
-    }
+    Map<Integer, Long> batchCounts = BatchCounts.readCounts(reader);
     ImportMetadata importMetadata = ImportMetadata.readFrom(reader);
     reader.requireEnd();
     return new Seal(epoch, batchCounts, importMetadata);

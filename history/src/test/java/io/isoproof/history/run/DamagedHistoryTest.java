@@ -19,6 +19,7 @@ import io.isoproof.history.storage.RunLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -155,6 +156,22 @@ class DamagedHistoryTest {
     }
 
     assertThat(readGaps()).extracting(Gap::location).containsExactly("all streams");
+  }
+
+  @Test
+  void theEndOfAnUnsealedRunIsAGapOnceNoIntactMajorityRemains() throws IOException {
+    List<Path> copies = RunFiles.writeUnsealedRun(directory, batches, 1);
+    List<List<Gap>> gapsByDamagedCount = new ArrayList<>();
+    for (Path copy : copies) {
+      Membership membership =
+          new Membership(copies.indexOf(copy), 3, RunFiles.countBatches(batches));
+      Files.write(copy.resolve(RunLayout.MEMBERSHIP_FILE), membership.toBytes());
+      Files.delete(RunFiles.listDataFiles(copy).getLast());
+      gapsByDamagedCount.add(readGaps());
+    }
+
+    assertThat(gapsByDamagedCount.getFirst()).isEmpty();
+    assertThat(isInGap(batches.getLast(), gapsByDamagedCount.getLast())).isTrue();
   }
 
   @Test

@@ -83,9 +83,12 @@ public final class RunFiles {
   }
 
   public static void writeSeal(Path copy, int epoch, List<Batch> batches) throws IOException {
-    Map<Integer, Long> batchCounts =
-        batches.stream().collect(Collectors.groupingBy(Batch::stream, Collectors.counting()));
-    Files.write(copy.resolve(RunLayout.SEAL_FILE), new Seal(epoch, batchCounts).toBytes());
+    Files.write(
+        copy.resolve(RunLayout.SEAL_FILE), new Seal(epoch, countBatches(batches)).toBytes());
+  }
+
+  public static Map<Integer, Long> countBatches(List<Batch> batches) {
+    return batches.stream().collect(Collectors.groupingBy(Batch::stream, Collectors.counting()));
   }
 
   /** Returns the segments and logs of a copy, in name order. */

@@ -1,14 +1,16 @@
 package io.isoproof.history.time;
 
-import io.isoproof.history.batch.ClockId;
-import io.isoproof.history.ClockSample;
-import io.isoproof.history.batch.Handover;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongList;
-import io.isoproof.history.segment.SegmentSummary;
-import org.junit.jupiter.api.Test;
-import io.isoproof.history.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.history.ClockSample;
+import io.isoproof.history.Timing;
+import io.isoproof.history.batch.ClockId;
+import io.isoproof.history.batch.Handover;
+import io.isoproof.history.segment.SegmentSummary;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class TimelineTest {
   private static final ClockSample FROM = new ClockSample(0, 0, 1, 10, 500, 20);
   private static final ClockSample TO = new ClockSample(0, 1, 1, 21, 70, 30);
