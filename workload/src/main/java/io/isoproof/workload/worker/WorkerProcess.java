@@ -23,8 +23,11 @@ import java.util.function.Consumer;
 public final class WorkerProcess implements AutoCloseable {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
-  private static final long MIN_FLUSH_INTERVAL_MICROS = 2_000;
+
   private static final long MAX_FLUSH_INTERVAL_MICROS = 250_000;
+
+  /** A deeper lookahead hides a longer wait, and so allows fewer and larger batches. */
+  private static final long FLUSH_INTERVAL_MICROS_PER_LOOKAHEAD = 1_000;
 
   /** Keeps the run near 4,000 timer-driven batches a second, however many processes it has. */
   private static final long FLUSH_INTERVAL_MICROS_PER_PROCESS = 250;
@@ -61,7 +64,7 @@ public final class WorkerProcess implements AutoCloseable {
             FLUSH_INTERVAL_MICROS_PER_PROCESS
                 * configuration.totalWorkerCount()
                 / configuration.workerCount(),
-            MIN_FLUSH_INTERVAL_MICROS,
+            FLUSH_INTERVAL_MICROS_PER_LOOKAHEAD * Math.max(1, configuration.workload().lookahead()),
             MAX_FLUSH_INTERVAL_MICROS);
     schedulePeriodically(log::flushOperations, Duration.ofNanos(flushIntervalMicros * 1_000));
     schedulePeriodically(log::flushClockSamples, MAINTENANCE_INTERVAL);
