@@ -22,6 +22,14 @@ public final class ColumnReader {
     this.maxCount = maxCount;
   }
 
+  /** Starts loading the native zstd library, which takes long enough to overlap with other work. */
+  public static void preloadDecompressor() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("zstd-preload")
+        .start(() -> Zstd.decompress(Zstd.compress(new byte[1]), 1));
+  }
+
   public int readCount(String name) {
     return input.readBoundedInt(name, maxCount);
   }

@@ -10,6 +10,7 @@ import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.storage.ImportMetadata;
@@ -96,6 +97,7 @@ public final class RunHistory implements HistorySource {
    *     other copies
    */
   public static RunHistory follow(Path runDirectory, Duration stallTimeout) {
+    ColumnReader.preloadDecompressor();
     return new RunHistory(runDirectory, stallTimeout);
   }
 
