@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PipelinedLogAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipelinedLogAppender.class);
-  private static final int MAX_OUTSTANDING_REQUESTS = 2;
+  private static final int MAX_OUTSTANDING_REQUESTS = 6;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final long leaderTerm = getServer().getInfo().getCurrentTerm();
@@ -163,7 +163,9 @@ final class PipelinedLogAppender extends LogAppenderBase {
 
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     getFollower().increaseNextIndex(getFollower().getNextIndex() + request.getEntriesCount());
-    sendRequest(connection, SocketRpc.APPEND_ENTRIES, request);
+    // Followers have no use for the commit index and address of every other node.
+    sendRequest(
+        connection, SocketRpc.APPEND_ENTRIES, request.toBuilder().clearCommitInfos().build());
   }
 
   private void sendRequest(PeerConnection connection, int type, MessageLite request)

@@ -53,9 +53,12 @@ final class SocketRpc implements RaftServerRpc {
     return new SocketRpcType();
   }
 
+  /**
+   * Returns an unresolved address, because Ratis would do a reverse DNS lookup on a resolved one.
+   */
   @Override
   public InetSocketAddress getInetSocketAddress() {
-    return address;
+    return InetSocketAddress.createUnresolved(address.getHostString(), address.getPort());
   }
 
   @Override
@@ -134,20 +137,44 @@ final class SocketRpc implements RaftServerRpc {
   private void serveRequests(PeerConnection connection) throws IOException {
     while (true) {
       int type = connection.getInput().readByte();
-      connection.sendMessage(
-          switch (type) {
-            case APPEND_ENTRIES ->
-                serveAppend(connection.receiveMessage(AppendEntriesRequestProto.parser()));
-            case INSTALL_SNAPSHOT ->
-                serveInstallation(connection.receiveMessage(InstallSnapshotRequestProto.parser()));
-            case REQUEST_VOTE ->
-                serveVote(connection.receiveMessage(RequestVoteRequestProto.parser()));
-            case START_ELECTION ->
+      switch (type) {
+        case APPEND_ENTRIES -> serveQueuedAppends(connection);
+        case INSTALL_SNAPSHOT ->
+            connection.sendMessage(
+                serveInstallation(connection.receiveMessage(InstallSnapshotRequestProto.parser())));
+        case REQUEST_VOTE ->
+            connection.sendMessage(
+                serveVote(connection.receiveMessage(RequestVoteRequestProto.parser())));
+        case START_ELECTION ->
+            connection.sendMessage(
                 server.startLeaderElection(
-                    connection.receiveMessage(StartLeaderElectionRequestProto.parser()));
-            default -> throw new IOException("Unknown Raft request type " + type);
-          });
+                    connection.receiveMessage(StartLeaderElectionRequestProto.parser())));
+        default -> throw new IOException("Unknown Raft request type " + type);
+      }
     }
+  }
+
+  /**
+   * Merges the requests that have arrived, so that they share one fsync and one result. A leader
+   * pipelines nothing but consecutive appends of one term.
+   */
+  private void serveQueuedAppends(PeerConnection connection) throws IOException {
+    AppendEntriesRequestProto.Builder merged =
+        connection.receiveMessage(AppendEntriesRequestProto.parser()).toBuilder();
+    int requestCount = 1;
+    for (; connection.getInput().available() > 0; requestCount++) {
+      if (connection.getInput().readByte() != APPEND_ENTRIES) {
+        throw new IOException("Only append requests may be pipelined");
+      }
+      AppendEntriesRequestProto next =
+          connection.receiveMessage(AppendEntriesRequestProto.parser());
+      merged.addAllEntries(next.getEntriesList()).setLeaderCommit(next.getLeaderCommit());
+    }
+    MessageLite reply = serveAppend(merged.build());
+    for (; requestCount > 0; requestCount--) {
+      reply.writeDelimitedTo(connection.getOutput());
+    }
+    connection.getOutput().flush();
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.isoproof.databases.reference.peer;
 
-import java.net.InetSocketAddress;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -19,9 +18,9 @@ public final class SocketRpcType implements RpcType, ServerFactory {
   private static final String ADDRESS_PROPERTY = "isoproof.reference.address";
 
   /** Makes a Ratis server use this transport, and listen on {@code address}. */
-  public static void configureServer(RaftProperties properties, InetSocketAddress address) {
+  public static void configureServer(RaftProperties properties, String address) {
     RaftConfigKeys.Rpc.setType(properties, new SocketRpcType());
-    properties.set(ADDRESS_PROPERTY, NetUtils.address2String(address));
+    properties.set(ADDRESS_PROPERTY, address);
   }
 
   @Override

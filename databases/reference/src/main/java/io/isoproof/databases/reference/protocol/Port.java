@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.protocol;
 
 import io.isoproof.api.Node;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 
 /** The consecutive ports of a node. */
@@ -13,6 +14,10 @@ public enum Port {
 
   Port(int offset) {
     this.offset = offset;
+  }
+
+  public String formatAddress(Node node) {
+    return NetUtil.toSocketAddressString(node.host(), node.port() + offset);
   }
 
   public InetSocketAddress getAddress(Node node) {

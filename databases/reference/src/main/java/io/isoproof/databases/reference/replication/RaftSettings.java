@@ -4,7 +4,6 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.peer.SocketRpcType;
 import io.isoproof.databases.reference.protocol.Port;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,26 +36,23 @@ final class RaftSettings {
   private static RaftPeer createPeer(Node node) {
     return RaftPeer.newBuilder()
         .setId(getPeerId(node))
-        .setAddress(Port.RAFT.getAddress(node))
+        .setAddress(Port.RAFT.formatAddress(node))
         .build();
   }
 
   static RaftProperties createProperties(Node node, Path directory, int retainedEntryCount) {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-    configureTransport(properties, Port.RAFT.getAddress(node));
+    configureTransport(properties, Port.RAFT.formatAddress(node));
     configureElections(properties);
     configureLog(properties);
     configureRetention(properties, retainedEntryCount);
     return properties;
   }
 
-  private static void configureTransport(RaftProperties properties, InetSocketAddress address) {
+  private static void configureTransport(RaftProperties properties, String address) {
     SocketRpcType.configureServer(properties, address);
     RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, 1024);
-    // One thread appends the batches in the order of their submission.
-    RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
-    RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
   }
 
   private static void configureElections(RaftProperties properties) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -28,6 +29,7 @@ public final class Replica {
   private final RaftServer server;
   private final RaftGroupId groupId;
   private final DivisionInfo raftState;
+  private final RaftClientAsynchronousProtocol raftLog;
   private final ClientId clientId = ClientId.randomId();
 
   /**
@@ -63,6 +65,8 @@ public final class Replica {
             .build();
     server.start();
     raftState = server.getDivision(groupId).getInfo();
+    // Unlike the server, the division appends on the caller's thread, and so in submission order.
+    raftLog = (RaftClientAsynchronousProtocol) server.getDivision(groupId);
     Thread.ofPlatform().daemon().name("batch-submitter").start(this::submitBatches);
   }
 
@@ -102,7 +106,7 @@ public final class Replica {
             .build();
     try {
       var _ =
-          server
+          raftLog
               .submitClientRequestAsync(request)
               .whenComplete(
                   (reply, error) -> {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * object's monitor.
  */
 public final class TransactionEngine {
-  private static final int MAX_REPLICATING_BATCHES = 4;
+  private static final int MAX_REPLICATING_BATCHES = 8;
 
   private final DocumentStore documents;
   private final TransactionExecutor executor;
@@ -107,12 +107,14 @@ public final class TransactionEngine {
     }
     // A term has one leader, so a batch of this term with the same ID is the same batch.
     CommitBatch batch = replicatingBatches.get(Varints.readLong(input));
+    if (batch != null) {
+      // The replies leave first. The monitor delays later transactions until the appends are
+      // visible.
+      batch.getCommit().complete(null);
+      releaseBatch(batch);
+    }
     while (input.isReadable()) {
       documents.appendElement(Varints.readLong(input), Varints.readLong(input));
-    }
-    if (batch != null) {
-      releaseBatch(batch);
-      batch.getCommit().complete(null);
     }
   }
 
