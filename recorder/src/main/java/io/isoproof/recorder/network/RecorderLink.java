@@ -61,7 +61,7 @@ final class RecorderLink implements Endpoint {
     // Name resolution blocks, so it must not run on the event loop.
     attempt =
         CompletableFuture.supplyAsync(() -> Addresses.parse(address), Thread::startVirtualThread)
-            .thenCompose(connector)
+            .thenComposeAsync(connector, eventLoop)
             .whenCompleteAsync(this::finishAttempt, eventLoop);
   }
 

@@ -37,6 +37,10 @@ final class FileCatalog {
     return List.copyOf(filesByNumber.values());
   }
 
+  int getFileCount() {
+    return filesByNumber.size();
+  }
+
   long getByteCount() {
     return byteCount;
   }

@@ -1,5 +1,6 @@
 package io.isoproof.recorder.storage;
 
+import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.storage.LogFormat;
 import io.isoproof.history.storage.RunLayout;
@@ -18,6 +19,7 @@ final class OpenLog {
   private final StreamRanges.Builder ranges = new StreamRanges.Builder();
   private ByteBuffer unwritten = ByteBuffer.allocate(0);
   private long byteCount;
+  private long weight;
 
   OpenLog(Disk disk, long number) {
     this.number = number;
@@ -37,6 +39,7 @@ final class OpenLog {
     }
     LogFormat.putRecord(unwritten, batch);
     byteCount += recordLength;
+    weight += LogFormat.HEADER_BYTES + weighPayload(batch);
     ranges.add(batch);
     batches.add(batch);
   }
@@ -50,6 +53,19 @@ final class OpenLog {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns the size that decides when the log is closed; see {@link Batch#getWeight}. */
+  long getWeight() {
+    return weight;
+  }
+
+  private static long weighPayload(Batch batch) {
+    try {
+      return batch.getWeight();
+    } catch (HistoryFormatException _) {
+      return batch.payload().length; // The compactor reports malformed batches.
+    }
   }
 
   List<Batch> getBatches() {

@@ -24,6 +24,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final BackgroundExecutor executor;
   private final SpaceMonitor space;
   private final StateFile stateFile;
+  private final MembershipFile membershipFile;
   private final FileCatalog catalog;
   private final Compactor compactor;
   private final RollingLog workerLog;
@@ -31,6 +32,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final FetchReader fetchReader;
   private final Scrubber scrubber;
   private final StreamIndex index = new StreamIndex();
+  private int listedFileCount;
 
   /**
    * Loads the directory.
@@ -42,6 +44,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
     this.executor = executor;
     space = new SpaceMonitor(disk, options.maxBytes());
     stateFile = new StateFile(disk, options.runId(), options.membership());
+    membershipFile = new MembershipFile(disk, options.membership());
     catalog = new FileCatalog(disk, stateFile, executor);
     compactor = new Compactor(disk, catalog, options.compactionParallelism());
     workerLog = new RollingLog(disk, catalog, compactor, options);
@@ -54,7 +57,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private void loadDirectory() {
     new DirectoryLoader(disk, catalog).loadFiles();
     catalog.getFiles().forEach(file -> index.addRanges(file.ranges()));
-    if (index.hasGap()) {
+    if (!getState().complete() || countMissing(membershipFile.readLengths()) > 0) {
       stateFile.markDamaged();
     }
     measureSpace();
@@ -73,7 +76,9 @@ public final class RecorderStore implements Storage, AutoCloseable {
 
   @Override
   public void saveState(DurableState state) {
+    syncLogs();
     stateFile.saveState(state);
+    updateMembershipFile();
   }
 
   @Override
@@ -109,8 +114,10 @@ public final class RecorderStore implements Storage, AutoCloseable {
 
   @Override
   public void sync() {
-    workerLog.sync();
-    controlLog.sync();
+    syncLogs();
+    if (catalog.getFileCount() != listedFileCount) {
+      updateMembershipFile();
+    }
   }
 
   @Override
@@ -143,6 +150,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   public void storeSeal(SealedLengths seal, Runnable onStored) {
     workerLog.finishLog();
     controlLog.finishLog();
+    sync();
     compactor.runWhenIdle(
         () -> {
           space.releaseReserve();
@@ -167,6 +175,19 @@ public final class RecorderStore implements Storage, AutoCloseable {
   public void close() {
     workerLog.close();
     controlLog.close();
+  }
+
+  private void syncLogs() {
+    workerLog.sync();
+    controlLog.sync();
+  }
+
+  /** Requires synced logs. */
+  private void updateMembershipFile() {
+    listedFileCount = catalog.getFileCount();
+    if (getState().complete()) {
+      membershipFile.writeLengths(getLengths());
+    }
   }
 
   private void storeSegment(byte[] segment, StreamRanges ranges) {

@@ -26,7 +26,7 @@ final class RollingLog {
   }
 
   void append(Batch batch) {
-    if (current != null && (current.getByteCount() >= byteLimit || !current.canAppend(batch))) {
+    if (current != null && (current.getWeight() >= byteLimit || !current.canAppend(batch))) {
       finishLog();
     }
     if (current == null) {

@@ -15,10 +15,7 @@ import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Stores the {@link DurableState} with the directory's identity, and keeps the membership file
- * present exactly while the state is complete. Owned by the replica's thread.
- */
+/** Stores the {@link DurableState} with the directory's identity. Owned by the replica's thread. */
 final class StateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
   private static final String NAME = "state";
@@ -45,7 +42,6 @@ final class StateFile {
             .filter(StateFile::hasValidChecksum)
             .map(this::decodeState)
             .orElseGet(() -> DurableState.createInitial(membership.recorderCount()));
-    updateMembershipFile();
   }
 
   DurableState getState() {
@@ -61,11 +57,7 @@ final class StateFile {
         .writeCounts(newState.invocationCounts());
     buffer.writeInt(Checksums.computeChecksum(buffer.array(), 0, buffer.writerIndex()));
     disk.writeFile(NAME, ByteBufUtil.getBytes(buffer));
-    boolean wasComplete = state.complete();
     state = newState;
-    if (state.complete() != wasComplete) {
-      updateMembershipFile();
-    }
   }
 
   /** Rewrites the file from memory if it is missing or corrupt. */
@@ -77,16 +69,9 @@ final class StateFile {
 
   /** Records that the disk has lost batches, until the recorder has caught up again. */
   void markDamaged() {
+    disk.deleteFile(RunLayout.MEMBERSHIP_FILE);
     if (state.complete()) {
       saveState(state.withDamage());
-    }
-  }
-
-  private void updateMembershipFile() {
-    if (state.complete()) {
-      disk.writeFile(RunLayout.MEMBERSHIP_FILE, membership.toBytes());
-    } else {
-      disk.deleteFile(RunLayout.MEMBERSHIP_FILE);
     }
   }
 

@@ -11,5 +11,5 @@ import io.isoproof.history.storage.Membership;
  */
 public record StoreOptions(
     String runId, Membership membership, long maxBytes, int logBytes, int compactionParallelism) {
-  public static final int DEFAULT_LOG_BYTES = 8 << 20;
+  public static final int DEFAULT_LOG_BYTES = 6 << 20;
 }

@@ -26,10 +26,6 @@ final class StreamIndex {
     return StreamCounts.copyOf(lengths);
   }
 
-  boolean hasGap() {
-    return !detachedRanges.isEmpty();
-  }
-
   void addRanges(StreamRanges ranges) {
     StreamCounts firsts = ranges.firstSequences();
     for (int i = 0; i < firsts.size(); i++) {
@@ -43,7 +39,7 @@ final class StreamIndex {
       return;
     }
     long length = Math.max(getLength(stream), endSequence);
-    NavigableMap<Long, Long> detached = hasGap() ? detachedRanges.get(stream) : null;
+    NavigableMap<Long, Long> detached = detachedRanges.get(stream);
     if (detached != null) {
       while (!detached.isEmpty() && detached.firstKey() <= length) {
         length = Math.max(length, detached.pollFirstEntry().getValue());

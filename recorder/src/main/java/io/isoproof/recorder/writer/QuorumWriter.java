@@ -15,6 +15,7 @@ import io.isoproof.recorder.protocol.StateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -30,6 +31,7 @@ public final class QuorumWriter implements StateMachine {
   private final StreamWriter.Listener listener;
   private final List<RecorderProgress> recorders;
   private final BatchQueue batches = new BatchQueue();
+  private final BitSet answeredRecorders = new BitSet();
   private final long[] sortedLengths;
   private CrashVector vector;
   private long recordedLength;
@@ -73,7 +75,7 @@ public final class QuorumWriter implements StateMachine {
     }
     if (reply.result() == Message.AppendResult.FENCED) {
       reportFailure(Reason.FENCED, reply, "it was fenced by a takeover or by the seal");
-    } else if (reply.length() > batches.getEndSequence()) {
+    } else if (reply.length() > (isStreamKnownUnused() ? batches.getEndSequence() : 0)) {
       reportFailure(
           Reason.STREAM_IN_USE, reply, "another writer appended " + reply.length() + " batches");
     } else {
@@ -104,8 +106,14 @@ public final class QuorumWriter implements StateMachine {
     }
   }
 
+  /** Sending starts once a majority has reported the stream empty, so a reused ID does no harm. */
+  private boolean isStreamKnownUnused() {
+    return answeredRecorders.cardinality() >= Quorums.getMajoritySize(recorders.size());
+  }
+
   private boolean canSend(RecorderProgress recorder, long sequence) {
-    return sequence < batches.getEndSequence()
+    return isStreamKnownUnused()
+        && sequence < batches.getEndSequence()
         && sequence >= batches.getFirstSequence()
         && recorder.reportedLength >= batches.getFirstSequence()
         && batches.countBytes(recorder.reportedLength, sequence) < limits.windowBytes();
@@ -139,6 +147,7 @@ public final class QuorumWriter implements StateMachine {
             reply.replyReading(),
             environment.readStamp()));
     invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
+    answeredRecorders.set(reply.recorder());
     discardVotesOfRestartedRecorders(reply.vector());
     if (incarnation == vector.getIncarnation(reply.recorder())) {
       recorders.get(reply.recorder()).update(reply);

@@ -151,7 +151,7 @@ final class RecorderServerTest {
     appendBatches(0, 5);
     awaitStatuses(status -> status.batchCount() == 5);
 
-    assertThat(appendBatches(0, 1).awaitAcknowledged(TIMEOUT)).isFalse();
+    assertThat(appendBatches(0, 9).awaitAcknowledged(TIMEOUT)).isFalse();
     assertThat(events.failure.get().getReason()).isEqualTo(Reason.STREAM_IN_USE);
   }
 

@@ -1,9 +1,7 @@
 package io.isoproof.recorder.simulation;
 
 import io.isoproof.history.batch.Batch;
-import io.isoproof.history.segment.Segments;
-import io.isoproof.history.storage.LogFormat;
-import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.storage.Disk;
@@ -88,16 +86,8 @@ final class ClientRecord {
     }
   }
 
-  /** Reads the files as a checker does, without the recorder's index. */
   void checkDiskIsWhole(Disk disk, SealedLengths seal) {
-    Set<Batch> stored = new HashSet<>();
-    for (String name : disk.listFiles()) {
-      if (name.endsWith(RunLayout.SEGMENT_SUFFIX)) {
-        stored.addAll(Segments.decode(disk.readFile(name).orElseThrow()));
-      } else if (name.endsWith(RunLayout.LOG_SUFFIX)) {
-        stored.addAll(LogFormat.scanLog(disk.readFile(name).orElseThrow()).batches());
-      }
-    }
+    Set<Batch> stored = new HashSet<>(TestBatches.readAllBatches(disk));
     stored.forEach(this::checkWasSent);
     sentBatches.forEach(
         (stream, batches) -> {

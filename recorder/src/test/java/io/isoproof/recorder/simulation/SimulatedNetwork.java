@@ -58,6 +58,18 @@ final class SimulatedNetwork {
     addRandomLinksTemporarily(slowLinks);
   }
 
+  /** Cuts every link except those among {@code processIds}. */
+  void connectOnly(Set<Integer> processIds) {
+    cutLinks.clear();
+    for (int source = 0; source < processes.size(); source++) {
+      for (int destination = 0; destination < processes.size(); destination++) {
+        if (!processIds.contains(source) || !processIds.contains(destination)) {
+          cutLinks.add(new Link(source, destination));
+        }
+      }
+    }
+  }
+
   void heal() {
     cutLinks.clear();
     slowLinks.clear();

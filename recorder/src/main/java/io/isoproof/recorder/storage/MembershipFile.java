@@ -1,0 +1,29 @@
+package io.isoproof.recorder.storage;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.storage.Membership;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.protocol.StreamCounts;
+
+/**
+ * Tells readers of an unsealed run that this directory is complete, and how much it held, so that
+ * the loss of its newest files can be detected. Owned by the replica's thread.
+ */
+record MembershipFile(Disk disk, Membership identity) {
+  /** Returns the lengths that the file lists; none if it is missing or corrupt. */
+  StreamCounts readLengths() {
+    try {
+      return disk.readFile(RunLayout.MEMBERSHIP_FILE)
+          .map(bytes -> StreamCounts.copyOf(Membership.fromBytes(bytes).batchCounts()))
+          .orElse(StreamCounts.EMPTY);
+    } catch (HistoryFormatException _) {
+      return StreamCounts.EMPTY;
+    }
+  }
+
+  void writeLengths(StreamCounts durableLengths) {
+    Membership contents =
+        new Membership(identity.recorderIndex(), identity.recorderCount(), durableLengths.toMap());
+    disk.writeFile(RunLayout.MEMBERSHIP_FILE, contents.toBytes());
+  }
+}
