@@ -127,7 +127,14 @@ final class CheckCommand implements Callable<Integer> {
               + "'. To choose a consistency model, use --consistency-models.");
     }
     JepsenOptions jepsenOptions = inputOptions.createOptions();
-    UnaryOperator<CheckOptions> overrides = parseOverrides(jepsenOptions);
+    Long memoryBytes =
+        memoryLimit == null
+            ? null
+            : OptionValues.parseValue("--memory", memoryLimit, Quantities::parseSize);
+    UnaryOperator<CheckOptions> overrides = parseOverrides(jepsenOptions, memoryBytes);
+    if (memoryBytes != null) {
+      jepsenOptions = jepsenOptions.limitMemory(memoryBytes);
+    }
     List<Integer> exitCodes = new ArrayList<>();
     for (int index = 0; index < paths.size(); index++) {
       exitCodes.add(checkPath(index, jepsenOptions, overrides));
@@ -158,7 +165,8 @@ final class CheckCommand implements Callable<Integer> {
   }
 
   /** Parses the options before any history is read, and returns the function that applies them. */
-  private UnaryOperator<CheckOptions> parseOverrides(JepsenOptions resources) {
+  private UnaryOperator<CheckOptions> parseOverrides(
+      JepsenOptions resources, @Nullable Long memoryBytes) {
     List<ConsistencyModel> models =
         modelNames == null
             ? null
@@ -171,10 +179,6 @@ final class CheckCommand implements Callable<Integer> {
       throw new BadInputException(
           "--consistency-models is empty, and --anomalies names nothing to check");
     }
-    Long memoryBytes =
-        memoryLimit == null
-            ? null
-            : OptionValues.parseValue("--memory", memoryLimit, Quantities::parseSize);
     return defaults ->
         CheckOptions.forModels(models == null ? defaults.models() : models)
             .withExtraAnomalyTypes(extraTypes)

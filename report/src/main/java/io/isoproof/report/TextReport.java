@@ -41,6 +41,9 @@ public final class TextReport {
     CheckStatistics statistics = result.statistics();
     lines.add(report.historyPath() + ": " + Formats.formatVerdict(result.verdict()));
     lines.add("  " + result.reason());
+    if (!result.models().isEmpty()) {
+      lines.add("  Models checked: " + Formats.joinNames(result.models()));
+    }
     lines.add(
         "  Transactions: %s (%s ok, %s failed, %s indeterminate)"
             .formatted(

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * sequencing are serial. An instance loads one history.
  */
 final class HistoryLoader {
-  /** Bounds the heap that a thread needs for each byte of its chunk, whatever the input. */
-  private static final int HEAP_BYTES_PER_CHUNK_BYTE = 48;
-
   private final JepsenOptions options;
   private final ChunkReader reader;
   private final BlockStore store;
@@ -36,9 +33,7 @@ final class HistoryLoader {
     this.options = options;
     this.reader = new ChunkReader(text, chunkBytes);
     this.store = store;
-    long affordableCount =
-        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHUNK_BYTE / chunkBytes;
-    this.threadCount = Math.clamp(affordableCount, 1, options.threadCount());
+    this.threadCount = options.limitMemory(Runtime.getRuntime().maxMemory()).threadCount();
   }
 
   JepsenHistory loadHistory() throws IOException {

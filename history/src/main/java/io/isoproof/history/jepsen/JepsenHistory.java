@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * JSON Lines, and may be compressed with gzip or zstd. Safe for concurrent use.
  */
 public final class JepsenHistory implements HistorySource {
-  private static final int CHUNK_BYTES = 4 << 20;
+  static final int CHUNK_BYTES = 4 << 20;
 
   private final BlockStore store;
   private final NameTable names;

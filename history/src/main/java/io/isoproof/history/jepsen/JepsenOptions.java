@@ -17,6 +17,9 @@ public record JepsenOptions(
     @Nullable Duration clockSkew,
     int threadCount,
     Path scratchDirectory) {
+  /** The most heap that a thread needs for a chunk. Typical input needs an eighth of this. */
+  private static final long MAX_BYTES_PER_THREAD = 48L * JepsenHistory.CHUNK_BYTES;
+
   public JepsenOptions {
     if (clockSkew != null && clockSkew.isNegative()) {
       throw new IllegalArgumentException("clockSkew must not be negative, but is " + clockSkew);
@@ -33,5 +36,11 @@ public record JepsenOptions(
         clockSkew,
         Runtime.getRuntime().availableProcessors(),
         Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Returns these options with as many threads as fit in {@code byteCount}, and at least one. */
+  public JepsenOptions limitMemory(long byteCount) {
+    int limitedCount = Math.clamp(byteCount / MAX_BYTES_PER_THREAD, 1, threadCount);
+    return new JepsenOptions(format, clockSkew, limitedCount, scratchDirectory);
   }
 }

@@ -6,6 +6,9 @@ import java.io.InputStream;
 
 /** A reusable buffer of input text. One thread owns an instance at a time. */
 final class TextBuffer {
+  /** The JDK copies each read through a native buffer of its size, which should stay in cache. */
+  private static final int MAX_READ_BYTES = 64 << 10;
+
   private byte[] bytes = new byte[1];
   private int length;
 
@@ -46,9 +49,14 @@ final class TextBuffer {
    */
   boolean appendFrom(InputStream input, int count) throws IOException {
     reserve(count + 1);
-    int readCount = input.readNBytes(bytes, length, count);
-    length += readCount;
-    return readCount == count;
+    for (int end = length + count; length < end; ) {
+      int readCount = input.read(bytes, length, Math.min(end - length, MAX_READ_BYTES));
+      if (readCount < 0) {
+        return false;
+      }
+      length += readCount;
+    }
+    return true;
   }
 
   private void reserve(int count) {
