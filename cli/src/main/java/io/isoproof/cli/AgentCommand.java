@@ -2,6 +2,8 @@ package io.isoproof.cli;
 
 import io.isoproof.agent.Agent;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +27,8 @@ final class AgentCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try {
       Agent.runUntilTerminated(options.loadConfiguration());
+    } catch (FileSystemException e) {
+      throw FileErrors.createBadInput(Path.of(String.valueOf(e.getFile())), e);
     } catch (IOException e) {
       throw new BadInputException(e);
     }

@@ -41,7 +41,7 @@ final class CredentialsCommand implements Runnable {
       CredentialsGenerator.generateCredentials(
           directory, Instant.now().plus(Duration.ofDays(days)));
     } catch (IOException e) {
-      throw new BadInputException(e);
+      throw FileErrors.createBadInput(directory, e);
     }
     System.out.println(
         "Wrote "

@@ -42,7 +42,7 @@ public final class CredentialsGenerator {
     for (String name :
         List.of(Credentials.AUTHORITY_FILE, Credentials.CERTIFICATE_FILE, Credentials.KEY_FILE)) {
       if (Files.exists(directory.resolve(name))) {
-        throw new IOException(directory.resolve(name) + " exists: choose a new directory");
+        throw new IOException(name + " exists: choose a new directory");
       }
     }
     Files.createDirectories(directory);

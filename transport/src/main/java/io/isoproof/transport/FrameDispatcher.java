@@ -14,8 +14,8 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.security.MessageDigest;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -176,7 +176,11 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
       connection.sendMessage(FrameType.REPLY, requestId, Json.MAPPER.writeValueAsBytes(reply));
     } catch (Exception e) {
       LOGGER.debug("A request from {} failed", connection, e);
-      String message = Objects.requireNonNullElseGet(e.getMessage(), e::toString);
+      // The message of a FileSystemException is often just a path.
+      String message =
+          e.getMessage() == null || e instanceof FileSystemException
+              ? e.toString()
+              : e.getMessage();
       connection.sendMessage(FrameType.FAILURE, requestId, message.getBytes(UTF_8));
     }
   }

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -116,7 +117,8 @@ public record Doctor(AgentConfiguration configuration, Path directory, long requ
           .close();
       return address + " accepts this machine";
     } catch (CompletionException e) {
-      throw new IOException(address + " listens only during a run; now: " + e.getMessage(), e);
+      String reason = Objects.requireNonNullElse(e.getCause(), e).getMessage();
+      throw new IOException(address + " (listens only during a run): " + reason, e);
     }
   }
 
@@ -143,7 +145,7 @@ public record Doctor(AgentConfiguration configuration, Path directory, long requ
   }
 
   private static String formatGigabytes(long bytes) {
-    return String.format(Locale.ROOT, "%.1f GB", bytes / 1e9);
+    return String.format(Locale.ROOT, "%.2f GB", bytes / 1e9);
   }
 
   private String checkEarlierRuns() throws IOException {

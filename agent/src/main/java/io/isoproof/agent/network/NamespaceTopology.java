@@ -76,7 +76,8 @@ final class NamespaceTopology implements Topology {
             "link set lo up",
             "link set eth0 up",
             "address add " + host + " peer " + GATEWAY_ADDRESS + " dev eth0",
-            "route add default via " + GATEWAY_ADDRESS));
+            // Without a default route, DNS queries fail at once instead of timing out.
+            "route add 198.18.0.0/15 via " + GATEWAY_ADDRESS));
     IpCommand.runBatch(
         List.of(
             "link set " + device + " up",
