@@ -31,6 +31,16 @@ public final class BenchmarkMain {
     System.exit(
         new CommandLine(new BenchmarkMain())
             .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(
+                (exception, command, _) -> reportException(exception, command))
             .execute(arguments));
+  }
+
+  private static int reportException(Exception exception, CommandLine command) throws Exception {
+    if (exception instanceof IllegalArgumentException) {
+      command.getErr().println("benchmark: " + exception.getMessage());
+      return ExitCode.BAD_INPUT;
+    }
+    throw exception;
   }
 }

@@ -81,6 +81,10 @@ final class Trial {
     return (Trial) Objects.requireNonNull(copy.getMixins().get(MIXIN_NAME));
   }
 
+  ExpectedAnswer getExpectedAnswer() {
+    return new ExpectedAnswer(historyArguments.toGeneratorOptions(), model);
+  }
+
   long getTransactionCount() {
     return historyArguments.getTransactionCount();
   }
@@ -92,8 +96,8 @@ final class Trial {
    */
   List<ProcessMeasurement> runTrial(String name, PrintWriter output)
       throws IOException, InterruptedException {
-    GeneratorOptions options = historyArguments.toGeneratorOptions();
-    ExpectedAnswer expected = new ExpectedAnswer(options, model);
+    ExpectedAnswer expected = getExpectedAnswer();
+    GeneratorOptions options = expected.options();
     List<List<String>> commands = listLaunchCommands();
     try (HistoryDirectory directory = new HistoryDirectory(options, name, cacheDirectory)) {
       long startNanos = System.nanoTime();

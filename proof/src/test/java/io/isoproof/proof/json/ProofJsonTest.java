@@ -15,6 +15,7 @@ import io.isoproof.proof.Proof;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -45,6 +46,25 @@ class ProofJsonTest {
                 1, 2, new ClockEvidence.MessageChain(List.of(new ClockSample(1, 2, 3, 4, 5, 6)))));
 
     assertRoundTrip(new Proof(PROOF.type(), PROOF.claim(), List.of(), List.of(), witnesses));
+  }
+
+  @Test
+  void acceptsTheExampleInTheSpecification() throws IOException {
+    String page =
+        Files.readString(Path.of(System.getProperty("isoproof.home"), "docs", "proof-format.md"));
+
+    Proof proof = ProofJson.parseProof(page.split("```(json)?", -1)[3].getBytes(UTF_8));
+
+    assertThat(Example.listExamples()).map(Example::createProof).contains(proof);
+  }
+
+  @Test
+  void computesTheDigestOfTheSpecifiedCanonicalForm() {
+    ObjectNode document = DOCUMENT.objectNode().put("b", "\u001f\n\"\\/\u007fé😀").put("a", -1);
+
+    // Computed with the Python expression in docs/proof-format.md.
+    assertThat(ProofJson.computeDigest(document))
+        .isEqualTo("47e4a7362dd7c1e8e59a38e004b1ff4bd7f8a23c580b73765822543513b6b142");
   }
 
   @Test
