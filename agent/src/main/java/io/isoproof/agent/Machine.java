@@ -2,7 +2,7 @@ package io.isoproof.agent;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.isoproof.agent.network.Network;
-import io.isoproof.agent.process.ClockOffsets;
+import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.RunAssignment;
@@ -27,7 +27,7 @@ public record Machine(
   static Machine inspect(AgentConfiguration configuration) throws IOException {
     Map<Capability, String> missing = new TreeMap<>(Network.findMissingCapabilities(configuration));
     try {
-      ClockOffsets.findLibrary();
+      ClockLibrary.describeLibrary();
     } catch (IOException e) {
       missing.put(Capability.CLOCK_OFFSET, String.valueOf(e.getMessage()));
     }

@@ -11,7 +11,7 @@ import io.isoproof.agent.Machine;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.process.ClockOffsets;
+import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.Capability;
@@ -45,7 +45,7 @@ public record Doctor(AgentConfiguration configuration, Path directory, long requ
             "plugins", ERROR, () -> String.join(", ", PluginSettings.checkPlugins(configuration))));
     findings.addAll(
         configuration.coordinators().isEmpty() ? examineForLocalRuns() : examineForFleetRuns());
-    findings.add(runCheck("clock offsets", WARNING, () -> ClockOffsets.findLibrary().toString()));
+    findings.add(runCheck("clock offsets", WARNING, ClockLibrary::describeLibrary));
     findings.add(runCheck("disk", ERROR, this::checkDisk));
     findings.add(runCheck("earlier runs", ERROR, this::checkEarlierRuns));
     return findings;

@@ -3,7 +3,6 @@ package io.isoproof.agent.process;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import java.io.IOException;
@@ -11,49 +10,24 @@ import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
 /**
- * Shifts the wall clocks of nodes through libfaketime, which rereads a node's offset file each
- * second. Monotonic clocks and the machine's clock do not change. Thread-safe.
+ * Shifts the wall clocks of nodes through a {@link ClockLibrary}, which rereads a node's offset
+ * file at least once a second. Monotonic clocks and the machine's clock do not change. Thread-safe.
  */
-public final class ClockOffsets {
-  private static final String LIBRARY_NAME = "libfaketimeMT.so.1";
-  private static final String LIBRARY_VARIABLE = "ISOPROOF_FAKETIME_LIBRARY";
+final class ClockOffsets {
   private static final String PID_FILE = ".pids";
   private static final long TOLERANCE_MILLIS = 2;
 
   private final Path directory;
   private final Map<String, Long> faultIdsByNode = new HashMap<>();
 
-  public ClockOffsets(Path directory) {
+  ClockOffsets(Path directory) {
     this.directory = directory;
-  }
-
-  /** Returns the path of libfaketime, or fails with the remedy. */
-  public static Path findLibrary() throws IOException {
-    List<Path> candidates = new ArrayList<>();
-    String configured = System.getenv(LIBRARY_VARIABLE);
-    if (configured != null) {
-      candidates.add(Path.of(configured).toAbsolutePath());
-    } else {
-      List<Path> roots = new ArrayList<>(DurableFiles.listDirectory(Path.of("/usr/lib")));
-      roots.addAll(List.of(Path.of("/usr/lib"), Path.of("/usr/lib64"), Path.of("/usr/local/lib")));
-      roots.forEach(root -> candidates.add(root.resolve("faketime", LIBRARY_NAME)));
-    }
-    return candidates.stream()
-        .filter(Files::isReadable)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IOException(
-                    LIBRARY_NAME
-                        + " was not found: install the package libfaketime, or set "
-                        + LIBRARY_VARIABLE));
   }
 
   /** Extends the command prefix {@code userPrefix} so that the node's clock is adjustable. */
@@ -82,9 +56,14 @@ public final class ClockOffsets {
   }
 
   private List<String> createCommandPrefix(String name) throws IOException {
+    Path library = ClockLibrary.obtainLibrary(directory);
+    // LD_PRELOAD is split at spaces, so the library's directory goes into the search path.
     return List.of(
-        "env",
-        "LD_PRELOAD=" + findLibrary(),
+        "sh",
+        "-c",
+        "LD_LIBRARY_PATH=\"${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$0\" exec env \"$@\"",
+        String.valueOf(library.getParent()),
+        "LD_PRELOAD=" + library.getFileName(),
         "FAKETIME_TIMESTAMP_FILE=" + directory.resolve(name),
         "FAKETIME_CACHE_DURATION=1",
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
@@ -97,9 +76,12 @@ public final class ClockOffsets {
     if (faultIdsByNode.containsKey(name)) {
       throw new IOException("its clock is already offset by fault " + faultIdsByNode.get(name));
     }
-    if (tree.findMembers().stream().noneMatch(ClockOffsets::hasLoadedLibrary)) {
+    String libraryName =
+        ClockLibrary.obtainLibrary(Files.createDirectories(directory)).getFileName().toString();
+    if (tree.findMembers().stream().noneMatch(member -> member.hasMappedFile(libraryName))) {
       throw new IOException(
-          "libfaketime is not loaded: it is not installed, or the program is statically linked");
+          libraryName
+              + " is not loaded: the program is statically linked or runs under a service manager");
     }
     faultIdsByNode.put(name, faultId);
     writeOffset(name, offsetMillis);
@@ -121,10 +103,6 @@ public final class ClockOffsets {
 
   String formatUndoCommand(String name) {
     return "echo +0 > " + Commands.quoteArguments(List.of(directory.resolve(name).toString()));
-  }
-
-  private static boolean hasLoadedLibrary(ProcessEntry process) {
-    return process.hasMappedFile("libfaketime");
   }
 
   private void writeOffset(String name, long offsetMillis) throws IOException {

@@ -12,7 +12,7 @@ import java.util.List;
  * @param cluster the run ID, all nodes, and the plugin's options. An agent ignores options of scope
  *     LOCAL, and keeps those of scope SECRET in memory only.
  * @param recorderAddresses {@code host:port} of each recorder, in recorder order
- * @param clockOffsetsEnabled starts nodes under libfaketime, which clock offset faults require
+ * @param clockOffsetsEnabled starts nodes with the library that clock offset faults require
  */
 public record RunAssignment(
     String pluginName,

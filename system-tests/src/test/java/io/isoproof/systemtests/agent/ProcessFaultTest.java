@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.process.ClockOffsets;
+import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
@@ -115,7 +115,7 @@ class ProcessFaultTest {
     }
   }
 
-  @EnabledIf("isFaketimeInstalled")
+  @EnabledIf("hasClockLibrary")
   @ParameterizedTest
   @EnumSource(names = {"LOCAL_WITHOUT_ROOT_OR_NFT", "FLEET"})
   void clockOffsetShiftsOneNodeUntilItIsHealed(Environment environment, @TempDir Path directory)
@@ -141,9 +141,9 @@ class ProcessFaultTest {
     return reading >= startMillis - 1 && reading <= System.currentTimeMillis() + 1;
   }
 
-  static boolean isFaketimeInstalled() {
+  static boolean hasClockLibrary() {
     try {
-      return Files.exists(ClockOffsets.findLibrary());
+      return !ClockLibrary.describeLibrary().isEmpty();
     } catch (IOException _) {
       return false;
     }

@@ -1,0 +1,75 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Provides the preloaded library that shifts a node's clock: the configured one, else the bundled
+ * one if a C compiler is installed, else libfaketime, under which MongoDB 8 deadlocks.
+ */
+public final class ClockLibrary {
+  private static final String LIBRARY_VARIABLE = "ISOPROOF_FAKETIME_LIBRARY";
+
+  private ClockLibrary() {}
+
+  /** Describes the library that nodes would load, or fails with the remedy. */
+  public static String describeLibrary() throws IOException {
+    return usesBundledLibrary()
+        ? "the bundled library, built with cc"
+        : findInstalledLibrary().toString();
+  }
+
+  /** Returns the library, and builds it in {@code directory} if necessary. Not thread-safe. */
+  static Path obtainLibrary(Path directory) throws IOException {
+    if (!usesBundledLibrary()) {
+      return findInstalledLibrary();
+    }
+    Path library = directory.resolve("libclockoffset.so");
+    if (!Files.exists(library)) {
+      Path output = directory.resolve("libclockoffset.tmp");
+      try (InputStream source =
+          Objects.requireNonNull(ClockLibrary.class.getResourceAsStream("clock_offset.c"))) {
+        Commands.runCommand(
+            List.of("cc", "-O2", "-shared", "-fPIC", "-o", output.toString(), "-xc", "-", "-ldl"),
+            new String(source.readAllBytes(), StandardCharsets.UTF_8));
+      }
+      DurableFiles.syncPath(output);
+      Files.move(output, library, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return library;
+  }
+
+  private static boolean usesBundledLibrary() {
+    return System.getenv(LIBRARY_VARIABLE) == null && Commands.findProgram("cc").isPresent();
+  }
+
+  private static Path findInstalledLibrary() throws IOException {
+    List<Path> candidates = new ArrayList<>();
+    String configured = System.getenv(LIBRARY_VARIABLE);
+    if (configured != null) {
+      candidates.add(Path.of(configured));
+    } else {
+      List<Path> roots = new ArrayList<>(DurableFiles.listDirectory(Path.of("/usr/lib")));
+      roots.addAll(List.of(Path.of("/usr/lib"), Path.of("/usr/lib64"), Path.of("/usr/local/lib")));
+      roots.forEach(root -> candidates.add(root.resolve("faketime/libfaketimeMT.so.1")));
+    }
+    return candidates.stream()
+        .filter(Files::isReadable)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "clock offsets need the package gcc or libfaketime, or a readable file in "
+                        + LIBRARY_VARIABLE))
+        .toRealPath();
+  }
+}

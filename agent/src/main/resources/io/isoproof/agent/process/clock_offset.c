@@ -1,0 +1,161 @@
+/*
+ * An LD_PRELOAD library that adds an offset to a process's wall clock. It reads the offset, in
+ * seconds, from the same file as libfaketime. Unlike libfaketime it never allocates while it reads
+ * a clock, so allocators that read one during their own initialization do not deadlock
+ * (journal/clock-offsets.md).
+ *
+ * Build: cc -O2 -shared -fPIC -o libclockoffset.so clock_offset.c -ldl
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+#define NANOS_PER_SECOND INT64_C(1000000000)
+#define REFRESH_INTERVAL_NANOS (NANOS_PER_SECOND / 20)
+
+/* A deadline does not name its clock, but a monotonic one never reaches 30 years. */
+#define MIN_WALL_CLOCK_SECONDS 946684800
+
+static int (*real_clock_gettime)(clockid_t, struct timespec *);
+static char offset_path[PATH_MAX];
+static _Atomic int64_t offset_nanos;
+static _Atomic int64_t next_refresh_nanos;
+
+__attribute__((constructor)) static void initialize_library(void) {
+  const char *path = getenv("FAKETIME_TIMESTAMP_FILE");
+  /* Copied, because PostgreSQL overwrites its environment with the process title. */
+  strncpy(offset_path, path ? path : "", sizeof offset_path - 1);
+  real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
+  next_refresh_nanos = 0;
+}
+
+static int read_real_clock(clockid_t clock_id, struct timespec *result) {
+  return real_clock_gettime ? real_clock_gettime(clock_id, result)
+                            : (int)syscall(SYS_clock_gettime, clock_id, result);
+}
+
+/* Converts text such as "-90.500" to nanoseconds. */
+static int64_t parse_offset(const char *text) {
+  int64_t nanos = 0;
+  int64_t fraction_unit = 0;
+  for (const char *cursor = text; *cursor; cursor++) {
+    int digit = *cursor - '0';
+    if (*cursor == '.') {
+      fraction_unit = NANOS_PER_SECOND;
+    } else if (digit >= 0 && digit <= 9 && fraction_unit == 0) {
+      nanos = nanos * 10 + digit * NANOS_PER_SECOND;
+    } else if (digit >= 0 && digit <= 9 && fraction_unit > 1) {
+      fraction_unit /= 10;
+      nanos += digit * fraction_unit;
+    }
+  }
+  return text[0] == '-' ? -nanos : nanos;
+}
+
+/* Uses raw system calls, which are not thread cancellation points. */
+static void reload_offset(void) {
+  int saved_errno = errno;
+  long descriptor = syscall(SYS_openat, AT_FDCWD, offset_path, O_RDONLY | O_CLOEXEC);
+  if (descriptor >= 0) {
+    char text[32] = {0};
+    if (syscall(SYS_read, descriptor, text, sizeof text - 1) > 0) {
+      offset_nanos = parse_offset(text);
+    }
+    syscall(SYS_close, descriptor);
+  }
+  errno = saved_errno;
+}
+
+static int64_t get_offset_nanos(void) {
+  struct timespec now;
+  read_real_clock(CLOCK_MONOTONIC_COARSE, &now);
+  int64_t now_nanos = now.tv_sec * NANOS_PER_SECOND + now.tv_nsec;
+  if (now_nanos >= next_refresh_nanos) {
+    next_refresh_nanos = now_nanos + REFRESH_INTERVAL_NANOS;
+    reload_offset();
+  }
+  return offset_nanos;
+}
+
+static struct timespec add_nanos(struct timespec value, int64_t nanos) {
+  int64_t fraction = value.tv_nsec + nanos % NANOS_PER_SECOND + NANOS_PER_SECOND;
+  int64_t seconds = nanos / NANOS_PER_SECOND + fraction / NANOS_PER_SECOND - 1;
+  struct timespec sum = {.tv_nsec = fraction % NANOS_PER_SECOND};
+  return __builtin_add_overflow(value.tv_sec, seconds, &sum.tv_sec) ? value : sum;
+}
+
+int clock_gettime(clockid_t clock_id, struct timespec *result) {
+  int status = read_real_clock(clock_id, result);
+  if (status == 0 &&
+      (clock_id == CLOCK_REALTIME || clock_id == CLOCK_REALTIME_COARSE || clock_id == CLOCK_TAI)) {
+    *result = add_nanos(*result, get_offset_nanos());
+  }
+  return status;
+}
+
+int gettimeofday(struct timeval *result, void *time_zone) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  TIMESPEC_TO_TIMEVAL(result, &now);
+  return time_zone ? (int)syscall(SYS_gettimeofday, NULL, time_zone) : 0;
+}
+
+time_t time(time_t *result) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  if (result) {
+    *result = now.tv_sec;
+  }
+  return now.tv_sec;
+}
+
+/* The kernel compares deadlines with the real clock, so the offset is taken out of them. */
+static struct timespec convert_deadline(const struct timespec *deadline) {
+  return deadline->tv_sec < MIN_WALL_CLOCK_SECONDS ? *deadline
+                                                   : add_nanos(*deadline, -get_offset_nanos());
+}
+
+/* Without a version, dlsym may return the condition variables of glibc before 2.3.2. */
+static void *find_real_function(const char *name) {
+  void *function = dlvsym(RTLD_NEXT, name, "GLIBC_2.3.2");
+  return function ? function : dlsym(RTLD_NEXT, name);
+}
+
+/* Defines `name` to call the real function, with `converted` as the converted `deadline`. */
+#define WRAP_TIMED_WAIT(name, parameters, arguments)        \
+  int name parameters {                                     \
+    static int(*_Atomic real_function) parameters;          \
+    if (!real_function) {                                   \
+      real_function = find_real_function(#name);            \
+    }                                                       \
+    struct timespec converted = convert_deadline(deadline); \
+    return real_function arguments;                         \
+  }
+
+WRAP_TIMED_WAIT(pthread_cond_timedwait,
+                (pthread_cond_t *condition, pthread_mutex_t *mutex,
+                 const struct timespec *deadline),
+                (condition, mutex, &converted))
+WRAP_TIMED_WAIT(pthread_cond_clockwait,
+                (pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock_id,
+                 const struct timespec *deadline),
+                (condition, mutex, clock_id, &converted))
+WRAP_TIMED_WAIT(pthread_mutex_timedlock, (pthread_mutex_t *mutex, const struct timespec *deadline),
+                (mutex, &converted))
+WRAP_TIMED_WAIT(sem_timedwait, (sem_t *semaphore, const struct timespec *deadline),
+                (semaphore, &converted))
+WRAP_TIMED_WAIT(clock_nanosleep,
+                (clockid_t clock_id, int flags, const struct timespec *deadline,
+                 struct timespec *remaining),
+                (clock_id, flags, flags & TIMER_ABSTIME ? &converted : deadline, remaining))
