@@ -6,6 +6,7 @@ import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.launch.RunSupervisor;
+import io.isoproof.coordinator.status.MetricsEndpoint;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
 import io.isoproof.coordinator.status.RunOutcome;
@@ -44,6 +45,8 @@ final class RunLauncher {
    * exits with the verdict's code.
    */
   static int launchRun(RunFiles files) throws IOException, InterruptedException {
+    RunManifest manifest = files.readManifest();
+    int metricsPort = manifest.localSettings().metricsPort();
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -56,8 +59,9 @@ final class RunLauncher {
                     Runtime.getRuntime().halt(exitCode.join());
                   }
                 }));
-    try {
-      List<String> namespacePrefix = createNamespacePrefix(files.readManifest());
+    // Metrics are served from here, because a private namespace's loopback is unreachable.
+    try (var _ = metricsPort == 0 ? null : new MetricsEndpoint(metricsPort, files)) {
+      List<String> namespacePrefix = createNamespacePrefix(manifest);
       exitCode.complete(
           namespacePrefix.isEmpty()
               ? superviseRun(files)

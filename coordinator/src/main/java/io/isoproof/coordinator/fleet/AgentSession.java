@@ -44,6 +44,7 @@ public final class AgentSession {
   private int generation;
 
   private long lastContactMillis;
+  private int staleEpochCount;
 
   AgentSession(EventLoop loop, AgentDescription description, Connection connection) {
     this.loop = loop;
@@ -63,6 +64,7 @@ public final class AgentSession {
   void invalidateOpenRun() {
     runState = RunState.CLOSED;
     generation++;
+    staleEpochCount = 0;
     openThrottle.resetInterval();
   }
 
@@ -87,6 +89,16 @@ public final class AgentSession {
   public boolean servesRun(String runId) {
     RunAssignment run = description.activeRun();
     return run != null && run.runId().equals(runId);
+  }
+
+  /** Returns how many epochs the agent has refused on this connection. */
+  int getStaleEpochCount() {
+    return staleEpochCount;
+  }
+
+  void countStaleEpoch() {
+    staleEpochCount++;
+    openThrottle.resetInterval();
   }
 
   long getLastContactMillis() {

@@ -117,19 +117,30 @@ public final class Fleet implements ConnectionHandler {
     if (assignment != null) {
       boolean hasEpoch = epoch > 0;
       for (AgentSession agent : agentsByName.values()) {
-        boolean servesRun = agent.servesRun(assignment.runId());
         agent.openRun(
             assignment,
-            hasEpoch || !servesRun ? epoch : agent.getDescription().epoch(),
+            hasEpoch ? epoch : guessAcceptedEpoch(agent, assignment),
             error -> handleOpenFailure(agent, error, hasEpoch));
       }
     }
   }
 
+  /**
+   * An agent that has ended the run does not announce its epoch, so that is found by counting up.
+   */
+  private long guessAcceptedEpoch(AgentSession agent, RunAssignment assignment) {
+    return (agent.servesRun(assignment.runId()) ? agent.getDescription().epoch() : 0)
+        + agent.getStaleEpochCount();
+  }
+
   private void handleOpenFailure(AgentSession agent, Throwable error, boolean hasEpoch) {
     String reason = EventLoop.describeError(error);
-    if (hasEpoch && reason.startsWith(StaleEpochException.MESSAGE_PREFIX)) {
-      throw new FencedException(error);
+    if (reason.startsWith(StaleEpochException.MESSAGE_PREFIX)) {
+      if (hasEpoch) {
+        throw new FencedException(error);
+      }
+      agent.countStaleEpoch();
+      return;
     }
     String message = "agent " + agent.getName() + " refused the run: " + reason;
     if (error instanceof RequestFailedException && printedRefusals.add(message)) {

@@ -23,7 +23,6 @@ final class CoordinatorProcess implements AutoCloseable {
           "-Xmx2g",
           "-Xms32m",
           "-XX:+UseSerialGC",
-          "-XX:TieredStopAtLevel=1",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dstdout.encoding=UTF-8");
 
@@ -42,9 +41,14 @@ final class CoordinatorProcess implements AutoCloseable {
       throws IOException {
     this.files = files;
     this.messageSink = messageSink;
+    // A fleet needs the optimizing compiler for TLS. A local run has better uses for its CPU time.
+    List<String> javaOptions =
+        files.readManifest().usesFleet()
+            ? JAVA_OPTIONS
+            : Commands.concatenate(JAVA_OPTIONS, List.of("-XX:TieredStopAtLevel=1"));
     List<String> command =
         JavaCommand.createCommand(
-            JAVA_OPTIONS,
+            javaOptions,
             List.of("coordinator", "--listen=" + listenAddress, files.directory().toString()));
     process =
         new ProcessBuilder(Commands.concatenate(List.of("setsid"), command))

@@ -14,6 +14,9 @@ import io.isoproof.coordinator.placement.Placement;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
 import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.coordinator.status.StatusClient;
+import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
@@ -61,7 +64,8 @@ public final class FleetMaintenance implements AutoCloseable {
    * @param requiredAgents the agents that may hold a fault
    * @return a message for each fault that may remain
    */
-  public List<String> releaseAgents(Set<String> requiredAgents) {
+  public List<String> releaseAgents(Set<String> requiredAgents) throws InterruptedException {
+    rejectActiveCoordinator();
     loop.runUntil(
         () ->
             fleet.listConnectedAgents().size() >= section.agentCount()
@@ -89,6 +93,20 @@ public final class FleetMaintenance implements AutoCloseable {
                         + " did not answer. On its machine, start it or run 'isoproof heal AGENT_DIRECTORY'."));
     problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
     return problems;
+  }
+
+  private void rejectActiveCoordinator() throws InterruptedException {
+    for (String address : manifest.listOtherCoordinators()) {
+      try {
+        RunStatus status =
+            new StatusClient(transport, address).sendRequest(new StatusRequest.GetRunStatus());
+        throw new ConfigurationException(
+            "run %s is active under the coordinator at %s. End it with 'isoproof stop' first."
+                .formatted(status.runId(), address));
+      } catch (IOException _) {
+        // No coordinator is active at this address.
+      }
+    }
   }
 
   /** Copies one recorder's files if it holds the whole history, and otherwise every recorder's. */

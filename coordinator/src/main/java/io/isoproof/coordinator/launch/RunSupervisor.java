@@ -85,7 +85,7 @@ public final class RunSupervisor {
 
   private String describeRun() {
     TestConfiguration test = manifest.configuration();
-    return "testing %s for %s: %d nodes, %d workers, %s, seed %d, in %s"
+    return "testing %s for %s (nodes: %d, workers: %d, duration: %s, seed: %d) in %s"
         .formatted(
             test.database().plugin(),
             test.consistencyModels().stream()

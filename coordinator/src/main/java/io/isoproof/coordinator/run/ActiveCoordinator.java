@@ -12,7 +12,6 @@ import io.isoproof.coordinator.log.ControlRecord;
 import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.coordinator.log.RunPhase;
 import io.isoproof.coordinator.placement.Placement;
-import io.isoproof.coordinator.status.MetricsEndpoint;
 import io.isoproof.coordinator.status.RunDescription;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
@@ -64,9 +63,8 @@ final class ActiveCoordinator {
    * @throws FencedException if another coordinator takes over
    */
   void finishRun(Transport transport, String listenAddress, boolean wasStandby) throws IOException {
-    int metricsPort = manifest.localSettings().metricsPort();
-    try (var _ = server.openListener(transport, listenAddress);
-        var _ = metricsPort == 0 ? null : new MetricsEndpoint(metricsPort, server::getStatus)) {
+
+    try (var _ = server.openListener(transport, listenAddress)) {
       if (wasStandby
           && !loop.runUntil(
               this::isRunOpenOnAgents, manifest.configuration().timeouts().startup())) {
@@ -121,6 +119,7 @@ final class ActiveCoordinator {
   private RunOutcome runOnAgents(RunContext context, ControlClient client) {
     try {
       ExitMonitor exitMonitor = new ExitMonitor(context);
+      fleet.addReportListener(new HangDetector(context)::processReport);
       RecorderSupervisor recorders = new RecorderSupervisor(context, client, exitMonitor);
       fleet.openRun(context.database().getAssignment(), 0);
       if (manifest.placement() == null && !awaitRecorders(context, exitMonitor, recorders)) {

@@ -55,6 +55,10 @@ final class FinalSweep {
                     + " of the last heal");
     workers.stopWorkload();
     if (failure.isEmpty()) {
+      context.printMessage(
+          "the database commits; waiting "
+              + Quantities.formatDuration(context.getTimeouts().settle())
+              + " for it to settle");
       context.loop().runUntil(() -> false, context.getTimeouts().settle());
       context.loop().runUntil(workers::areAllIdle, STALL_TIMEOUT);
     }

@@ -144,8 +144,16 @@ final class RunPhases {
     Optional<String> failure =
         nodes.awaitReadiness(timeout, aborted).or(() -> nodes.setUpDatabase(timeout, aborted));
     if (failure.isEmpty()) {
-      // A worker process that is still missing after the timeout joins when it can.
-      context.loop().runUntil(() -> aborted.getAsBoolean() || workers.areAllResponsive(), timeout);
+      context
+          .loop()
+          .runUntil(
+              () -> aborted.getAsBoolean() || workers.computeResponsiveFraction() > 0.5, timeout);
+      // A worker process that takes much longer than most joins the workload when it can.
+      context
+          .loop()
+          .runUntil(
+              () -> aborted.getAsBoolean() || workers.computeResponsiveFraction() == 1,
+              context.getTimeouts().agent());
       if (findEarlyEnd().isEmpty()) {
         enterPhase(RunPhase.RUNNING, null);
       }

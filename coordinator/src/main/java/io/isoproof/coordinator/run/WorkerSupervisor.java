@@ -71,8 +71,9 @@ final class WorkerSupervisor {
     return invocationTotal;
   }
 
-  boolean areAllResponsive() {
-    return processes.stream().allMatch(WorkerProcess::isResponsive);
+  double computeResponsiveFraction() {
+    return processes.stream().filter(WorkerProcess::isResponsive).count()
+        / (double) processes.size();
   }
 
   /** Returns whether every process that responds has recorded all of its completions. */

@@ -13,13 +13,12 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Serves a run's status at {@code /metrics} on loopback, in Prometheus's text format. */
 public final class MetricsEndpoint implements AutoCloseable {
   private final HttpServer server;
 
-  public MetricsEndpoint(int port, Supplier<RunStatus> status) {
+  public MetricsEndpoint(int port, RunFiles files) {
     try {
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
     } catch (IOException e) {
@@ -30,7 +29,8 @@ public final class MetricsEndpoint implements AutoCloseable {
         "/metrics",
         exchange -> {
           try (exchange) {
-            byte[] body = formatMetrics(status.get()).getBytes(UTF_8);
+            byte[] body =
+                files.readStatus().map(MetricsEndpoint::formatMetrics).orElse("").getBytes(UTF_8);
             exchange
                 .getResponseHeaders()
                 .set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");

@@ -1,0 +1,222 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs on agents that are separate processes with directories of their own, over mutual TLS. */
+class FleetRunTest {
+  private static final int PORTS_PER_AGENT = 40;
+
+  @TempDir Path directory;
+  private final int firstPort = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+  private final String coordinators =
+      "127.0.0.1:%d,127.0.0.1:%d".formatted(firstPort, firstPort + 1);
+
+  @BeforeEach
+  void startAgents() throws Exception {
+    assertThat(IsoproofProcess.runCommand(directory, "credentials", "credentials").exitCode())
+        .isZero();
+    for (int number = 1; number <= 4; number++) {
+      startAgent(number);
+    }
+  }
+
+  @AfterEach
+  void killAgents() throws Exception {
+    for (int number = 1; number <= 4; number++) {
+      TestRun.killMarkedProcesses(resolveAgent(number));
+    }
+  }
+
+  private Path resolveAgent(int number) {
+    return directory.resolve("agent" + number);
+  }
+
+  private void startAgent(int number) throws IOException {
+    ProcessBuilder builder =
+        IsoproofProcess.createBuilder(
+            "agent",
+            "--coordinator=" + coordinators,
+            "--credentials=credentials",
+            "--directory=" + resolveAgent(number),
+            "--name=agent" + number,
+            "--first-port=" + (firstPort + number * PORTS_PER_AGENT),
+            "--roles=" + (number == 4 ? "node" : "recorder,checker,worker"));
+    builder.environment().put("ISOPROOF_JAVA_OPTIONS", "-Xmx256m -XX:TieredStopAtLevel=1");
+    TestRun.startMarkedProcess(resolveAgent(number), builder);
+  }
+
+  private TestRun startRun(String name, String... options) throws IOException {
+    String test =
+        """
+        duration: 1h
+        fleet: {coordinators: [%s], credentials: credentials, agents: 4, join-timeout: 3m}
+        database: {nodes: 1}
+        recording: {recorders: 3}
+        workload: {workers: 8, rate: 300}
+        timeouts: {agent: 3s}
+        faults: none
+        """
+            .formatted(coordinators);
+    return new TestRun(directory.resolve(name), test, options);
+  }
+
+  @Test
+  void standbyFinishesTheRunAfterTheCoordinatorAndAMachineAreLost() throws Exception {
+    try (TestRun primary =
+            startRun("primary", "--set=faults={schedule: [{at: 3s, duration: 1h, kind: pause}]}");
+        TestRun standby = startRun("standby", "--standby=1")) {
+      standby.awaitStatus(
+          "the pause is applied",
+          status -> status.faults().stream().anyMatch(FaultRecord::effective));
+      TestRun.killMarkedProcesses(primary.getDirectory());
+      TestRun.killMarkedProcesses(resolveAgent(1));
+      DurableFiles.deleteRecursively(resolveAgent(1));
+
+      standby.awaitStatus(
+          "the standby has healed", status -> status.epoch() > 1 && status.faults().isEmpty());
+      standby.awaitCommits();
+      startAgent(1);
+      standby.awaitStatus(
+          "the empty recorder is active",
+          status ->
+              status.sample().recorders().stream().allMatch(MetricsSample.RecorderHealth::active));
+      assertThat(
+              IsoproofProcess.runCommand(
+                      directory,
+                      "stop",
+                      "--coordinator=127.0.0.1:" + (firstPort + 1),
+                      "--credentials=credentials")
+                  .exitCode())
+          .isZero();
+
+      standby.awaitExit(0);
+      assertThat(standby.readResults().get("valid?").asBoolean()).isTrue();
+      assertThat(standby.getDirectory().resolve("logs/agent4/n1.log")).exists();
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(4))).hasSize(1);
+      assertThat(standby.runCommand("fetch").exitCode()).isZero();
+      standby.verifyHistoryIsWhole();
+      assertThat(standby.readLog().getWorkerAssignments())
+          .map(assignment -> assignment.agent())
+          .startsWith("agent1")
+          .hasSize(2)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void faultReachesAThousandAgentsConcurrently() throws Exception {
+    int agentCount = Integer.getInteger("isoproof.simulatedAgentCount", 1_000);
+    try (Transport transport = new Transport(2, directory.resolve("credentials"));
+        TestRun run =
+            startRun(
+                "run",
+                "--duration=40s",
+                "--workers=" + 10 * agentCount,
+                "--set=workload.processes=" + agentCount,
+                "--set=fleet.agents=" + (agentCount + 4),
+                "--set=timeouts.agent=1m",
+                "--set=faults={schedule: [{at: 20s, kind: pause, role: worker, target: all}]}")) {
+      IsoproofProcess.waitUntil(
+          "the coordinator listens", () -> run.readProgress().contains("waiting for"));
+      CountDownLatch faultBarrier = new CountDownLatch(agentCount);
+      for (int index = 0; index < agentCount; index++) {
+        transport
+            .connect(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort),
+                AgentProtocols.AGENT,
+                new SimulatedWorkerAgent("simulated" + index, faultBarrier))
+            .get();
+      }
+      run.awaitExit(2); // The simulated workers commit nothing.
+      assertThat(run.runCommand("fetch").exitCode()).isZero();
+      RunLog log = run.readLog();
+      FaultRecord fault = log.getFaults().getFirst();
+      assertThat(fault).matches(RunCommandTest::isHealedAfterEffect);
+      assertThat(fault.agents()).hasSize(agentCount);
+      assertThat(fault.detail()).isNull();
+      assertThat(log.findSweep().orElseThrow().failure()).isNull();
+      System.out.printf(
+          "%d agents: fault lateness %d ms, %s%n",
+          agentCount,
+          fault.latenessMillis(),
+          log.getSamples().get(log.getSamples().size() * 3 / 4).roles().getLast());
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void fencedCoordinatorBecomesAStandby() throws Exception {
+    try (TestRun primary = startRun("primary");
+        TestRun standby = startRun("standby", "--standby=1")) {
+      standby.awaitCommits();
+      List<ProcessHandle> coordinator = primary.findProcesses("--listen");
+      TestRun.sendSignal("STOP", coordinator);
+      standby.awaitStatus("the standby is active", status -> status.epoch() > 1);
+      TestRun.sendSignal("CONT", coordinator);
+      primary.awaitStatus("the first coordinator follows", status -> status.epoch() > 1);
+      standby.awaitCommits();
+      standby.requestStop();
+      assertThat(standby.awaitExit(0).standardOutput())
+          .isEqualTo(primary.awaitExit(0).standardOutput());
+      assertThat(standby.readResults().at("/run/coordinator-count").asInt()).isEqualTo(2);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void fleetRefusesASecondRunUntilTheFirstIsHealed() throws Exception {
+    try (TestRun first = startRun("first")) {
+      first.awaitCommits();
+      TestRun.killMarkedProcesses(first.getDirectory());
+      try (TestRun refused = startRun("refused")) {
+        assertThat(refused.awaitExit(254).standardError()).contains("the fleet is in use");
+      }
+      assertThat(first.runCommand("heal").standardOutput()).contains(": valid", "No fault remains");
+    }
+    try (TestRun second = startRun("second", "--duration=5s")) {
+      second.awaitExit(0);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void faultOnAnUnreachableAgentIsStuckAndKeepsTheVerdict() throws Exception {
+    try (TestRun run =
+        startRun(
+            "run",
+            "--set=timeouts.heal=3s",
+            "--set=faults={schedule: [{at: 4s, duration: 1h, kind: pause, role: worker}]}")) {
+      run.awaitStatus(
+          "the pause is applied",
+          status -> status.faults().stream().anyMatch(FaultRecord::effective));
+      TestRun.listMarkedProcesses(resolveAgent(1)).stream()
+          .filter(process -> TestRun.readProcessFile(process, "cmdline").contains("Main agent"))
+          .forEach(ProcessHandle::destroyForcibly);
+      run.awaitCommits();
+      run.requestStop();
+      assertThat(run.awaitExit(3).standardOutput()).contains(": valid", "1 stuck", "isoproof heal");
+      assertThat(IsoproofProcess.runCommand(directory, "heal", resolveAgent(1)).exitCode())
+          .isZero();
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(1))).isEmpty();
+    }
+  }
+}

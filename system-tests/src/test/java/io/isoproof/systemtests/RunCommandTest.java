@@ -1,0 +1,154 @@
+package io.isoproof.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.FaultState;
+import io.isoproof.coordinator.schedule.FaultKind;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RunCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void mistakeInTheTestFileExitsWith254AndStartsNothing() throws Exception {
+    Files.writeString(directory.resolve("test.yaml"), "workload:\n  wokers: 4\n");
+    IsoproofProcess.Result result = IsoproofProcess.runCommand(directory, "run", "test.yaml");
+    assertThat(result.exitCode()).isEqualTo(254);
+    assertThat(result.standardError()).contains("test.yaml:2:", "Did you mean 'workers'?");
+    assertThat(directory.resolve("runs")).doesNotExist();
+  }
+
+  @Test
+  void dryRunPrintsAScheduleThatCanBeReplayed() throws Exception {
+    Path nightly = IsoproofProcess.HOME.resolve("examples/nightly.yaml");
+    String schedule =
+        IsoproofProcess.runCommand(directory, "run", nightly, "--dry-run", "--seed=5")
+            .standardOutput();
+    assertThat(schedule).contains("seed: 5", "kind: partition, shape: bridge");
+    Path file = Files.writeString(directory.resolve("schedule.yaml"), schedule);
+    assertThat(
+            IsoproofProcess.runCommand(directory, "run", nightly, "--dry-run", "--replay", file)
+                .standardOutput())
+        .isEqualTo(schedule);
+  }
+
+  @Test
+  void runSurvivesACrashOfEachRoleAndSigtermGivesAVerdict() throws Exception {
+    int metricsPort;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      metricsPort = socket.getLocalPort();
+    }
+    String test =
+        """
+        duration: 1h
+        workload: {workers: 8, rate: 300}
+        faults:
+          duration: 1s
+          schedule:
+            - {at: 1s, kind: crash, role: recorder, target: minority}
+            - {at: 1s, kind: crash, role: checker}
+            - {at: 2s, kind: crash, role: worker}
+            - {at: 2s, kind: pause, target: n1, duration: 1h}
+        """;
+    try (TestRun run =
+        new TestRun(directory.resolve("run"), test, "--set=metrics-port=" + metricsPort)) {
+      run.awaitStatus(
+          "only the pause remains",
+          status ->
+              status.faults().size() == 1
+                  && status.faults().getFirst().id() == 4
+                  && status.faults().getFirst().effective());
+      run.awaitCommits();
+      assertThat(run.runCommand("status").standardOutput()).contains("txn/s", "pause n1");
+      assertThat(run.runCommand("heal").standardError()).contains("still active");
+      assertThat(URI.create("http://127.0.0.1:" + metricsPort + "/metrics").toURL().openStream())
+          .asString(UTF_8)
+          .contains(
+              "isoproof_faults{state=\"applied\"} 1\n", "isoproof_cpu_cores{role=\"recorder\"}");
+
+      run.getLauncher().destroy();
+
+      assertThat(run.awaitExit(0).standardOutput()).contains(": valid");
+      assertThat(run.readLog().getFaults())
+          .hasSize(4)
+          .allMatch(RunCommandTest::isHealedAfterEffect);
+      assertThat(run.readLog().getProcessExits()).isEmpty();
+      run.verifyHistoryIsWhole();
+    }
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void defaultRunAppliesAndHealsEachKindOfFault(int seed) throws Exception {
+    try (TestRun run =
+        new TestRun(directory.resolve("run"), "", "--duration=30s", "--seed=" + seed)) {
+      run.awaitExit(0);
+      assertThat(run.readLog().getFaults())
+          .filteredOn(RunCommandTest::isHealedAfterEffect)
+          .map(fault -> fault.specification().kind())
+          .contains(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
+      assertThat(run.runCommand("check").exitCode()).isZero();
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void everyPartitionShapeAndTargetTakesEffect() throws Exception {
+    String test =
+        """
+        duration: 36s
+        database: {nodes: 5}
+        workload: {rate: 500}
+        faults:
+          duration: 2s
+          schedule:
+            - {at: 4s, kind: partition, target: minority}
+            - {at: 8s, kind: partition, shape: halves}
+            - {at: 12s, kind: partition, shape: bridge}
+            - {at: 16s, kind: partition, shape: ring}
+            - {at: 20s, kind: partition, shape: one-way, target: primaries}
+            - {at: 24s, kind: partition, shape: clients, target: [n1, n2]}
+            - {at: 28s, kind: pause, target: majority}
+            - {at: 32s, kind: crash, target: all}
+        """;
+    try (TestRun run = new TestRun(directory.resolve("run"), test)) {
+      run.awaitExit(0);
+      assertThat(run.readLog().getFaults())
+          .hasSize(8)
+          .allMatch(RunCommandTest::isHealedAfterEffect);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void failFastEndsTheRunAtTheFirstAnomaly() throws Exception {
+    try (TestRun run =
+        new TestRun(
+            directory.resolve("run"),
+            "duration: 1h",
+            "--bug=lost-update",
+            "--fail-fast",
+            "--rate=1000")) {
+      assertThat(run.awaitExit(1).standardError()).contains("anomaly proven", "fail-fast is set");
+      assertThat(run.readResults().get("anomaly-types"))
+          .map(JsonNode::asText)
+          .contains("lost-update");
+    }
+  }
+
+  static boolean isHealedAfterEffect(FaultRecord fault) {
+    return fault.effective() && fault.state() == FaultState.HEALED;
+  }
+}

@@ -1,0 +1,222 @@
+package io.isoproof.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.BatchDecoder;
+import io.isoproof.history.batch.BatchVisitor;
+import io.isoproof.history.batch.Request;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.segment.Segments;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * An {@code isoproof run} in progress. Its processes are identified by an environment variable, so
+ * that orphans are found too. Owned by the test's thread.
+ */
+final class TestRun implements AutoCloseable {
+  private static final String MARKER_VARIABLE = "ISOPROOF_TEST_RUN";
+
+  private final RunFiles files;
+  private final IsoproofProcess launcher;
+
+  TestRun(Path runDirectory, String testFileText, String... options) throws IOException {
+    files = new RunFiles(runDirectory);
+    Path testFile = Files.writeString(Path.of(runDirectory + ".yaml"), testFileText);
+    ProcessBuilder builder =
+        IsoproofProcess.createBuilder("run", testFile, "--directory", runDirectory);
+    builder.command().addAll(List.of(options));
+    launcher = startMarkedProcess(runDirectory, builder);
+  }
+
+  /** Starts a process whose descendants {@link #listMarkedProcesses} finds by {@code marker}. */
+  static IsoproofProcess startMarkedProcess(Path marker, ProcessBuilder builder)
+      throws IOException {
+    builder.environment().put(MARKER_VARIABLE, marker.toString());
+    return IsoproofProcess.startProcess(marker.getParent(), builder);
+  }
+
+  static List<ProcessHandle> listMarkedProcesses(Path marker) {
+    return ProcessHandle.allProcesses()
+        .filter(
+            process ->
+                readProcessFile(process, "environ").contains(MARKER_VARIABLE + "=" + marker + " "))
+        .toList();
+  }
+
+  /** Kills the processes as a machine failure would: none of them reacts to another's exit. */
+  static void killMarkedProcesses(Path marker) throws Exception {
+    sendSignal("STOP", listMarkedProcesses(marker));
+    IsoproofProcess.waitUntil(
+        "the processes have exited",
+        () -> {
+          List<ProcessHandle> processes = listMarkedProcesses(marker);
+          processes.forEach(ProcessHandle::destroyForcibly);
+          return processes.isEmpty();
+        });
+  }
+
+  static void sendSignal(String signal, List<ProcessHandle> processes) throws Exception {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "sh", "-" + signal));
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
+    new ProcessBuilder(command).start().waitFor();
+  }
+
+  /** Returns a file under {@code /proc} with NUL as space, or "" if the process is gone. */
+  static String readProcessFile(ProcessHandle process, String name) {
+    try {
+      return new String(Files.readAllBytes(Path.of("/proc/" + process.pid(), name)), UTF_8)
+          .replace('\0', ' ');
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  Path getDirectory() {
+    return files.directory();
+  }
+
+  String readProgress() {
+    return launcher.readStandardError();
+  }
+
+  ProcessHandle getLauncher() {
+    return launcher.getProcess().toHandle();
+  }
+
+  /** Returns the run's processes whose command line contains {@code text}. */
+  List<ProcessHandle> findProcesses(String text) {
+    return listMarkedProcesses(getDirectory()).stream()
+        .filter(process -> readProcessFile(process, "cmdline").contains(text))
+        .toList();
+  }
+
+  RunStatus awaitStatus(String description, Predicate<RunStatus> condition) throws Exception {
+    AtomicReference<RunStatus> match = new AtomicReference<>();
+    IsoproofProcess.waitUntil(
+        description,
+        () -> {
+          assertThat(getLauncher().isAlive())
+              .withFailMessage(
+                  () ->
+                      "the run ended before " + description + ":\n" + launcher.readStandardError())
+              .isTrue();
+          match.set(files.readStatus().filter(condition).orElse(null));
+          return match.get() != null;
+        });
+    return match.get();
+  }
+
+  /** Waits until a sample that starts after this call has commits. */
+  void awaitCommits() throws Exception {
+    long startMillis = files.readStatus().map(RunStatus::elapsedMillis).orElse(0L);
+    awaitStatus(
+        "transactions commit",
+        status ->
+            status.sample() != null
+                && status.sample().elapsedMillis() > startMillis + 3_000
+                && status.sample().okCount() > 10);
+  }
+
+  void requestStop() throws Exception {
+    assertThat(runCommand("stop").exitCode()).isZero();
+  }
+
+  /** Runs a command that takes the run directory as its argument. */
+  IsoproofProcess.Result runCommand(String name) throws Exception {
+    try (IsoproofProcess process =
+        startMarkedProcess(getDirectory(), IsoproofProcess.createBuilder(name, getDirectory()))) {
+      return process.awaitResult();
+    }
+  }
+
+  /** Waits for the end of the run, and checks its exit code and that it left no process. */
+  IsoproofProcess.Result awaitExit(int expectedExitCode) throws Exception {
+    IsoproofProcess.Result result = launcher.awaitResult();
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
+    assertThat(findProcesses("")).map(process -> readProcessFile(process, "cmdline")).isEmpty();
+    return result;
+  }
+
+  JsonNode readResults() throws IOException {
+    return Json.MAPPER.readTree(getDirectory().resolve("results.json").toFile());
+  }
+
+  RunLog readLog() {
+    try (RunHistory history = RunHistory.open(getDirectory())) {
+      return RunLog.readFromHistory(history);
+    }
+  }
+
+  /** Checks that each recorded invocation that its worker did not cancel is in the history once. */
+  void verifyHistoryIsWhole() throws IOException {
+    try (RunHistory history = RunHistory.open(getDirectory())) {
+      assertThat(
+              IntStream.range(0, history.getBlockCount())
+                  .boxed()
+                  .flatMap(block -> history.readTransactions(block).stream())
+                  .map(RecordedTransaction::id)
+                  .sorted()
+                  .toList())
+          .isEqualTo(readInvocationIds());
+      assertThat(history.getGaps()).isEmpty();
+      assertThat(readLog().getSamples().getLast().recordedTotal())
+          .isBetween(1L, history.getTransactionCount());
+    }
+  }
+
+  private List<String> readInvocationIds() throws IOException {
+    Set<String> invokedIds = new TreeSet<>();
+    Set<String> cancelledIds = new HashSet<>();
+    try (Stream<Path> paths = Files.walk(getDirectory().resolve(RunLayout.RECORDERS_DIRECTORY))) {
+      for (Path file :
+          paths.filter(path -> path.toString().endsWith(RunLayout.SEGMENT_SUFFIX)).toList()) {
+        for (Batch batch : Segments.decode(Files.readAllBytes(file))) {
+          new BatchDecoder()
+              .decodeBatch(
+                  batch, new InvocationCollector(batch.stream(), invokedIds, cancelledIds));
+        }
+      }
+    }
+    invokedIds.removeAll(cancelledIds);
+    return List.copyOf(invokedIds);
+  }
+
+  private record InvocationCollector(int stream, Set<String> invokedIds, Set<String> cancelledIds)
+      implements BatchVisitor {
+    @Override
+    public void visitInvocation(long invocation, Request request, int start, int end) {
+      invokedIds.add(stream + ":" + invocation);
+    }
+
+    @Override
+    public void visitCancellation(long invocation) {
+      cancelledIds.add(stream + ":" + invocation);
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    killMarkedProcesses(getDirectory());
+    System.out.print(launcher.readStandardError());
+  }
+}
