@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.recorder.storage.Disk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,9 +22,9 @@ final class SimulatedDisk implements Disk {
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
-  private record Contents(byte[] bytes, int durableLength, boolean corrupted) {
+  private record Contents(byte[] bytes, int durableLength, BitSet flippedBits) {
     Contents toSynced() {
-      return new Contents(bytes, bytes.length, corrupted);
+      return new Contents(bytes, bytes.length, flippedBits);
     }
   }
 
@@ -61,7 +62,7 @@ final class SimulatedDisk implements Disk {
           int keptLength = scheduler.random.nextInt(file.durableLength, file.bytes.length + 1);
           byte[] kept = Arrays.copyOf(file.bytes, keptLength);
           int length = scheduler.drawChance(0.5) ? keptLength : file.bytes.length;
-          return new Contents(Arrays.copyOf(kept, length), length, file.corrupted);
+          return new Contents(Arrays.copyOf(kept, length), length, file.flippedBits);
         });
   }
 
@@ -70,10 +71,14 @@ final class SimulatedDisk implements Disk {
         files.keySet().stream().filter(name -> files.get(name).bytes.length > 0).toList();
     if (!names.isEmpty()) {
       String name = scheduler.drawElement(names);
-      byte[] bytes = files.get(name).bytes.clone();
-      bytes[scheduler.random.nextInt(bytes.length)] ^= (byte) (1 << scheduler.random.nextInt(8));
-      boolean holdsData = name.matches("state|\\d+\\.(log|segment)");
-      files.put(name, new Contents(bytes, files.get(name).durableLength, holdsData));
+      Contents file = files.get(name);
+      Contents flipped =
+          new Contents(file.bytes.clone(), file.durableLength, (BitSet) file.flippedBits.clone());
+      int offset = scheduler.random.nextInt(file.bytes.length);
+      int bit = scheduler.random.nextInt(Byte.SIZE);
+      flipped.bytes[offset] ^= (byte) (1 << bit);
+      flipped.flippedBits.flip(offset * Byte.SIZE + bit);
+      files.put(name, flipped);
     }
   }
 
@@ -103,7 +108,7 @@ final class SimulatedDisk implements Disk {
   @Override
   public void writeFile(String name, byte[] contents) {
     interruptIfDue();
-    files.put(name, new Contents(contents, contents.length, false));
+    files.put(name, new Contents(contents, contents.length, new BitSet()));
     unsyncedDeletions.clear();
   }
 
@@ -118,7 +123,7 @@ final class SimulatedDisk implements Disk {
         Contents file = files.get(name);
         ByteBuffer joined = ByteBuffer.allocate(file.bytes.length + bytes.remaining());
         joined.put(file.bytes).put(bytes);
-        files.put(name, new Contents(joined.array(), file.durableLength, file.corrupted));
+        files.put(name, new Contents(joined.array(), file.durableLength, file.flippedBits));
         if (!syncsLate) {
           syncFile(name);
         }
@@ -165,7 +170,10 @@ final class SimulatedDisk implements Disk {
   }
 
   private static List<String> findCorrupted(Map<String, Contents> candidates) {
-    return candidates.keySet().stream().filter(name -> candidates.get(name).corrupted).toList();
+    return candidates.keySet().stream()
+        .filter(name -> name.matches("state|\\d+\\.(log|segment)"))
+        .filter(name -> !candidates.get(name).flippedBits.isEmpty())
+        .toList();
   }
 
   private void interruptIfDue() {
