@@ -1,17 +1,10 @@
 package io.isoproof.history.jepsen;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.isoproof.history.codec.ByteReader;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,19 +14,14 @@ import java.util.concurrent.atomic.AtomicLong;
 final class BlockStore implements AutoCloseable {
   private record Extent(long offset, int length, int rowCount) {}
 
-  private final Path directory;
+  private final ScratchSpace scratch;
   private final FileChannel channel;
   private final AtomicLong fileSize = new AtomicLong();
   private final Map<Integer, Extent> extents = new ConcurrentHashMap<>();
 
-  BlockStore(Path directory) {
-    this.directory = directory;
-    try {
-      Path file = Files.createTempFile(directory, "isoproof-", ".blocks");
-      this.channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
-    } catch (IOException exception) {
-      throw wrapException(exception);
-    }
+  BlockStore(ScratchSpace scratch) {
+    this.scratch = scratch;
+    this.channel = scratch.openFile();
   }
 
   int getBlockCount() {
@@ -51,7 +39,7 @@ final class BlockStore implements AutoCloseable {
         channel.write(buffer, offset + buffer.position());
       }
     } catch (IOException exception) {
-      throw wrapException(exception);
+      throw scratch.wrapException(exception);
     }
     extents.put(blockIndex, new Extent(offset, encoded.length, rowCount));
   }
@@ -66,7 +54,7 @@ final class BlockStore implements AutoCloseable {
         }
       }
     } catch (IOException exception) {
-      throw wrapException(exception);
+      throw scratch.wrapException(exception);
     }
     return new ByteReader(encoded, 0, encoded.length);
   }
@@ -76,15 +64,11 @@ final class BlockStore implements AutoCloseable {
     try {
       channel.close();
     } catch (IOException exception) {
-      throw wrapException(exception);
+      throw scratch.wrapException(exception);
     }
   }
 
   private Extent getExtent(int blockIndex) {
     return Objects.requireNonNull(extents.get(blockIndex));
-  }
-
-  private UncheckedIOException wrapException(IOException exception) {
-    return new UncheckedIOException("cannot use a scratch file in " + directory, exception);
   }
 }

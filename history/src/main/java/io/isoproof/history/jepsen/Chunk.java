@@ -11,7 +11,7 @@ final class Chunk {
 
   final TextBuffer text = new TextBuffer();
   final LongArrayList words = new LongArrayList();
-  final NameTable names = new NameTable();
+  final NameTable names;
 
   /** The last operation of each transaction that ends in this chunk, in rank order. */
   final List<Operation> transactions = new ArrayList<>();
@@ -45,6 +45,10 @@ final class Chunk {
   /** The error that stopped the parser. It counts only if the chunk starts between operations. */
   @Nullable SyntaxException error;
 
+  Chunk(ScratchSpace scratch) {
+    names = new NameTable(scratch);
+  }
+
   void clearResults() {
     words.clear();
     names.clear();
@@ -52,6 +56,8 @@ final class Chunk {
     gapMarkerLines.clear();
     operationCount = 0;
     ordinalCount = 0;
+    parsedLength = 0;
+    parsedLineCount = 0;
     openingBracketLine = NO_LINE;
     closingBracketLine = NO_LINE;
     error = null;

@@ -30,6 +30,30 @@ final class ChunkParser {
     }
   }
 
+  /**
+   * Like {@link #parseChunk}, for text that starts with a value of unknown length. Its elements are
+   * stored only once it is complete, so an endless value costs no more memory than its text.
+   */
+  void parseJoinedChunk() {
+    if (isFirstValueIncomplete()) {
+      chunk.clearResults();
+    } else {
+      parseChunk();
+    }
+  }
+
+  private boolean isFirstValueIncomplete() {
+    scanner.reset(chunk.text);
+    try {
+      if (!scanner.trySkipComment(0)) {
+        scanner.skipValue();
+      }
+      return false;
+    } catch (SyntaxException exception) {
+      return exception.isEndOfChunk();
+    }
+  }
+
   private boolean advanceToNextValue() {
     boolean hasText = scanner.skipSeparators();
     chunk.parsedLength = scanner.position;

@@ -75,6 +75,11 @@ final class EdnScanner extends Scanner {
     };
   }
 
+  @Override
+  int skipIntegerSuffix(int offset) {
+    return bytes[offset] == 'N' ? offset + 1 : offset;
+  }
+
   private String scanDispatchForm(int depth, boolean keepText) {
     int second = bytes[position + 1];
     if (second == '{') {

@@ -18,8 +18,9 @@ final class HistoryLoader {
   private final ChunkReader reader;
   private final BlockStore store;
   private final int threadCount;
-  private final NameTable names = new NameTable();
-  private final Pairer pairer = new Pairer(names);
+  private final ScratchSpace scratch;
+  private final NameTable names;
+  private final Pairer pairer;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   /** Completes when the last chunk read has been sequenced. Guarded by {@code this}. */
@@ -33,12 +34,16 @@ final class HistoryLoader {
     this.options = options;
     this.reader = new ChunkReader(text, chunkBytes);
     this.store = store;
+    this.scratch = new ScratchSpace(options.scratchDirectory());
+    this.names = new NameTable(scratch);
+    this.pairer = new Pairer(names);
     this.threadCount = options.limitMemory(Runtime.getRuntime().maxMemory()).threadCount();
   }
 
   JepsenHistory loadHistory() throws IOException {
     JepsenFormat format = options.format() == null ? reader.detectFormat() : options.format();
-    Sequencer sequencer = new Sequencer(format, names, pairer, options.clockSkew() != null);
+    Sequencer sequencer =
+        new Sequencer(format, scratch, names, pairer, options.clockSkew() != null);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (int index = 0; index < threadCount; index++) {
         executor.execute(() -> runWorker(format, sequencer));
@@ -55,7 +60,7 @@ final class HistoryLoader {
   private void runWorker(JepsenFormat format, Sequencer sequencer) {
     Ticket ticket = null;
     try {
-      Chunk chunk = new Chunk();
+      Chunk chunk = new Chunk(scratch);
       ChunkParser parser = new ChunkParser(format, chunk);
       BlockEncoder encoder = new BlockEncoder(options.clockSkew() != null, store);
       while ((ticket = readChunk(chunk)) != null) {

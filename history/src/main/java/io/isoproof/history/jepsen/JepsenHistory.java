@@ -63,7 +63,7 @@ public final class JepsenHistory implements HistorySource {
       throws IOException {
     try (input;
         InputStream text = InputDecoder.openText(input)) {
-      BlockStore store = new BlockStore(options.scratchDirectory());
+      BlockStore store = new BlockStore(new ScratchSpace(options.scratchDirectory()));
       try {
         return new HistoryLoader(text, options, chunkBytes, store).loadHistory();
       } catch (IOException | RuntimeException exception) {

@@ -19,7 +19,7 @@ public final class JepsenImporter {
         }
       }
       history.getGaps().forEach(writer::addGap);
-      writer.setDisplayNames(NameTable.FIRST_CODE, history.getNameTable().getNames());
+      writer.setDisplayNames(NameTable.FIRST_CODE, history.getNameTable().listNames());
       writer.seal();
     }
   }

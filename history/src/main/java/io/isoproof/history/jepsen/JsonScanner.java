@@ -81,6 +81,12 @@ final class JsonScanner extends Scanner {
     return tryReadNull() ? "null" : scanLiteral();
   }
 
+  /** JSON has one number type, and some libraries write 7 as 7.0. */
+  @Override
+  int skipIntegerSuffix(int offset) {
+    return bytes[offset] == '.' && bytes[offset + 1] == '0' ? offset + 2 : offset;
+  }
+
   private String scanLiteral() {
     int end = findTokenEnd(position);
     String literal = decodeText(position, end);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pairer {
   static final int MAX_LISTED_GAPS = 1000;
+  static final int MAX_OPEN_INVOCATIONS = 1_000_000;
 
   private final Long2ObjectOpenHashMap<Operation> openInvocations = new Long2ObjectOpenHashMap<>();
   private final NameTable names;
@@ -71,6 +72,10 @@ final class Pairer {
     Operation previous = openInvocations.put(invocation.process, invocation);
     if (previous != null) {
       abandonInvocation(previous, invocation, "invokes again", chunk);
+    } else if (openInvocations.size() > MAX_OPEN_INVOCATIONS) {
+      throw SyntaxException.createFormatError(
+          invocation.line,
+          "the history exceeds the limit of " + MAX_OPEN_INVOCATIONS + " open invocations");
     }
   }
 

@@ -78,6 +78,11 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
   /** Consumes any value, and returns its canonical text if {@code keepText} is set. */
   abstract String scanValue(int depth, boolean keepText);
 
+  /**
+   * Returns the offset after a suffix at {@code offset} that leaves an integer's value as it is.
+   */
+  abstract int skipIntegerSuffix(int offset);
+
   final void reset(TextBuffer text) {
     bytes = text.getTerminatedBytes();
     limit = text.getLength();
@@ -161,8 +166,8 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
     boolean fits =
         digitCount <= MAX_SAFE_DIGITS
             || (digitCount == MAX_SAFE_DIGITS + 1 && (value < 0) == (sign == '-'));
-    if (text[end] == 'N') {
-      end++;
+    if (!isDelimiter(text[end])) {
+      end = skipIntegerSuffix(end);
     }
     if (digitCount == 0 || !fits || !isDelimiter(text[end])) {
       return false;

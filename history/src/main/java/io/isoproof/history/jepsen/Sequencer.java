@@ -21,7 +21,7 @@ final class Sequencer {
   private final boolean requiresTime;
 
   /** Holds an incomplete value, and then that value joined with the following chunk. */
-  private final Chunk joinedChunk = new Chunk();
+  private final Chunk joinedChunk;
 
   private final ChunkParser joinedParser;
   private boolean hasIncompleteValue;
@@ -29,10 +29,16 @@ final class Sequencer {
   private long lineNumber = 1;
   private long ordinalCount;
 
-  Sequencer(JepsenFormat format, NameTable names, Pairer pairer, boolean requiresTime) {
+  Sequencer(
+      JepsenFormat format,
+      ScratchSpace scratch,
+      NameTable names,
+      Pairer pairer,
+      boolean requiresTime) {
     this.names = names;
     this.pairer = pairer;
     this.requiresTime = requiresTime;
+    this.joinedChunk = new Chunk(scratch);
     this.joinedParser = new ChunkParser(format, joinedChunk);
   }
 
@@ -64,7 +70,7 @@ final class Sequencer {
     joinedChunk.text.appendSuffix(next.text, 0);
     joinedChunk.sequence = next.sequence;
     joinedChunk.last = next.last;
-    joinedParser.parseChunk();
+    joinedParser.parseJoinedChunk();
     return joinedChunk;
   }
 

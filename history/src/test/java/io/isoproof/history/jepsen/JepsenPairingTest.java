@@ -148,6 +148,15 @@ class JepsenPairingTest {
   }
 
   @Test
+  void rejectsTooManyOpenInvocations() {
+    StringBuilder text = new StringBuilder();
+    for (int process = 0; process <= Pairer.MAX_OPEN_INVOCATIONS; process++) {
+      text.append("{:type :invoke, :process ").append(process).append("}\n");
+    }
+    assertThatThrownBy(() -> readText(text.toString())).hasMessageStartingWith("line 1000001: ");
+  }
+
+  @Test
   void summarizesGapsBeyondTheLimit() throws IOException {
     try (JepsenHistory history = readText("{:type :ok}\n".repeat(Pairer.MAX_LISTED_GAPS + 5))) {
       assertThat(history.getGaps()).hasSize(Pairer.MAX_LISTED_GAPS + 1);

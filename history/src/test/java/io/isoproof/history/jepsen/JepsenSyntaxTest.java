@@ -55,7 +55,7 @@ class JepsenSyntaxTest {
   static final String JSON_LINES =
       """
       {"type":"invoke","value":[["append","x",1],["r",2,null]]}
-      {"type":"ok","value":[["append","x",1],["r",2,[-5,6]]]}\
+      {"type":"ok","value":[["append","x",1],["r",2.0,[-5,6]]]}\
       """;
 
   private static final String EXPECTED = "OK \"x\"+1 2=[-5 6]";
