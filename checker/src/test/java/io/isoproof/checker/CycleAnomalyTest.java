@@ -3,11 +3,13 @@ package io.isoproof.checker;
 import static io.isoproof.checker.Histories.findAnomalies;
 import static io.isoproof.proof.AnomalyType.G0;
 import static io.isoproof.proof.AnomalyType.G1C_PROCESS;
+import static io.isoproof.proof.AnomalyType.G2_ITEM_PROCESS;
 import static io.isoproof.proof.AnomalyType.G_NONADJACENT_ITEM;
 import static io.isoproof.proof.AnomalyType.G_SINGLE_ITEM;
 import static io.isoproof.proof.AnomalyType.G_SINGLE_ITEM_PROCESS;
 import static io.isoproof.proof.AnomalyType.G_SINGLE_ITEM_REALTIME;
 import static io.isoproof.proof.AnomalyType.INCOMPATIBLE_ORDER;
+import static io.isoproof.proof.AnomalyType.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.HistorySource;
@@ -45,6 +47,17 @@ class CycleAnomalyTest {
   })
   void namesEachTypeOfCycle(AnomalyType expected, String history) {
     assertThat(findAnomalies(history.split("; ", -1))).containsExactly(expected);
+  }
+
+  @Test
+  void reportsWiderTypeBesideManyShorterCycles() {
+    List<String> lines = new ArrayList<>(List.of("p1 ax1", "p1 ry", "rx ay1"));
+    for (char key = 'A'; key < 'M'; key++) {
+      Collections.addAll(lines, "r%1$c a%1$c1".formatted(key), "r%1$c a%1$c2".formatted(key));
+    }
+
+    assertThat(findAnomalies(lines.toArray(String[]::new)))
+        .containsExactly(LOST_UPDATE, G_SINGLE_ITEM, G2_ITEM_PROCESS);
   }
 
   @Test

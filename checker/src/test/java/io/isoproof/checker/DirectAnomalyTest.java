@@ -102,6 +102,11 @@ class DirectAnomalyTest {
   }
 
   @Test
+  void commitWitnessOfLostWriteNeedNotBeFirstReader() {
+    assertThat(findAnomalies("info ax1 ay1", "@8-9 sweep rx1 ry", "@3-4 rx1")).contains(LOST_WRITE);
+  }
+
+  @Test
   void appendThatOverlapsSweepIsNotLost() {
     assertThat(findAnomalies("@0-2 ax1", "@2-3 sweep rx")).isEmpty();
   }

@@ -3,7 +3,6 @@ package io.isoproof.checker.evidence;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Finding;
 import io.isoproof.checker.inference.Inference;
-import io.isoproof.checker.inference.KeyView;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.history.HistorySource;
@@ -12,11 +11,10 @@ import io.isoproof.proof.CommitWitness;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofAssembler;
-import io.isoproof.proof.ReadReference;
 import io.isoproof.proof.verify.ProofVerifier;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Builds and verifies proofs in parallel. The pipeline's thread owns an instance. */
@@ -66,18 +64,21 @@ public final class ProofFactory {
    * Returns whether a read before the sweep shows that the writer of a missing append committed.
    */
   public boolean hasCommittedBeforeSweep(Finding lostWrite) {
-    return findCommitWitness(0, lostWrite.other(), OptionalLong.of(lostWrite.reader())).isPresent();
+    return new CommitWitnessFinder(history, inference, 0)
+        .findWitnessBefore(lostWrite.other(), lostWrite.reader())
+        .isPresent();
   }
 
   private Proof proveClaim(int workerIndex, Claim claim) {
-    OptionalLong sweepReader =
+    CommitWitnessFinder finder = new CommitWitnessFinder(history, inference, workerIndex);
+    LongFunction<Optional<CommitWitness>> witnesses =
         claim instanceof Claim.LostWrite lostWrite
-            ? OptionalLong.of(lostWrite.read().transaction())
-            : OptionalLong.empty();
+            ? rank -> finder.findWitnessBefore(rank, lostWrite.read().transaction())
+            : finder::findWitness;
     Proof proof =
         new ProofAssembler(history)
-            .assembleProof(
-                claim, rank -> findCommitWitness(workerIndex, rank, sweepReader).orElseThrow());
+            .assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());
+
     try {
       ProofVerifier.verifyProof(proof);
     } catch (InvalidProofException e) {
@@ -85,32 +86,5 @@ public final class ProofFactory {
           "the verifier rejected the checker's own claim " + claim + ": " + e.getMessage(), e);
     }
     return proof;
-  }
-
-  /**
-   * Returns a read of an append of {@code writer}, which ended before {@code successor} if given.
-   */
-  private Optional<CommitWitness> findCommitWitness(
-      int workerIndex, long writer, OptionalLong successor) {
-    LoadedTransaction transaction = history.loadTransaction(writer);
-    for (long key : transaction.getKeys()) {
-      KeyView view = inference.loadKey(workerIndex, key);
-      for (long value : transaction.getAppends(key)) {
-        OptionalLong reader = view.findReader(value);
-        if (reader.isPresent()
-            && (successor.isEmpty()
-                || history
-                    .findClockEvidence(reader.getAsLong(), successor.getAsLong())
-                    .isPresent())) {
-          ReadReference reference =
-              history
-                  .loadTransaction(reader.getAsLong())
-                  .findRead(key, read -> read.values().contains(value))
-                  .reference();
-          return Optional.of(new CommitWitness(writer, history.formatElement(value), reference));
-        }
-      }
-    }
-    return Optional.empty();
   }
 }

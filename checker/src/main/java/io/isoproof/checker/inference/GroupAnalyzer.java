@@ -128,14 +128,9 @@ final class GroupAnalyzer {
 
   private static boolean isReadIn(GroupedBlock block, int from, int to, long value) {
     for (int operation = from; operation < to; operation++) {
-      if (OperationHeader.isRead(block.headers[operation])) {
-        int start = TransactionBlock.getReadOffset(block.arguments[operation]);
-        int end = start + TransactionBlock.getReadLength(block.arguments[operation]);
-        for (int index = start; index < end; index++) {
-          if (block.elements[index] == value) {
-            return true;
-          }
-        }
+      if (OperationHeader.isRead(block.headers[operation])
+          && ElementPools.containsValue(block.elements, block.arguments[operation], value)) {
+        return true;
       }
     }
     return false;

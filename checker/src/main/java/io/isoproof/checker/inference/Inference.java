@@ -142,6 +142,10 @@ public final class Inference {
     timeline.publish(workers.get(0).timePageBuilder);
   }
 
+  public BlockSummary getBlockSummary(int blockIndex) {
+    return summaries.get(blockIndex);
+  }
+
   public FindingSampler getFindings() {
     return context.findings();
   }

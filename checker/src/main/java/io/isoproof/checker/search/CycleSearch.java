@@ -100,17 +100,22 @@ public final class CycleSearch {
   public List<CycleCandidate> findExamples(AnomalyType type, int count) {
     AnomalyType searchedType = CycleTypes.getSearchedType(type);
     List<Integer> specificPages = listSpecificPages(searchedType);
-    if (specificPages.isEmpty()) {
-      return findShortCycles(
-          type, selectEvenly(listPages(result -> result.isCyclic(searchedType)), count), count);
+
+    List<Integer> pageIndexes =
+        specificPages.isEmpty()
+            ? listPages(result -> result.isCyclic(searchedType))
+            : specificPages;
+    List<CycleCandidate> cycles = findShortCycles(type, selectEvenly(pageIndexes, count), count);
+    if (cycles.isEmpty() && type != searchedType && specificPages.size() > count) {
+      return findShortCycles(type, specificPages, count);
     }
-    List<CycleCandidate> cycles = findShortCycles(type, selectEvenly(specificPages, count), count);
+    if (specificPages.isEmpty() || type != searchedType) {
+      return cycles.stream().filter(cycle -> !cycle.redundant()).toList();
+    }
     if (!cycles.isEmpty()) {
       return cycles;
     }
-    if (type != searchedType) {
-      return specificPages.size() > count ? findShortCycles(type, specificPages, count) : cycles;
-    }
+
     List<IntList> groups =
         selectEvenly(specificPages, MAX_LONG_EXAMPLES).stream()
             .map(page -> IntList.of(page))
@@ -205,7 +210,7 @@ public final class CycleSearch {
     List<CycleCandidate> cycles = new ArrayList<>();
     DepthFirstSearch.CycleListener listener =
         node -> {
-          cycles.add(CycleCandidate.fromVertices(type, search.extractCycle(node), graph));
+          cycles.add(CycleCandidate.fromVertices(type, search.extractCycle(node), false, graph));
           return false;
         };
     return new GroupResult(

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * Finds short cycles in a page that is known to own some. Every cycle contains a node at which the
@@ -40,7 +41,7 @@ final class ExampleFinder {
     this.depthFirst = depthFirst;
   }
 
-  /** Returns the cycles of {@code type} that a bounded effort finds, shortest first. */
+  /** Returns the cycles of {@code type} that a bounded effort finds, best first. */
   List<CycleCandidate> findShortCycles(AnomalyType type, int pageIndex, long depthFirstBudget) {
     Map<LongSet, CycleCandidate> cycles = new LinkedHashMap<>();
     remainingVisits = VISITS_PER_PAGE;
@@ -54,7 +55,9 @@ final class ExampleFinder {
           return remainingVisits > 0;
         });
     return cycles.values().stream()
-        .sorted(Comparator.comparingInt(cycle -> cycle.ranks().size()))
+        .sorted(
+            Comparator.comparing(CycleCandidate::redundant)
+                .thenComparingInt(cycle -> cycle.ranks().size()))
         .toList();
   }
 
@@ -89,6 +92,30 @@ final class ExampleFinder {
         breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
     return vertices.isEmpty()
         ? Optional.empty()
-        : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
+        : Optional.of(
+            CycleCandidate.fromVertices(
+                type, vertices, hasNarrowerCycle(type, subgraph, vertices), graph));
+  }
+
+  private boolean hasNarrowerCycle(AnomalyType type, RankedSubgraph subgraph, LongList vertices) {
+    LongSet members = new LongOpenHashSet(vertices);
+    BreadthFirstSearch.PredecessorSource induced =
+        (automaton, node, predecessors) -> {
+          subgraph.listPredecessors(automaton, node, predecessors);
+          predecessors.removeIf(
+              (long predecessor) -> !members.contains(CycleAutomaton.getVertex(predecessor)));
+        };
+    long firstNode = CycleAutomaton.packNode(vertices.getLong(0), CycleAutomaton.RESTRICTED);
+    return CycleTypes.listIncludedTypes(type).stream()
+        .filter(narrower -> narrower != type)
+        .map(CycleAutomaton::new)
+        .anyMatch(
+            automaton ->
+                LongStream.of(firstNode, firstNode | CycleAutomaton.UNRESTRICTED)
+                    .anyMatch(
+                        node ->
+                            !breadthFirst
+                                .findCycle(induced, automaton, node, Integer.MAX_VALUE)
+                                .isEmpty()));
   }
 }
