@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import io.isoproof.checker.Checker;
+import io.isoproof.checker.RandomlyTunedChecker;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
@@ -27,7 +28,7 @@ class CheckerOracleTest {
 
   @Test
   void agreesWithTheOracle() {
-    OracleComparison comparison = new OracleComparison(Checker::check);
+    OracleComparison comparison = new OracleComparison(RandomlyTunedChecker::checkHistory);
 
     List<String> counterexamples =
         findCounterexamples(
@@ -75,7 +76,7 @@ class CheckerOracleTest {
   void detectsADefectiveChecker(String expectedMessage, UnaryOperator<RecordedTransaction> defect) {
     OracleComparison comparison =
         new OracleComparison(
-            (source, options) ->
+            (source, options, _) ->
                 Checker.check(
                     new InMemoryHistory(
                         LongStream.range(0, source.getTransactionCount())

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Asserts the properties of a checker on one history, and counts what it saw. Thread-safe. */
@@ -28,10 +27,15 @@ final class OracleComparison {
   private static final int VARIANT_ODDS = 8;
   private static final List<ConsistencyModel> MODELS = List.of(ConsistencyModel.values());
 
-  private final BiFunction<HistorySource, CheckOptions, CheckResult> checker;
+  private final SeededChecker checker;
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
 
-  OracleComparison(BiFunction<HistorySource, CheckOptions, CheckResult> checker) {
+  /** The checker under test; {@code seed} selects its internal configuration. */
+  interface SeededChecker {
+    CheckResult checkHistory(HistorySource history, CheckOptions options, long seed);
+  }
+
+  OracleComparison(SeededChecker checker) {
     this.checker = checker;
   }
 
@@ -45,7 +49,7 @@ final class OracleComparison {
     ConsistencyModel model = MODELS.get(random.nextInt(MODELS.size()));
     CheckOptions options = CheckOptions.forModels(model).withAllModels(true).withThreadCount(1);
     HistorySource source = new InMemoryHistory(history, 1 << random.nextInt(4), List.of());
-    CheckResult result = checker.apply(source, options);
+    CheckResult result = checker.checkHistory(source, options, seed);
     assertVerdicts(new Oracle(history), result);
     assertProofs(source, result);
     switch (random.nextInt(VARIANT_ODDS)) {
@@ -54,16 +58,16 @@ final class OracleComparison {
             options
                 .withThreadCount(random.nextInt(2, 6))
                 .withMemoryLimitBytes(1L << random.nextInt(28));
-        assertThat(checker.apply(source, otherResources)).isEqualTo(result);
+        assertThat(checker.checkHistory(source, otherResources, seed)).isEqualTo(result);
         addCount("variant with other resources");
       }
       case 1 -> {
-        assertThat(checker.apply(source, options.withAllModels(false)).verdict())
+        assertThat(checker.checkHistory(source, options.withAllModels(false), seed).verdict())
             .as("verdict for %s alone", model)
             .isEqualTo(result.verdict());
         addCount("variant with one model");
       }
-      case 2 -> assertSoundnessWithGap(history, options, random);
+      case 2 -> assertSoundnessWithGap(history, options, random, seed);
       default -> {}
     }
   }
@@ -119,14 +123,14 @@ final class OracleComparison {
 
   /** Whatever is reported after a range is deleted must be true of the complete history. */
   private void assertSoundnessWithGap(
-      List<RecordedTransaction> history, CheckOptions options, SplittableRandom random) {
+      List<RecordedTransaction> history, CheckOptions options, SplittableRandom random, long seed) {
     List<RecordedTransaction> remaining = new ArrayList<>(history);
     int first = random.nextInt(history.size() + 1);
     remaining.subList(first, Math.min(history.size(), first + random.nextInt(1, 3))).clear();
     List<Gap> gaps = List.of(new Gap("stream 0", first, Gap.UNBOUNDED, "deleted range"));
     HistorySource source = new InMemoryHistory(remaining, 2, gaps);
 
-    CheckResult result = checker.apply(source, options);
+    CheckResult result = checker.checkHistory(source, options, seed);
 
     assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
     assertThat(result.gaps()).isEqualTo(gaps);
