@@ -12,6 +12,11 @@ package io.isoproof.history;
  */
 public record ClockSample(
     int stream, int recorder, long incarnation, long sendStamp, long reading, long receiveStamp) {
+  /** Orders samples of one clock by reading, and those with equal readings by stream. */
+  public boolean isAfter(ClockSample other) {
+    return reading != other.reading ? reading > other.reading : stream > other.stream;
+  }
+
   /** Returns whether the two readings come from one recorder incarnation. */
   public boolean hasSameClock(ClockSample other) {
     return recorder == other.recorder && incarnation == other.incarnation;

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +54,21 @@ final class BlockPlanner {
     return planSegments(toQueues(segmentsByCopy));
   }
 
-  /** Returns the rest of the history up to {@code finalSeal}, and records what is missing. */
-  List<Segment> planRemaining(RunCopies.Scan scan, @Nullable Seal finalSeal) {
+  /**
+   * Returns the rest of the history up to {@code finalSeal}, and records what is missing.
+   *
+   * @param scanAllCopies used if a segment proves corrupt, because {@code scan} may have left out
+   *     copies on the strength of that segment's summary
+   */
+  List<Segment> planRemaining(
+      RunCopies.Scan scan, @Nullable Seal finalSeal, Supplier<List<List<Segment>>> scanAllCopies) {
     seal = finalSeal;
     List<Deque<Segment>> queues = toQueues(scan.segmentsByCopy());
     List<Segment> planned = planSegments(queues);
+    if (!corruptRanges.isEmpty()) {
+      queues = toQueues(scanAllCopies.get());
+      planned.addAll(planSegments(queues));
+    }
     while (queues.stream().anyMatch(queue -> !queue.isEmpty())) {
       if (!skipMissingBatches(queues)) {
         // Each segment waits for another on some stream, so take one stream by stream.

@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * adds and publishes; any thread reads.
  */
 final class BlockSequence {
+  /** How many samples on each side of a clock's last one are searched for a link. */
+  private static final int NEIGHBOR_COUNT = 64;
+
   /** What stands for a row that no copy can supply. */
   private static final RecordedTransaction LOST_ROW =
       RecordedTransaction.of(
@@ -205,19 +207,27 @@ final class BlockSequence {
         blocks, publication.knownBlockCount(), requireNonNull(publication.timeline()), blockIndex);
   }
 
-  /** Returns the samples of a block and of the nearest block with samples on each side. */
-  private List<ClockSample> readSamplesAround(int blockIndex) {
-    IntStream before = IntStream.iterate(blockIndex - 1, index -> index >= 0, index -> index - 1);
-    IntStream from = IntStream.range(blockIndex, blocks.size());
-    return IntStream.concat(
-            before.filter(this::hasSamples).limit(1), from.filter(this::hasSamples).limit(2))
-        .mapToObj(index -> blocks.get(index).readSection(Segment::readClockSamples))
-        .flatMap(samples -> samples.getAllSamples().stream())
-        .toList();
+  private List<ClockSample> readSamplesAround(int blockIndex, ClockSample center) {
+    List<ClockSample> samples = new ArrayList<>(readSamples(blockIndex, center.stream()));
+    int position = Math.max(0, samples.indexOf(center));
+    for (int index = blockIndex - 1; index >= 0 && position < NEIGHBOR_COUNT; index--) {
+      List<ClockSample> earlier = readSamples(index, center.stream());
+      samples.addAll(0, earlier);
+      position += earlier.size();
+    }
+    int end = position + NEIGHBOR_COUNT;
+    for (int index = blockIndex + 1; index < blocks.size() && samples.size() < end; index++) {
+      samples.addAll(readSamples(index, center.stream()));
+    }
+    return samples.subList(Math.max(0, position - NEIGHBOR_COUNT), Math.min(end, samples.size()));
   }
 
-  private boolean hasSamples(int blockIndex) {
-    return blocks.get(blockIndex).getSummary().firstSample() != null;
+  private List<ClockSample> readSamples(int blockIndex, int stream) {
+    StoredBlock block = blocks.get(blockIndex);
+    int streamIndex = block.getSummary().findStreamIndex(stream);
+    return streamIndex < 0
+        ? List.of()
+        : block.readSection(Segment::readClockSamples).getSamples(streamIndex);
   }
 
   private static void appendLostRows(TransactionBlock target, int rowCount) {

@@ -237,7 +237,7 @@ public final class RunHistory implements HistorySource {
   }
 
   private void completeHistory(RunCopies.Scan scan, @Nullable Seal seal) {
-    addSegments(planner.planRemaining(scan, seal));
+    addSegments(planner.planRemaining(scan, seal, copies::scanAllCopies));
     if (seal != null) {
       importMetadata = seal.importMetadata();
       importMetadata.gaps().forEach(gaps::addGap);

@@ -30,7 +30,7 @@ final class ClockEncoder {
     Integer clock = clockIndexes.putIfAbsent(ClockId.of(sample), lastSamples.size());
     if (clock == null) {
       lastSamples.add(sample);
-    } else if (sample.reading() > lastSamples.get(clock).reading()) {
+    } else if (sample.isAfter(lastSamples.get(clock))) {
       lastSamples.set(clock, sample);
     }
   }

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public final class TimelineBuilder {
       Comparator.comparingLong((Handover exit) -> exit.from().reading())
           .thenComparingInt(exit -> exit.from().stream());
 
-  private final IntFunction<List<ClockSample>> readSamplesAround;
+  private final SampleReader sampleReader;
   private final Map<ClockId, ClockState> clocks = new HashMap<>();
   private final List<Timeline.Span> closedSpans = new ArrayList<>();
   private @Nullable ClockSample firstSample;
@@ -49,18 +48,23 @@ public final class TimelineBuilder {
 
   private static final class ClockState {
     final PriorityQueue<Handover> handovers = new PriorityQueue<>(EXIT_ORDER);
-    long lastReading = -MAX_MAGNITUDE;
+    @Nullable ClockSample lastSample;
     int lastSegmentIndex;
+
+    long getLastReading() {
+      return lastSample == null ? -MAX_MAGNITUDE : lastSample.reading();
+    }
   }
 
-  /**
-   * Creates an empty builder.
-   *
-   * @param readSamplesAround returns the samples of the segment with the given index and of its
-   *     neighbors, with each stream's in recorded order
-   */
-  public TimelineBuilder(IntFunction<List<ClockSample>> readSamplesAround) {
-    this.readSamplesAround = readSamplesAround;
+  /** Reads samples that summaries do not hold. */
+  @FunctionalInterface
+  public interface SampleReader {
+    /** Returns {@code sample} and its neighbors in its stream, in recorded order. */
+    List<ClockSample> readSamplesAround(int segmentIndex, ClockSample sample);
+  }
+
+  public TimelineBuilder(SampleReader sampleReader) {
+    this.sampleReader = sampleReader;
   }
 
   /** Adds the next segment of the history. */
@@ -71,8 +75,9 @@ public final class TimelineBuilder {
     }
     for (ClockSample sample : summary.lastSamples()) {
       ClockState clock = getClockState(ClockId.of(sample));
-      if (sample.reading() >= clock.lastReading && sample.reading() < MAX_MAGNITUDE) {
-        clock.lastReading = sample.reading();
+      if (isInRange(sample.reading())
+          && (clock.lastSample == null || sample.isAfter(clock.lastSample))) {
+        clock.lastSample = sample;
         clock.lastSegmentIndex = segmentIndex;
       }
     }
@@ -106,7 +111,7 @@ public final class TimelineBuilder {
       long offset = exit.from().reading() + span.offset() - low;
       span = new Timeline.Span(ClockId.of(exit.to()), low, low, offset, exit);
     }
-    long settledReading = getClockState(span.clock()).lastReading - UNSETTLED_MICROS;
+    long settledReading = getClockState(span.clock()).getLastReading() - UNSETTLED_MICROS;
     span = span.withHigh(complete ? MAX_MAGNITUDE : Math.max(span.high(), settledReading));
     openSpan = span;
     return new Timeline(Stream.concat(closedSpans.stream(), Stream.of(span)).toList());
@@ -130,11 +135,13 @@ public final class TimelineBuilder {
    */
   private @Nullable Handover deriveExit(Timeline.Span span) {
     ClockState clock = getClockState(span.clock());
-    Map<Integer, Deque<ClockSample>> originsByStream = new HashMap<>();
+    if (clock.lastSample == null) {
+      return null;
+    }
+    Deque<ClockSample> origins = new ArrayDeque<>();
     List<Handover> exits = new ArrayList<>();
-    for (ClockSample sample : readSamplesAround.apply(clock.lastSegmentIndex)) {
-      Deque<ClockSample> origins =
-          originsByStream.computeIfAbsent(sample.stream(), _ -> new ArrayDeque<>());
+    for (ClockSample sample :
+        sampleReader.readSamplesAround(clock.lastSegmentIndex, clock.lastSample)) {
       if (ClockId.of(sample).equals(span.clock())) {
         origins.addLast(sample);
         continue;
@@ -169,7 +176,7 @@ public final class TimelineBuilder {
 
   /** Returns how far the clock of {@code sample} is known to have run after it. */
   private long getRemainingMicros(ClockSample sample) {
-    return getClockState(ClockId.of(sample)).lastReading - sample.reading();
+    return getClockState(ClockId.of(sample)).getLastReading() - sample.reading();
   }
 
   private ClockState getClockState(ClockId clock) {

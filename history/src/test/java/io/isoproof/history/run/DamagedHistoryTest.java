@@ -91,6 +91,16 @@ class DamagedHistoryTest {
   }
 
   @Test
+  void readsAFurtherCopyWhenTheSegmentThatShouldFillAHoleIsCorrupt() throws IOException {
+    RunFiles.writeSeal(RunFiles.writeCopy(directory, 2, batches, 1), 1, batches);
+    List<TimedRow> expected = RunHistoryTest.readWholeHistory(directory);
+    RunFiles.writeSegment(RunFiles.createCopy(directory, 0), 0, batches.subList(0, 100));
+    RunFiles.corruptFile(RunFiles.writeSegment(RunFiles.createCopy(directory, 1), 0, batches), 0.5);
+
+    assertSameRows(expected);
+  }
+
+  @Test
   void everyCorruptByteOfTheOnlyCopyGivesAGap() throws IOException {
     Path copy = RunFiles.createCopy(directory, 0);
     Path segment = RunFiles.writeSegment(copy, 0, batches.subList(0, 20));

@@ -38,7 +38,10 @@ class RealTimeSimulationTest {
   private record Interval(long start, long end, long trueStart, long trueEnd) {}
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("isoproof.history.seeds", 12));
+    // With seeds 26 and 55, the timeline needs a link that no stream recorded as a handover.
+    return LongStream.concat(
+            LongStream.range(0, Long.getLong("isoproof.history.seeds", 12)), LongStream.of(26, 55))
+        .distinct();
   }
 
   @ParameterizedTest

@@ -62,7 +62,7 @@ class TimelineTest {
   }
 
   private static Timeline buildTimeline(Handover... handovers) {
-    TimelineBuilder builder = new TimelineBuilder(_ -> List.of());
+    TimelineBuilder builder = new TimelineBuilder((_, _) -> List.of());
     builder.addSegment(
         0, new SegmentSummary(0, 0, List.of(), LongList.of(), FROM, List.of(), List.of(handovers)));
     return builder.buildTimeline(true);
