@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.os.Signal;
+import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -37,7 +38,9 @@ public final class ProcessFaults {
   public String applyFault(long faultId, ProcessFault fault) throws IOException {
     List<Outcome> outcomes =
         runOnTargets(fault, process -> applyToProcess(faultId, fault, process));
-    if (fault instanceof Fault.Crash && fault.processNames().contains(agentName)) {
+    if (fault instanceof Fault.Crash
+        && (fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)
+            || (fault.processNames().equals(List.of(agentName)) && outcomes.isEmpty()))) {
       Signal.KILL.sendTo(ProcessHandle.current().pid()); // The agent's own supervisor restarts it.
     }
     if (outcomes.stream().noneMatch(Outcome::succeeded)) {

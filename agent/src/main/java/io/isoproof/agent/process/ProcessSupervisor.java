@@ -165,7 +165,7 @@ public final class ProcessSupervisor {
     List<ProcessStatus> statuses = new ArrayList<>();
     listProcesses()
         .forEach(process -> statuses.add(usageSampler.describeProcess(process.getRecord())));
-    statuses.add(UsageSampler.describeAgent(configuration.name()));
+    statuses.add(UsageSampler.describeAgent());
     return statuses;
   }
 

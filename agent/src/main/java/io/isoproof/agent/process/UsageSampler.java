@@ -34,10 +34,10 @@ final class UsageSampler {
         members.stream().mapToLong(ProcessEntry::readResidentBytes).sum());
   }
 
-  static ProcessStatus describeAgent(String name) {
+  static ProcessStatus describeAgent() {
     ProcessEntry agent = ProcessEntry.readCurrent();
     return new ProcessStatus(
-        name,
+        ProcessStatus.AGENT_PROCESS_NAME,
         Role.AGENT,
         State.RUNNING,
         agent.pid(),

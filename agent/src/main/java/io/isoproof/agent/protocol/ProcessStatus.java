@@ -20,6 +20,9 @@ public record ProcessStatus(
     @Nullable String lastExit,
     long cpuMillis,
     long residentBytes) {
+  /** The process name of every agent. No other process can have it, whatever the host names. */
+  public static final String AGENT_PROCESS_NAME = "(agent)";
+
   /** Whether the process runs, and if not, why. */
   public enum State {
     RUNNING,

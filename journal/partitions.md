@@ -1,0 +1,37 @@
+# Partitions between nodes that share a machine
+
+**Problem.** A partition must cut one direction between two unmodified programs that may be on the same machine. The default local run has neither root nor `nft`.
+
+| Option | Outcome |
+|---|---|
+| A TCP proxy for each link | Not built. MongoDB and Galera tell peers their addresses, which bypasses the proxy. A proxy also acknowledges bytes that a cut link would not |
+| A loopback address for each node | Not built. Programs do not bind their outgoing connections, so the source address does not identify them |
+| A cgroup for each node | Not built. It takes processes away from the supervisor that accounts for them |
+| A group ID for each node | Used on fleets. It needs root: an unprivileged user namespace maps one group only |
+| A network namespace for each node | Used locally. On a fleet it would need NAT or routable addresses |
+
+## Local runs
+
+We expected the extra hop to slow the database. Round trips of 100 bytes, with both ends pinned to one core of a busy 32-core machine, in three alternating trials of 200,000:
+
+| Path | µs a round trip |
+|---|---|
+| Loopback | 24.8, 20.8, 19.7 |
+| Client to node (one veth pair) | 24.2, 20.6, 20.2 |
+| Node to node (two pairs, forwarded) | 26.8, 24.7, 24.7 |
+
+- The user namespace keeps the caller's user ID and passes capabilities as ambient ones. The usual mapping to root would make PostgreSQL refuse to start.
+- Without `nft`, routing rules send packets to an interface that discards them. A `blackhole` rule would fail a local `connect` at once, whereas a partition makes it time out. Routing cannot drop at random, and the test kernel had no netem, so packet loss needs `nft`.
+- **Mistake:** nodes first had a default route. Their DNS queries then timed out instead of failing, and a reference node took 11 s to start instead of 3 s. They now route only 198.18.0.0/15.
+
+## Fleets
+
+The receiver of a packet cannot tell which node on another machine sent it. Tagging packets in the DSCP field was the first idea. The kernel refuses that rule inside a user namespace, and the field has only 64 values. Instead the machine that opened a connection filters both of its directions: requests by the socket's group, and replies by a conntrack mark.
+
+The reply rule matters. With it removed, a one-way partition leaks on connections that the receiver opened, and `NetworkFaultTest` fails. A TCP probe cannot show this, because a handshake needs both directions, so that test sends single bytes over connections opened from each side.
+
+The lease is one set element with a timeout, which every rule of the fault looks up. So the same mechanism ends partitions and packet loss while the agent is dead.
+
+## Confirmation time
+
+A probe must time out to confirm a cut, which takes 250 ms. With three agents in separate namespaces on a machine at load average 48, seven partitions were confirmed 341 to 523 ms after their scheduled time, and four crashes 179 to 246 ms after it.

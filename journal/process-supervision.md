@@ -1,0 +1,22 @@
+# Finding and signalling process trees
+
+**Problem.** A pause must stop every process of a node. No process may be left behind, yet nodes must survive a crash of the agent, and a restarted agent must not signal a process that reused an ID.
+
+| Option | Why it was not built |
+|---|---|
+| Signal the process group | PostgreSQL's children each start a session, so only the postmaster would stop |
+| The cgroup freezer | Needs root or a delegated cgroup |
+| A PID namespace, or a parent-death signal | Nodes would die with the agent |
+| A marker in each process's environment, alone | PostgreSQL overwrites its environment with the process title |
+
+**Decision.** A tree is the root, its session, and their descendants in `/proc`. The root is known by process ID, start time and boot ID. Once it has exited, session members count only if they carry its environment marker. A crash suspends the tree until a scan finds no new process, and then kills it. On PostgreSQL 15 this suspends and kills all 6 processes. With the descendant scan removed, `ProcessFaultTest` fails.
+
+A new process waits on its standard input until the agent has recorded its ID, and exits if the agent dies first. The record may fail on a full disk without stopping the start, because healing must not depend on a write.
+
+A child that has left the session, and whose parent exits unplanned, is not found. PostgreSQL's children exit by themselves in that case.
+
+## Mistakes
+
+- The fault log simulation found a fault that survived an agent restart. A heal for an unknown fault reached the disk although its sync failed, the delayed apply then ran, and replay took the earlier record as final. An intent now overrides any record before it.
+- The agent's CPU figure included its exited children: one sample showed 11.9 cores for four idle agents.
+- The agent's process name was its host name. On a host called `n1`, a crash of node `n1` would have killed the agent too. The name is now one that no other process can have.
