@@ -92,7 +92,10 @@ final class MirroredKeyWorkload {
         LongStream.range(0, keyCount).mapToObj(MicroOperation.Read::new).toList();
     try (Client client =
         cluster.getDatabase().openClient(cluster.getNodes().getFirst(), Duration.ofSeconds(10))) {
-      LocalCluster.waitUntil(() -> Workers.runTransaction(client, reads) == null);
+      // The append to an unused key exempts this transaction from the bugs of read-only ones.
+      List<MicroOperation> operations = new ArrayList<>(reads);
+      operations.add(new MicroOperation.Append(-1, 0));
+      LocalCluster.waitUntil(() -> Workers.runTransaction(client, operations) == null);
     }
     for (MicroOperation.Read read : reads) {
       long[] list = read.getResult();

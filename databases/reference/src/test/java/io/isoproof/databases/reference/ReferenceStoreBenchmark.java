@@ -34,7 +34,7 @@ class ReferenceStoreBenchmark {
   private static final int VALUE_LIMIT = 10_000;
 
   private final AtomicLong transactionCount = new AtomicLong();
-  private final AtomicLong lastCommitTime = new AtomicLong(System.nanoTime());
+  private final AtomicLong lastCommitTime = new AtomicLong();
   private final AtomicLong longestStallNanos = new AtomicLong();
   private long firstLiveKey;
   private LocalCluster cluster;
@@ -53,16 +53,14 @@ class ReferenceStoreBenchmark {
 
   @Test
   void measureThroughput() throws Exception {
-    try (var _ = new Workers(cluster, WORKER_COUNT, this::runStandardTransaction)) {
-      reportRate("warm-up", 10);
+    try (var _ = startWorkload()) {
       reportRate("steady", Integer.getInteger("seconds", 20));
     }
   }
 
   @Test
   void measureFailover() throws Exception {
-    try (var _ = new Workers(cluster, WORKER_COUNT, this::runStandardTransaction)) {
-      reportRate("warm-up", 10);
+    try (var _ = startWorkload()) {
       for (int round = 0; round < 5; round++) {
         Node killedLeader = cluster.awaitLeader();
         cluster.killNodes(List.of(killedLeader));
@@ -81,8 +79,7 @@ class ReferenceStoreBenchmark {
   void measureLargeStore() throws Exception {
     firstLiveKey = Long.getLong("keys", 14_000_000);
     processKeyRanges("load", 8, 40, ReferenceStoreBenchmark::loadKeys);
-    try (var _ = new Workers(cluster, WORKER_COUNT, this::runStandardTransaction)) {
-      reportRate("warm-up", 10);
+    try (var _ = startWorkload()) {
       reportRate("steady", Integer.getInteger("seconds", 240));
       reportResources();
       Node leader = cluster.awaitLeader();
@@ -94,7 +91,14 @@ class ReferenceStoreBenchmark {
     reportResources();
   }
 
-  private void runStandardTransaction(Client client) throws Exception {
+  private Workers startWorkload() throws InterruptedException {
+    lastCommitTime.set(System.nanoTime());
+    Workers workers = new Workers(cluster, WORKER_COUNT, this::runRandomTransaction);
+    reportRate("warm-up", 15);
+    return workers;
+  }
+
+  private void runRandomTransaction(Client client) throws Exception {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     long firstKey =
         firstLiveKey

@@ -26,6 +26,11 @@ public enum Bug {
                     "database option 'bug' has an unknown value: '" + value + "'"));
   }
 
+  /** A long fork takes four overlapping transactions, so it needs a longer lag to be frequent. */
+  public Duration getDefaultStaleness() {
+    return Duration.ofMillis(this == LONG_FORK ? 500 : 50);
+  }
+
   public String getOptionValue() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
@@ -39,7 +44,7 @@ public enum Bug {
       case NONE -> new TransactionExecutor(documents);
       case LOST_UPDATE -> new LostUpdateExecutor(documents, probability);
       case READ_SKEW -> new ReadSkewExecutor(documents, probability, staleness);
-      case LONG_FORK -> new LongForkExecutor(documents, probability);
+      case LONG_FORK -> new LongForkExecutor(documents, probability, staleness);
       case DIRTY_READ -> new DirtyReadExecutor(documents, probability);
       case STALE_READ -> new StaleReadExecutor(documents, probability, staleness);
       case LOST_WRITE -> new LostWriteExecutor(documents, probability);

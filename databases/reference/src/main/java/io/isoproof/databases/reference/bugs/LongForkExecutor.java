@@ -3,53 +3,62 @@ package io.isoproof.databases.reference.bugs;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.transaction.TransactionRequest;
 import io.netty.buffer.ByteBuf;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import java.time.Duration;
 
 /**
- * Assigns transactions alternately to two sites, each of which sees its own commits before they are
- * replicated. This is parallel snapshot isolation: readers at different sites can see two
- * independent writes in opposite orders.
+ * Assigns transactions alternately to two sites, each of which sees the other's commits late. This
+ * is parallel snapshot isolation: readers at different sites can see two independent writes in
+ * opposite orders.
  */
 final class LongForkExecutor extends DefectiveExecutor {
-  private final Map<TransactionRequest, Integer> writerSites = new HashMap<>();
-  private int currentSite;
-  private boolean seesLocalCommits;
+  private final SnapshotHistory history;
 
-  LongForkExecutor(DocumentStore documents, double probability) {
+  /** The site of each recently written key's last writer, in write order. */
+  private final Long2IntLinkedOpenHashMap writerSites = new Long2IntLinkedOpenHashMap();
+
+  private int currentSite;
+  private long remoteSnapshotIndex;
+
+  LongForkExecutor(DocumentStore documents, double probability, Duration staleness) {
     super(documents, probability);
+    history = new SnapshotHistory(documents, staleness);
   }
 
   @Override
-  protected long selectSnapshot(TransactionRequest transaction) {
+  protected boolean executeTransaction(TransactionRequest transaction, ByteBuf output) {
+    long staleIndex = history.findStaleSnapshot();
+    while (!writerSites.isEmpty() && isVisibleAtBothSites(writerSites.firstLongKey(), staleIndex)) {
+      writerSites.removeFirstInt();
+    }
     currentSite = 1 - currentSite;
-    writerSites.put(transaction, currentSite);
-    seesLocalCommits =
-        transaction.getOperations().stream()
-                .anyMatch(operation -> getLocalWriter(operation.key()) != null)
-            && consumeTrigger();
-    return super.selectSnapshot(transaction);
+    remoteSnapshotIndex = consumeTrigger() ? staleIndex : selectSnapshot(transaction);
+    boolean mayCommit = super.executeTransaction(transaction, output);
+    if (mayCommit) {
+      transaction
+          .getAppends()
+          .forEach(append -> writerSites.putAndMoveToLast(append.key(), currentSite));
+    }
+    return mayCommit;
+  }
+
+  @Override
+  protected boolean hasConflict(TransactionRequest transaction, long key) {
+    return super.hasConflict(transaction, key)
+        || (isWrittenRemotely(key) && documents.isModifiedAfter(key, remoteSnapshotIndex));
   }
 
   @Override
   protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
-    super.readList(reader, key, snapshotIndex, output);
-    TransactionRequest writer = getLocalWriter(key);
-    if (seesLocalCommits && writer != null) {
-      writer.writeAppendedValues(key, writer.getAppends().size(), output);
-    }
+    super.readList(
+        reader, key, isWrittenRemotely(key) ? remoteSnapshotIndex : snapshotIndex, output);
   }
 
-  @Override
-  protected void releaseKeys(TransactionRequest transaction) {
-    super.releaseKeys(transaction);
-    writerSites.remove(transaction);
+  private boolean isWrittenRemotely(long key) {
+    return writerSites.getOrDefault(key, currentSite) != currentSite;
   }
 
-  private @Nullable TransactionRequest getLocalWriter(long key) {
-    TransactionRequest writer = getPendingWriter(key);
-    return Objects.equals(writerSites.get(writer), currentSite) ? writer : null;
+  private boolean isVisibleAtBothSites(long key, long staleIndex) {
+    return getPendingWriter(key) == null && !documents.isModifiedAfter(key, staleIndex);
   }
 }

@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
  * entry, one request at a time, and then streams entries. Any error or rejection starts over with a
  * new connection.
  *
+ * <p>A commit needs only a majority, so only the followers that hold a quorum slot get each entry
+ * at once. The others get many entries to a request. A follower that stops answering loses its
+ * slot.
+ *
  * <p>The Ratis appender thread sends and owns the next index. A second thread receives and owns the
  * match index.
  */
@@ -36,13 +40,18 @@ final class PipelinedLogAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipelinedLogAppender.class);
   private static final int MAX_OUTSTANDING_REQUESTS = 6;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(20);
 
+  private final Semaphore quorumSlots;
   private final long leaderTerm = getServer().getInfo().getCurrentTerm();
   private final Semaphore notifications = new Semaphore(0);
   private volatile @Nullable Socket socket;
+  private boolean holdsQuorumSlot;
 
-  PipelinedLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+  PipelinedLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower, Semaphore quorumSlots) {
     super(server, state, follower);
+    this.quorumSlots = quorumSlots;
   }
 
   /** Replies arrive in request order, so they need no call IDs. */
@@ -143,14 +152,37 @@ final class PipelinedLogAppender extends LogAppenderBase {
             .daemon()
             .name("raft-replies-" + getFollowerId())
             .start(() -> receiveAcknowledgements(connection, window));
-    while (isRunning() && receiver.isAlive() && canReplicateFrom(getFollower().getNextIndex())) {
-      if (!shouldSendAppendEntries()) {
-        notifications.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
-        notifications.drainPermits();
-      } else if (window.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
-        AppendEntriesRequestProto request = newAppendEntriesRequest(getCallId(), false);
-        sendEntries(connection, request != null ? request : createHeartbeat());
+    try {
+      while (isRunning() && receiver.isAlive() && canReplicateFrom(getFollower().getNextIndex())) {
+        sendNextRequest(connection, window);
       }
+    } finally {
+      releaseQuorumSlot();
+    }
+  }
+
+  private void sendNextRequest(PeerConnection connection, Semaphore window)
+      throws IOException, InterruptedException {
+    if (!shouldSendAppendEntries()) {
+      notifications.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+      notifications.drainPermits();
+    } else if (window.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+      AppendEntriesRequestProto request = newAppendEntriesRequest(getCallId(), false);
+      sendEntries(connection, request != null ? request : createHeartbeat());
+      if (!holdsQuorumSlot) {
+        Thread.sleep(BACKGROUND_INTERVAL);
+        holdsQuorumSlot =
+            window.availablePermits() == MAX_OUTSTANDING_REQUESTS && quorumSlots.tryAcquire();
+      }
+    } else {
+      releaseQuorumSlot();
+    }
+  }
+
+  private void releaseQuorumSlot() {
+    if (holdsQuorumSlot) {
+      holdsQuorumSlot = false;
+      quorumSlots.release();
     }
   }
 

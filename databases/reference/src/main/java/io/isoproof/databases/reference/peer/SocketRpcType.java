@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import java.util.concurrent.Semaphore;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -12,10 +13,16 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.NetUtils;
+import org.jspecify.annotations.Nullable;
 
-/** The factory of this transport, which Ratis instantiates by class name. */
+/** The factory of this transport, which Ratis instantiates by class name. Thread-safe. */
 public final class SocketRpcType implements RpcType, ServerFactory {
   private static final String ADDRESS_PROPERTY = "isoproof.reference.address";
+
+  /** With a spare slot, one slow or failed follower delays no commit. */
+  private static final int SPARE_QUORUM_SLOTS = 1;
+
+  private @Nullable Semaphore quorumSlots;
 
   /** Makes a Ratis server use this transport, and listen on {@code address}. */
   public static void configureServer(RaftProperties properties, String address) {
@@ -45,8 +52,11 @@ public final class SocketRpcType implements RpcType, ServerFactory {
   }
 
   @Override
-  public LogAppender newLogAppender(
+  public synchronized LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    return new PipelinedLogAppender(server, state, follower);
+    if (quorumSlots == null) {
+      quorumSlots = new Semaphore(server.getGroup().getPeers().size() / 2 + SPARE_QUORUM_SLOTS);
+    }
+    return new PipelinedLogAppender(server, state, follower, quorumSlots);
   }
 }

@@ -22,8 +22,8 @@ public record StoreOptions(
   private static final PluginOption STALENESS =
       PluginOption.ofText(
           "staleness-ms",
-          "The age of the snapshots of stale-read and read-skew, in milliseconds",
-          "50");
+          "The age of a bug's old snapshots in milliseconds: 50 by default, 500 for long-fork",
+          null);
   private static final PluginOption RETAINED_ENTRIES =
       PluginOption.ofText(
           "retained-log-entries",
@@ -39,15 +39,18 @@ public record StoreOptions(
    * @throws IllegalArgumentException if a value is invalid
    */
   public static StoreOptions parseOptions(Map<String, String> options) {
+    Bug bug = Bug.parseOptionValue(getText(options, BUG));
     return new StoreOptions(
-        Bug.parseOptionValue(getText(options, BUG)),
+        bug,
         parseNumber(options, BUG_PROBABILITY, 0, 1),
-        Duration.ofNanos(Math.round(1e6 * parseNumber(options, STALENESS, 1, 2_000))),
+        options.containsKey(STALENESS.name())
+            ? Duration.ofMillis((long) parseNumber(options, STALENESS, 1, 2_000))
+            : bug.getDefaultStaleness(),
         (int) parseNumber(options, RETAINED_ENTRIES, 100, 1_000_000));
   }
 
   private static String getText(Map<String, String> options, PluginOption option) {
-    return options.getOrDefault(option.name(), Objects.requireNonNull(option.defaultValue()));
+    return Objects.requireNonNull(options.getOrDefault(option.name(), option.defaultValue()));
   }
 
   private static double parseNumber(

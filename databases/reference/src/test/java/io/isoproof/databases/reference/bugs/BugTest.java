@@ -38,12 +38,12 @@ class BugTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, [] [], [] []", "1, [1] [], [] [2]"})
+  @CsvSource({"0, [1] [2], [1] [2]", "1, [1] [], [] [2]"})
   void longForkShowsTwoWritesInOppositeOrders(
       double probability, String firstRead, String secondRead) throws Exception {
     try (var store = new EngineFixture(directory, Bug.LONG_FORK, probability)) {
-      store.executeTransaction("a1=1");
-      store.executeTransaction("a2=2");
+      store.commitTransaction("a1=1");
+      store.commitTransaction("a2=2");
       assertThat(store.executeTransaction("r1 r2")).isEqualTo(firstRead);
       assertThat(store.executeTransaction("r1 r2")).isEqualTo(secondRead);
     }
