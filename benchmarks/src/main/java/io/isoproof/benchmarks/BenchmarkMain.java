@@ -4,6 +4,7 @@ import io.isoproof.benchmarks.check.CheckBenchmark;
 import io.isoproof.benchmarks.check.TimeoutBenchmark;
 import io.isoproof.benchmarks.history.CompressionBenchmark;
 import io.isoproof.benchmarks.history.HistoryReadBenchmark;
+import io.isoproof.benchmarks.overhead.RecordingCostBenchmark;
 import io.isoproof.benchmarks.recording.RecordingBenchmark;
 import io.isoproof.cli.ExitCode;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CheckBenchmark.class,
       RecordingBenchmark.class,
+      RecordingCostBenchmark.class,
       TimeoutBenchmark.class,
       HistoryReadBenchmark.class,
       CompressionBenchmark.class,

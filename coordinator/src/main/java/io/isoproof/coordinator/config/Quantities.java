@@ -75,6 +75,11 @@ public final class Quantities {
   }
 
   public static String formatSize(long byteCount) {
-    return String.format(Locale.ROOT, "%,.1f MiB", byteCount / (double) (1 << 20));
+    boolean isLarge = byteCount >= 1 << 30;
+    return String.format(
+        Locale.ROOT,
+        "%.1f %s",
+        Math.scalb((double) byteCount, isLarge ? -30 : -20),
+        isLarge ? "GiB" : "MiB");
   }
 }

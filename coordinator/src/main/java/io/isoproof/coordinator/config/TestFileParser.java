@@ -72,6 +72,9 @@ public final class TestFileParser {
 
   /** Replaces the value at the dotted {@code path} with the YAML {@code text} of an option. */
   public void addOverride(String optionName, String path, String text) {
+    if (text.isBlank()) {
+      throw new ConfigurationException(optionName + ": the value of " + path + " is empty.");
+    }
     overrides.put(path, YamlValue.parseOption(optionName, text));
   }
 

@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -70,7 +72,9 @@ record YamlValue(Node node, String path, Map<String, Node> overrides) {
               + ". Check the indentation, and quote values that contain ':', '#' or brackets.",
           e);
     } catch (YamlEngineException e) {
-      throw new ConfigurationException(label + ": invalid YAML: " + e.getMessage(), e);
+      throw new ConfigurationException(
+          "cannot read " + label + " as YAML: " + requireNonNullElse(e.getCause(), e).getMessage(),
+          e);
     } catch (StackOverflowError e) {
       throw new ConfigurationException(label + ": the YAML is nested too deeply", e);
     }

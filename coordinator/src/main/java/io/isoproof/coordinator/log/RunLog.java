@@ -67,8 +67,7 @@ public final class RunLog {
         streamsByEpoch.put(start.epoch(), stream);
       }
     }
-    return streamsByEpoch.values().stream()
-        .flatMap(List::stream)
+    return streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
         .map(ControlRecord::decodeJson)
         .toList();
   }

@@ -131,8 +131,13 @@ public final class PlacementPlanner {
     candidates.removeIf(agent -> agent.freeDiskBytes() < requiredBytes);
     if (candidates.size() < requiredCount) {
       throw new ConfigurationException(
-          "the history needs %s of free disk on each of %d machines, but only %d have it. Delete old runs, or lower the duration or the rate."
-              .formatted(Quantities.formatSize(requiredBytes), requiredCount, candidates.size()));
+          "the history needs %s of free disk%s. Delete old runs, or lower the duration or the rate."
+              .formatted(
+                  Quantities.formatSize(requiredBytes),
+                  requiredCount == 1
+                      ? ""
+                      : " on each of %d machines, but only %d have it"
+                          .formatted(requiredCount, candidates.size())));
     }
     candidates.sort(
         Comparator.<AgentDescription>comparingInt(agent -> agent.roles().size())

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fault.FaultTranslator;
 import io.isoproof.coordinator.fleet.AgentSession;
@@ -18,7 +19,9 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,20 +127,20 @@ final class FaultScheduler {
   }
 
   private Map<String, Fault> splitFault(FaultSpecification fault) {
-    Map<String, String> agentByProcess = new HashMap<>();
-    switch (fault.role()) {
-      case AGENT, COORDINATOR -> fault.targets().forEach(name -> agentByProcess.put(name, name));
-      case DATABASE, RECORDER, WORKER, CHECKER -> {
-        agentByProcess.putAll(movableProcessAgents.get());
-        Stream.concat(
-                context.getPlacement().nodes().stream(),
-                context.getPlacement().recorders().stream())
-            .forEach(location -> agentByProcess.put(location.name(), location.agent()));
-      }
+    Predicate<String> isReachable = agent -> context.fleet().findReadyAgent(agent).isPresent();
+    if (fault.role() == TargetRole.AGENT || fault.role() == TargetRole.COORDINATOR) {
+      // Each target ends its own process.
+      return fault.targets().stream()
+          .filter(isReachable.or(_ -> fault.role() == TargetRole.COORDINATOR))
+          .collect(
+              Collectors.toMap(
+                  name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
     }
-    if (fault.role() != TargetRole.COORDINATOR) {
-      agentByProcess.values().removeIf(agent -> context.fleet().findReadyAgent(agent).isEmpty());
-    }
+    Map<String, String> agentByProcess = new HashMap<>(movableProcessAgents.get());
+    Stream.concat(
+            context.getPlacement().nodes().stream(), context.getPlacement().recorders().stream())
+        .forEach(location -> agentByProcess.put(location.name(), location.agent()));
+    agentByProcess.values().removeIf(isReachable.negate());
     return new FaultTranslator(
             listCandidates(TargetRole.DATABASE), listCandidates(TargetRole.WORKER), agentByProcess)
         .translateFault(fault);

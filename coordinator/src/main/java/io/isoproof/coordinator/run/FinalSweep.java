@@ -30,7 +30,7 @@ final class FinalSweep {
 
   private final long probeTaskId;
   private final Map<Long, WorkerRequest> pendingTasks = new LinkedHashMap<>();
-  private final Map<WorkerProcess, Assignment> assignments = new HashMap<>();
+  private final Map<WorkerSlot, Assignment> assignments = new HashMap<>();
 
   private record Assignment(long taskId, long startMillis) {}
 
@@ -135,7 +135,7 @@ final class FinalSweep {
           }
         });
     Iterator<Long> taskIds = unattendedTasks.iterator();
-    for (WorkerProcess process : workers.getProcesses()) {
+    for (WorkerSlot process : workers.getProcesses()) {
       if (taskIds.hasNext() && !assignments.containsKey(process) && process.isResponsive()) {
         assignments.put(process, new Assignment(taskIds.next(), EventLoop.getClockMillis()));
       }

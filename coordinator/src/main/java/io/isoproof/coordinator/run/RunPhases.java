@@ -81,14 +81,19 @@ final class RunPhases {
    * @param remoteChecker whether the checker's files must be copied into the run directory
    */
   RunOutcome runPhases(boolean remoteChecker) {
-    boolean sealed = context.log().getEpoch() > 0 && recordHistory();
+    boolean hasEpoch = context.log().getEpoch() > 0;
+    if (hasEpoch) {
+      recordHistory();
+    }
+    long sealStartMillis = EventLoop.getClockMillis();
+    boolean sealed = hasEpoch && sealHistory();
     phase = RunPhase.CHECKING;
 
-    long checkStartMillis = EventLoop.getClockMillis();
     Optional<CheckerMessage.CheckFinished> check =
         checker.finishCheck(sealed, remoteChecker ? files.directory() : null);
     context.printMessage(
-        "checking took " + Quantities.formatMillis(EventLoop.getClockMillis() - checkStartMillis));
+        "sealing and checking took "
+            + Quantities.formatMillis(EventLoop.getClockMillis() - sealStartMillis));
     RunOutcome outcome =
         check
             .map(
@@ -110,8 +115,8 @@ final class RunPhases {
             .toList());
   }
 
-  /** Runs the phases up to the seal, and returns whether the history is sealed. */
-  private boolean recordHistory() {
+  /** Runs the phases before the seal. */
+  private void recordHistory() {
     boolean workloadStarted =
         predecessorLog.getPhases().stream().anyMatch(logged -> logged.phase() == RunPhase.RUNNING);
     Optional<String> earlyEnd = Optional.empty();
@@ -126,10 +131,11 @@ final class RunPhases {
       }
     }
     healFaults(earlyEnd.orElse(null));
-    if (workloadStarted && context.getConfiguration().durability() && phase != RunPhase.SEALING) {
+    if (workloadStarted
+        && context.getConfiguration().durability()
+        && predecessorLog.findSweep().isEmpty()) {
       sweepKeys();
     }
-    return sealHistory();
   }
 
   /** Starts the database and the workers. Returns why the workload cannot start, if it cannot. */

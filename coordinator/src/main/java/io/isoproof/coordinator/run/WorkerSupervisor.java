@@ -35,8 +35,8 @@ final class WorkerSupervisor {
   private final RunContext context;
   private final ExitMonitor exitMonitor;
   private final WorkloadMetrics metrics;
-  private final List<WorkerProcess> processes = new ArrayList<>();
-  private final NavigableMap<Integer, WorkerProcess> processesByStream = new TreeMap<>();
+  private final List<WorkerSlot> processes = new ArrayList<>();
+  private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
   private Mode mode = Mode.WAITING;
   private long invocationTotal;
 
@@ -49,10 +49,10 @@ final class WorkerSupervisor {
     this.exitMonitor = exitMonitor;
     this.metrics = metrics;
     for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
-      processes.add(new WorkerProcess(context, processes.size(), name));
+      processes.add(new WorkerSlot(context, processes.size(), name));
     }
     for (WorkerAssigned assignment : loggedAssignments) {
-      WorkerProcess process = processes.get(assignment.processIndex());
+      WorkerSlot process = processes.get(assignment.processIndex());
       metrics.addInheritedStream(process.getStreamId(), assignment.previousRecordedCount());
       metrics.addInheritedStream(assignment.streamId(), 0);
       process.applyAssignment(assignment);
@@ -62,7 +62,7 @@ final class WorkerSupervisor {
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::startMissingProcesses);
   }
 
-  List<WorkerProcess> getProcesses() {
+  List<WorkerSlot> getProcesses() {
     return processes;
   }
 
@@ -72,19 +72,18 @@ final class WorkerSupervisor {
   }
 
   double computeResponsiveFraction() {
-    return processes.stream().filter(WorkerProcess::isResponsive).count()
-        / (double) processes.size();
+    return processes.stream().filter(WorkerSlot::isResponsive).count() / (double) processes.size();
   }
 
   /** Returns whether every process that responds has recorded all of its completions. */
   boolean areAllIdle() {
-    return processes.stream().filter(WorkerProcess::isResponsive).allMatch(WorkerProcess::isIdle);
+    return processes.stream().filter(WorkerSlot::isResponsive).allMatch(WorkerSlot::isIdle);
   }
 
   void startWorkload() {
     mode = Mode.INVOKING;
     processes.stream()
-        .filter(WorkerProcess::isIdle)
+        .filter(WorkerSlot::isIdle)
         .forEach(process -> process.sendRequest(new WorkerRequest.Start()));
   }
 
@@ -106,7 +105,7 @@ final class WorkerSupervisor {
   }
 
   private void startMissingProcesses() {
-    List<WorkerProcess> missing =
+    List<WorkerSlot> missing =
         processes.stream()
             .filter(process -> mode != Mode.CLOSED && process.tryAcquireRestart())
             .toList();
@@ -114,7 +113,7 @@ final class WorkerSupervisor {
       return;
     }
     PlacementPlanner planner = createPlanner();
-    for (WorkerProcess process : missing) {
+    for (WorkerSlot process : missing) {
       process
           .findAgentName()
           .or(() -> planner.placeProcess(Role.WORKER).map(AgentDescription::name))
@@ -133,7 +132,7 @@ final class WorkerSupervisor {
     return planner;
   }
 
-  private void startProcess(WorkerProcess process, String agent) {
+  private void startProcess(WorkerSlot process, String agent) {
     int streamId = processesByStream.isEmpty() ? 0 : processesByStream.lastKey() + 1;
     processesByStream.put(streamId, process);
     if (process.getStreamId() >= 0) {
@@ -153,7 +152,7 @@ final class WorkerSupervisor {
     for (WorkerStatus status : report.workerStatuses()) {
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
       metrics.addStatus(status, EventLoop.getClockMillis());
-      WorkerProcess process = processesByStream.get(status.streamId());
+      WorkerSlot process = processesByStream.get(status.streamId());
       if (process == null || !agent.isReady()) {
         continue;
       }
@@ -167,7 +166,7 @@ final class WorkerSupervisor {
     }
   }
 
-  private void enforceMode(WorkerProcess process, WorkerStatus.Phase phase) {
+  private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
     if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
       process.sendRequest(new WorkerRequest.Start());
     } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {

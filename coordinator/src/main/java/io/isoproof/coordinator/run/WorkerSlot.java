@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One share of the workers, across the processes that run it in turn. Owned by the event loop. */
-final class WorkerProcess {
+final class WorkerSlot {
   /** A process prints a status each second. One that is silent for this long gets no task. */
   private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
 
@@ -31,7 +31,7 @@ final class WorkerProcess {
   private int streamId = -1;
   private boolean awaitingLog;
 
-  WorkerProcess(RunContext context, int index, String name) {
+  WorkerSlot(RunContext context, int index, String name) {
     this.context = context;
     this.index = index;
     this.name = name;
