@@ -51,7 +51,7 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
       names = "--seconds",
       description =
           "The length of each measurement, and of its warm-up. Default: ${DEFAULT-VALUE}.")
-  int seconds = 20;
+  int seconds = 12;
 
   @Option(names = "--first-port", description = "The first node's port. Default: ${DEFAULT-VALUE}.")
   int firstPort = 17_100;
@@ -143,6 +143,7 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
                     : new DiscardingWriter(listener),
             statuses::add)) {
       workers.submitRequest(new WorkerRequest.Start());
+      awaitFirstCommit(statuses);
       long startCount = awaitTransactionCount(statuses);
       long startNanos = System.nanoTime();
       long transactionCount = awaitTransactionCount(statuses) - startCount;
@@ -155,15 +156,27 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
     }
   }
 
+  private static void awaitFirstCommit(BlockingQueue<WorkerStatus> statuses)
+      throws InterruptedException {
+    for (int second = 0; takeStatus(statuses).okCount() == 0; second++) {
+      if (second == STATUS_TIMEOUT_SECONDS) {
+        throw new IllegalStateException("No transaction committed within " + second + " s");
+      }
+    }
+  }
+
+  private static WorkerStatus takeStatus(BlockingQueue<WorkerStatus> statuses)
+      throws InterruptedException {
+    return requireNonNull(
+        statuses.poll(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS), "the workers printed no status");
+  }
+
   /** Returns the count of committed and aborted transactions {@code seconds} statuses from now. */
   private long awaitTransactionCount(BlockingQueue<WorkerStatus> statuses)
       throws InterruptedException {
     long count = 0;
     for (int second = 0; second < seconds; second++) {
-      WorkerStatus status =
-          requireNonNull(
-              statuses.poll(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-              "the workers printed no status");
+      WorkerStatus status = takeStatus(statuses);
       count = status.okCount() + status.failCount();
     }
     return count;
