@@ -15,40 +15,51 @@ import org.jspecify.annotations.Nullable;
  * keys have the slots after those of the key space. The simulation thread owns it.
  */
 final class KeyTable {
-  private static final int SLOT_BATCH_SIZE = 1 << 16;
+  private static final int PENDING_BATCH_COUNT = 3;
   private static final long FIRST_PERMANENT_KEY = 1L << 48;
 
   private final GeneratorOptions options;
   private final KeySpace keySpace;
-  private final SplittableRandom slotRandom;
+  private final SplittableRandom random;
   private final KeyArchive archive;
   private final SimulatedKey[] liveKeys;
+
+  // Indexed by slot, these stay in the processor's cache, unlike fields of the keys.
+  private final long[] retirementIndexes;
+  private final int[] appendCounts;
+
   private final Queue<SimulatedKey> retiredKeys = new ArrayDeque<>();
-  private CompletableFuture<int[]> nextSlots;
+  private final Queue<CompletableFuture<int[]>> pendingSlots = new ArrayDeque<>();
   private int[] slots = new int[0];
   private int slotIndex;
 
   KeyTable(GeneratorOptions options, SplittableRandom random, KeyArchive archive) {
     this.options = options;
     this.archive = archive;
-    slotRandom = random.split();
+    this.random = random;
     keySpace = new KeySpace(options.workload(), options.workerCount());
     liveKeys = new SimulatedKey[keySpace.getSlotCount() + options.keys().permanentCount()];
+    retirementIndexes = new long[liveKeys.length];
+    appendCounts = new int[Math.multiplyExact(liveKeys.length, options.streamCount())];
     Arrays.setAll(liveKeys, slot -> createKey(slot, 0));
-    nextSlots = CompletableFuture.supplyAsync(this::chooseSlots);
   }
 
-  SimulatedKey chooseKey(long transactionIndex) {
+  /** Chooses a slot, and rotates its key if that has retired. */
+  int chooseSlot(long transactionIndex) {
     if (slotIndex == slots.length) {
-      slots = nextSlots.join();
+      requestSlots();
+      slots = pendingSlots.remove().join();
       slotIndex = 0;
-      nextSlots = CompletableFuture.supplyAsync(this::chooseSlots);
     }
     int slot = slots[slotIndex++];
-    if (liveKeys[slot].isRetiredAt(transactionIndex)) {
+    if (transactionIndex >= retirementIndexes[slot]) {
       retiredKeys.add(liveKeys[slot]);
       liveKeys[slot] = createKey(slot, transactionIndex);
     }
+    return slot;
+  }
+
+  SimulatedKey getKey(int slot) {
     return liveKeys[slot];
   }
 
@@ -61,8 +72,9 @@ final class KeyTable {
     return retiredKeys.size() > options.workerCount() ? retiredKeys.poll() : null;
   }
 
-  long allocateElement(SimulatedKey key, int stream) {
-    return scrambleIfSparse(UniqueNumbers.encodeNumber(stream, key.incrementAppendCount(stream)));
+  long allocateElement(int slot, int stream) {
+    return scrambleIfSparse(
+        UniqueNumbers.encodeNumber(stream, ++appendCounts[slot * options.streamCount() + stream]));
   }
 
   void releaseKey(SimulatedKey key) {
@@ -81,27 +93,20 @@ final class KeyTable {
     return options.keys().sparse() ? HashCommon.murmurHash3(value) : value;
   }
 
-  /** Runs on another thread, one call at a time. */
-  private int[] chooseSlots() {
-    int[] batch = new int[SLOT_BATCH_SIZE];
-    Arrays.setAll(
-        batch,
-        _ ->
-            slotRandom.nextDouble() < options.keys().permanentFraction()
-                ? slotRandom.nextInt(keySpace.getSlotCount(), liveKeys.length)
-                : keySpace.chooseSlot(slotRandom));
-    return batch;
+  private void requestSlots() {
+    while (pendingSlots.size() < PENDING_BATCH_COUNT) {
+      pendingSlots.add(SlotChooser.chooseSlots(keySpace, options.keys(), random.nextLong()));
+    }
   }
 
   private SimulatedKey createKey(int slot, long transactionIndex) {
     if (slot >= keySpace.getSlotCount()) {
-      return new SimulatedKey(
-          scrambleIfSparse(FIRST_PERMANENT_KEY + slot), Long.MAX_VALUE, options.streamCount());
+      retirementIndexes[slot] = Long.MAX_VALUE;
+      return new SimulatedKey(scrambleIfSparse(FIRST_PERMANENT_KEY + slot));
     }
     long generation = keySpace.getGeneration(slot, transactionIndex);
-    return new SimulatedKey(
-        scrambleIfSparse(keySpace.getKey(slot, generation)),
-        keySpace.getRetirementTotal(slot, generation),
-        options.streamCount());
+    retirementIndexes[slot] = keySpace.getRetirementTotal(slot, generation);
+    Arrays.fill(appendCounts, slot * options.streamCount(), (slot + 1) * options.streamCount(), 0);
+    return new SimulatedKey(scrambleIfSparse(keySpace.getKey(slot, generation)));
   }
 }

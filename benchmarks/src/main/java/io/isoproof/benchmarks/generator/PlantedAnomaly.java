@@ -68,7 +68,7 @@ final class PlantedAnomaly {
     if (stepIndex == 0 && step.outcome() == Outcome.OK) {
       // These reads connect the anomaly to the dependency graph of the surrounding workload.
       for (int count = 0; count < LIVE_KEY_READ_COUNT; count++) {
-        SimulatedKey key = keyTable.chooseKey(firstIndex);
+        SimulatedKey key = keyTable.getKey(keyTable.chooseSlot(firstIndex));
         rows.addRead(key.getId(), key.getElements(), key.getLength());
       }
     }

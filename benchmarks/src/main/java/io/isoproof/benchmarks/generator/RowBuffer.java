@@ -16,6 +16,10 @@ import java.util.List;
 final class RowBuffer {
   private static final int MAX_ROW_COUNT = 1 << 16;
   private static final int MAX_OPERATION_COUNT = 1 << 18;
+
+  /** Recorders cut their segments at a similar size. Reads of the sweep share no prefixes. */
+  private static final int MAX_SWEEP_ELEMENT_COUNT = 500_000;
+
   private static final int ROW_FIELD_COUNT = 6;
   private static final int OPERATION_FIELD_COUNT = 3;
 
@@ -23,10 +27,13 @@ final class RowBuffer {
   private final LongArrayList operations = new LongArrayList();
   private final List<long[]> readLists = new ArrayList<>();
   private final TransactionBlockBuilder builder = new TransactionBlockBuilder();
+  private boolean isSweepRow;
+  private long sweepElementCount;
 
   boolean isFull() {
     return rows.size() >= MAX_ROW_COUNT * ROW_FIELD_COUNT
-        || operations.size() >= MAX_OPERATION_COUNT * OPERATION_FIELD_COUNT;
+        || operations.size() >= MAX_OPERATION_COUNT * OPERATION_FIELD_COUNT
+        || sweepElementCount >= MAX_SWEEP_ELEMENT_COUNT;
   }
 
   void beginRow(Outcome outcome, long process, boolean sweep, long startMicros, long endMicros) {
@@ -36,6 +43,7 @@ final class RowBuffer {
     rows.add(sweep ? 1 : 0);
     rows.add(startMicros);
     rows.add(endMicros);
+    isSweepRow = sweep;
   }
 
   void addAppend(long key, long element) {
@@ -45,6 +53,7 @@ final class RowBuffer {
   void addRead(long key, long[] elements, int length) {
     addOperation(TransactionBlock.READ, key, length);
     readLists.add(elements);
+    sweepElementCount += isSweepRow ? length : 0;
   }
 
   void addReadWithoutResult(long key) {
@@ -75,6 +84,7 @@ final class RowBuffer {
     rows.clear();
     operations.clear();
     readLists.clear();
+    sweepElementCount = 0;
   }
 
   private void addOperation(byte kind, long key, long argument) {

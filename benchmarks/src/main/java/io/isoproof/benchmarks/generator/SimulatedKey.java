@@ -11,25 +11,18 @@ final class SimulatedKey {
   private static final int INITIAL_CAPACITY = 32;
 
   private final long id;
-  private final long retirementIndex;
-  private final int[] appendCountsByStream;
+
   private long[] elements = new long[INITIAL_CAPACITY];
   private long[] commitIndexes = new long[INITIAL_CAPACITY];
   private int length;
   private int referenceCount = 1;
 
-  SimulatedKey(long id, long retirementIndex, int streamCount) {
+  SimulatedKey(long id) {
     this.id = id;
-    this.retirementIndex = retirementIndex;
-    appendCountsByStream = new int[streamCount];
   }
 
   long getId() {
     return id;
-  }
-
-  boolean isRetiredAt(long transactionIndex) {
-    return transactionIndex >= retirementIndex;
   }
 
   long[] getElements() {
@@ -53,10 +46,6 @@ final class SimulatedKey {
   int chooseVersionLength(SplittableRandom random) {
     int minLength = random.nextInt(length + 1);
     return minLength == 0 ? 0 : getLengthAt(commitIndexes[minLength - 1]);
-  }
-
-  int incrementAppendCount(int stream) {
-    return ++appendCountsByStream[stream];
   }
 
   void appendElement(long element, long transactionIndex) {

@@ -17,8 +17,7 @@ final class Simulation {
   // The mean latency is about 8 ms, which gives 50,000 transactions a second with 400 workers.
   private static final int MEAN_NETWORK_MICROS = 750;
   private static final int MEAN_EXECUTION_MICROS = 6_200;
-  private static final int OUTLIER_ODDS = 512;
-  private static final int OUTLIER_FACTOR = 16;
+
   private static final int TIMEOUT_MICROS = 100_000;
   private static final int MAX_BURST_PERIOD = 200_000;
   private static final double BURST_TIMEOUT_PROBABILITY = 0.5;
@@ -98,11 +97,12 @@ final class Simulation {
     int operationCount =
         random.nextInt(workload.minOperationCount(), workload.maxOperationCount() + 1);
     for (int count = 0; count < operationCount; count++) {
-      SimulatedKey key = keyTable.chooseKey(transactionIndex);
+      int slot = keyTable.chooseSlot(transactionIndex);
+      SimulatedKey key = keyTable.getKey(slot);
       if (drawBoolean(workload.readFraction())) {
         transaction.addRead(key);
       } else {
-        transaction.addAppend(key, keyTable.allocateElement(key, stream));
+        transaction.addAppend(key, keyTable.allocateElement(slot, stream));
       }
     }
   }
@@ -116,12 +116,6 @@ final class Simulation {
 
   private boolean drawBoolean(double probability) {
     return probability > 0 && random.nextDouble() < probability;
-  }
-
-  /** Draws from a shifted exponential distribution with rare outliers. */
-  private long drawDelay(int meanMicros) {
-    long delay = (long) (meanMicros * (1 + random.nextExponential()) / 2);
-    return random.nextInt(OUTLIER_ODDS) == 0 ? OUTLIER_FACTOR * delay : delay;
   }
 
   private final class Worker {
@@ -153,7 +147,7 @@ final class Simulation {
           || (outcome == Outcome.INDETERMINATE && drawBoolean(LOST_REQUEST_PROBABILITY))) {
         schedulePhase(Phase.COMPLETION, TIMEOUT_MICROS);
       } else {
-        schedulePhase(Phase.SNAPSHOT, drawDelay(MEAN_NETWORK_MICROS));
+        schedulePhase(Phase.SNAPSHOT, Latencies.drawMicros(random, MEAN_NETWORK_MICROS));
       }
     }
 
@@ -171,7 +165,7 @@ final class Simulation {
       } else {
         transaction.takeCurrentSnapshot(random);
       }
-      schedulePhase(Phase.COMMIT, drawDelay(MEAN_EXECUTION_MICROS));
+      schedulePhase(Phase.COMMIT, Latencies.drawMicros(random, MEAN_EXECUTION_MICROS));
     }
 
     private void commitTransaction() {
@@ -180,7 +174,9 @@ final class Simulation {
       }
       schedulePhase(
           Phase.COMPLETION,
-          outcome == Outcome.INDETERMINATE ? TIMEOUT_MICROS : drawDelay(MEAN_NETWORK_MICROS));
+          outcome == Outcome.INDETERMINATE
+              ? TIMEOUT_MICROS
+              : Latencies.drawMicros(random, MEAN_NETWORK_MICROS));
     }
 
     private void completeTransaction() {
