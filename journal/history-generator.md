@@ -1,0 +1,36 @@
+# The history generator
+
+The checker is tuned on generated histories, so any convenient regularity in them would produce a false gain.
+
+## One sequential simulation
+
+Simulating time ranges or key ranges in parallel would scale, but no dependency would cross their boundaries. So one thread
+simulates all workers, with separate events for invocation, snapshot, commit and completion. It uses the real workload's key
+rotation and element encoding. Key choice, block building and encoding run on other threads. Final lists wait for the sweep
+in a compressed temporary file.
+
+The price is speed. The first version took 12.5 to 16.9 s for 20 million transactions on a dedicated 32-core machine, against
+a goal of about 7 s. The figures below are profiler samples of the simulation thread on a loaded machine.
+
+| Change | Result |
+|---|---|
+| Checking 32 slots for retirement at once, to overlap cache misses | 376 to 294 samples in key choice, and 18.6 to 17.9 s; reverted |
+| A table of latency quantiles instead of `nextExponential` | 106 to 23 samples |
+| Choosing slots in a task that shares no object with the simulation | No clear gain: false sharing was not the main cost |
+| Retirement indexes and append counters in flat arrays | Targets the two largest entries, 337 of 1,269 samples; gain not yet measured |
+
+## Checking the answer
+
+The verdict alone says little, because one planted G0 makes any report "invalid". The benchmark verifies every proof,
+requires every planted type that the model forbids, and requires a planted transaction in each anomaly that the simulated
+database prevents. That rule found two errors in the generator itself: the broken database returned intermediate versions,
+and the sweep repeated a planted duplicate.
+
+The `every-anomaly` scenario first ran on snapshot isolation, where ordinary write skew hid the planted `G2-item-process`.
+At 60,000 transactions, planted cycles also hid less severe ones nearby: 4 of 25 types went unreported, although the verdict
+was right. The scenario now uses the serializable database, and its test uses 400,000 transactions.
+
+## Giant components
+
+Stale snapshots supply the backward edges that join write skew into one strongly connected component. At 60,000
+transactions, the planted cycle's component held 44% of the history in `write-skew`, and 91% in `broken-database`.
