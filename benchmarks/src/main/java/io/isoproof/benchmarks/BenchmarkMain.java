@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks;
 
 import io.isoproof.benchmarks.check.CheckBenchmark;
+import io.isoproof.benchmarks.check.LiveBenchmark;
 import io.isoproof.benchmarks.check.TimeoutBenchmark;
 import io.isoproof.benchmarks.history.CompressionBenchmark;
 import io.isoproof.benchmarks.history.HistoryReadBenchmark;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     exitCodeOnInvalidInput = ExitCode.BAD_INPUT,
     subcommands = {
       CheckBenchmark.class,
+      LiveBenchmark.class,
       RecordingBenchmark.class,
       RecordingCostBenchmark.class,
       TimeoutBenchmark.class,

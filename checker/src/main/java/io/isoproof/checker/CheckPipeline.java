@@ -31,9 +31,6 @@ final class CheckPipeline implements AutoCloseable {
   private static final int SUMMARY_PERCENT = 35;
   private static final int BULK_PERCENT = 30;
 
-  /** The number of pages that are searched before their scratch pages leave the resident set. */
-  private static final int PAGES_PER_PHASE = 2048;
-
   /** A live check waits this many times the duration of a search before it starts the next one. */
   private static final int SEARCH_PAUSE_FACTOR = 8;
 
@@ -43,7 +40,7 @@ final class CheckPipeline implements AutoCloseable {
   private final AnomalyPolicy policy;
   private final WorkerPool pool;
   private final Storage storage;
-  private final DependencyGraph graph;
+
   private final Inference inference;
   private final CycleSearch search;
   private final ProofCollector collector;
@@ -70,7 +67,7 @@ final class CheckPipeline implements AutoCloseable {
         new Storage(
             new MemoryPool(getMemoryShare(SUMMARY_PERCENT), options.scratchDirectory()),
             new MemoryPool(getMemoryShare(BULK_PERCENT), options.scratchDirectory()));
-    graph = new DependencyGraph(tuning.pageShift());
+    DependencyGraph graph = new DependencyGraph(tuning.pageShift(), storage.bulkPool());
     Timeline timeline = new Timeline(graph);
     InferenceSettings settings =
         new InferenceSettings(
@@ -109,7 +106,7 @@ final class CheckPipeline implements AutoCloseable {
       boolean hasNewBlocks = inference.consumeBlocks();
       long startNanos = System.nanoTime();
       if (searchedBlockCount < history.getBlockCount()
-          && (startNanos - nextSearchNanos >= 0 || tuning.pollInterval().isZero())) {
+          && (startNanos - nextSearchNanos >= 0 || !pausesBetweenSearches())) {
         searchedBlockCount = history.getBlockCount();
         searchGraph();
         reportInterimProofs();
@@ -129,16 +126,19 @@ final class CheckPipeline implements AutoCloseable {
     storage.close();
   }
 
+  /** The final sweep changes old pages, and work that is put off then delays the verdict. */
+  private boolean pausesBetweenSearches() {
+    return !tuning.pollInterval().isZero()
+        && inference.getBlockSummary(history.getBlockCount() - 1).sweepCount() == 0;
+  }
+
   private long getMemoryShare(int percent) {
     return options.memoryLimitBytes() / 100 * percent;
   }
 
   private void searchGraph() {
     inference.publishGraph();
-    for (int page = 0; page < graph.getPageCount(); page += PAGES_PER_PHASE) {
-      search.updatePages(page, Math.min(page + PAGES_PER_PHASE, graph.getPageCount()));
-      storage.unloadScratchPages();
-    }
+    search.updatePages();
   }
 
   private void reportInterimProofs() {

@@ -20,5 +20,5 @@ record Tuning(
     int maxDirectFanOut,
     Duration pollInterval) {
   static final Tuning DEFAULT =
-      new Tuning(14, 4 << 14, 4096, 1 << 18, 1 << 21, 4, Duration.ofMillis(100));
+      new Tuning(14, 4 << 14, 4096, 1 << 18, 1 << 21, 4, Duration.ofMillis(200));
 }

@@ -50,6 +50,11 @@ class DirectAnomalyTest {
   }
 
   @Test
+  void findsIntermediateReadOfArchivedKey() {
+    assertThat(findAnomalies("ax2 rx2 ax3", "ry", "rx2")).contains(G1B);
+  }
+
+  @Test
   void intermediateElementNeedNotBeLast() {
     assertThat(findAnomalies("ax1 ax2", "ax3", "rx13")).contains(G1B, G0);
   }

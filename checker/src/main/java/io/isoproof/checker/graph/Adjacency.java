@@ -22,6 +22,10 @@ public record Adjacency(
   static final Adjacency EMPTY =
       new Adjacency(PackedColumn.EMPTY, PackedColumn.EMPTY, PackedColumn.EMPTY, 0, 0);
 
+  long getByteCount() {
+    return offsets.byteCount() + edges.byteCount() + roots.byteCount();
+  }
+
   public static long getSource(long edge, long target) {
     return target + (edge >> EdgeKind.BITS);
   }

@@ -1,5 +1,6 @@
 package io.isoproof.checker.graph;
 
+import io.isoproof.checker.storage.MemoryPool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.ToLongFunction;
  */
 public final class DependencyGraph {
   private final int pageShift;
+  private final MemoryPool memoryPool;
   private final List<GraphPage> pages = new ArrayList<>();
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
   private final RankSet indeterminateRanks = new RankSet();
@@ -20,7 +22,8 @@ public final class DependencyGraph {
   private long transactionCount;
 
   /** Creates an empty graph with {@code 2^pageShift} vertices in a page, at most 65,536. */
-  public DependencyGraph(int pageShift) {
+  public DependencyGraph(int pageShift, MemoryPool memoryPool) {
+    this.memoryPool = memoryPool;
     this.pageShift = pageShift;
   }
 
@@ -46,6 +49,15 @@ public final class DependencyGraph {
 
   public GraphPage getPage(int pageIndex) {
     return pages.get(pageIndex);
+  }
+
+  /** Accounts for a read of a page, whose columns may be in a scratch file. */
+  public void recordAccess(GraphPage page) {
+    memoryPool.recordAccess(page.getAdjacency().getByteCount());
+  }
+
+  public long getTransactionCount() {
+    return transactionCount;
   }
 
   public boolean isAuxiliary(long vertex) {

@@ -36,6 +36,7 @@ public final class PageBuilder {
     edges.clear();
     removals.clear();
     page.drainChanges(edges, removals);
+    graph.recordAccess(page);
     unpackAndRelease(page.getAdjacency(), page.getBaseVertex());
     if (!removals.isEmpty()) {
       applyRemovals();

@@ -4,24 +4,34 @@ import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.history.Timing;
 
 /**
- * The real-time intervals of one page of transactions.
+ * The real-time intervals of one page of transactions, with minima for groups of 64 rows.
  *
  * @param starts the earliest start of each row
- * @param sortedRows the rows whose outcome is ok, by latest end
  * @param ends the latest end of each row whose outcome is ok; unspecified for the others
+ * @param okMasks for each group, a bit for each row whose outcome is ok
+ * @param suffixMinEnds for each group, the least end of an ok row in it or later in the page
  * @param hasInversion whether a row precedes a lower row of this page in real time
  */
 public record TimePage(
     PackedColumn starts,
-    PackedColumn sortedRows,
     PackedColumn ends,
+    PackedColumn okMasks,
+    PackedColumn suffixMinEnds,
     long maxStart,
     boolean hasInversion) {
+  public static final int GROUP_SIZE = Long.SIZE;
+
   static final TimePage EMPTY =
       new TimePage(
-          PackedColumn.EMPTY, PackedColumn.EMPTY, PackedColumn.EMPTY, Timing.NO_START, false);
+          PackedColumn.EMPTY,
+          PackedColumn.EMPTY,
+          PackedColumn.EMPTY,
+          PackedColumn.EMPTY,
+          Timing.NO_START,
+          false);
 
-  long getMinEnd() {
-    return sortedRows.size() == 0 ? Timing.NO_END : ends.get((int) sortedRows.get(0));
+  /** Returns the least end of an ok row from the group at {@code groupIndex} on. */
+  public long getMinEndFrom(int groupIndex) {
+    return groupIndex < suffixMinEnds.size() ? suffixMinEnds.get(groupIndex) : Timing.NO_END;
   }
 }

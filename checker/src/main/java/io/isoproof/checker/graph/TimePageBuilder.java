@@ -1,10 +1,11 @@
 package io.isoproof.checker.graph;
 
-import io.isoproof.checker.storage.PackedColumn;
+import static io.isoproof.checker.graph.TimePage.GROUP_SIZE;
+
 import io.isoproof.checker.storage.PackedColumnWriter;
 import io.isoproof.history.Timing;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 
 /** Creates and releases {@link TimePage}s. One thread owns an instance. */
 public final class TimePageBuilder {
@@ -12,59 +13,57 @@ public final class TimePageBuilder {
   static final long NOT_OK = Long.MIN_VALUE;
 
   private final PackedColumnWriter columnWriter;
-  private int[] rows = IntArrays.EMPTY_ARRAY;
-  private int[] sortBuffer = IntArrays.EMPTY_ARRAY;
-  private long[] values = LongArrays.EMPTY_ARRAY;
+  private long[] okMasks = LongArrays.EMPTY_ARRAY;
+  private long[] suffixMinEnds = LongArrays.EMPTY_ARRAY;
+  private long[] narrowEnds = LongArrays.EMPTY_ARRAY;
+  private long minLaterEnd;
+  private long maxStart;
+  private boolean hasInversion;
 
   public TimePageBuilder(PackedColumnWriter columnWriter) {
     this.columnWriter = columnWriter;
   }
 
-  /** Packs {@code rowCount} intervals. */
   TimePage buildPage(long[] starts, long[] ends, int rowCount) {
-    long maxStart = Timing.NO_START;
-    long minLaterEnd = Timing.NO_END;
-    boolean hasInversion = false;
-    for (int row = rowCount - 1; row >= 0; row--) {
-      hasInversion |= minLaterEnd < starts[row];
-      minLaterEnd = Math.min(minLaterEnd, ends[row] == NOT_OK ? Timing.NO_END : ends[row]);
-      maxStart = Math.max(maxStart, starts[row]);
+    int groupCount = Math.ceilDiv(rowCount, GROUP_SIZE);
+    okMasks = LongArrays.grow(okMasks, groupCount, 0);
+    suffixMinEnds = LongArrays.grow(suffixMinEnds, groupCount, 0);
+    narrowEnds = LongArrays.grow(narrowEnds, rowCount, 0);
+    minLaterEnd = Timing.NO_END;
+    maxStart = Timing.NO_START;
+    hasInversion = false;
+    for (int group = groupCount - 1; group >= 0; group--) {
+      okMasks[group] =
+          scanGroup(starts, ends, group * GROUP_SIZE, Math.min(rowCount, (group + 1) * GROUP_SIZE));
+      suffixMinEnds[group] = minLaterEnd;
     }
-    int endCount = sortRowsByEnd(ends, rowCount);
-    values = LongArrays.grow(values, rowCount, 0);
-    for (int index = 0; index < endCount; index++) {
-      values[index] = rows[index];
-    }
-    PackedColumn sortedRows = columnWriter.writeColumn(values, endCount);
-    // Repeating a neighbor's end keeps the column narrow.
-    long end = endCount == 0 ? 0 : ends[rows[0]];
-    for (int row = 0; row < rowCount; row++) {
-      end = ends[row] == NOT_OK ? end : ends[row];
-      values[row] = end;
-    }
-    PackedColumn endColumn = columnWriter.writeColumn(values, rowCount);
     return new TimePage(
-        columnWriter.writeColumn(starts, rowCount), sortedRows, endColumn, maxStart, hasInversion);
+        columnWriter.writeColumn(starts, rowCount),
+        columnWriter.writeColumn(narrowEnds, rowCount),
+        columnWriter.writeColumn(okMasks, groupCount),
+        columnWriter.writeColumn(suffixMinEnds, groupCount),
+        maxStart,
+        hasInversion);
   }
 
   void releasePage(TimePage page) {
-    columnWriter.releaseColumn(page.starts());
-    columnWriter.releaseColumn(page.sortedRows());
-    columnWriter.releaseColumn(page.ends());
+    List.of(page.starts(), page.ends(), page.okMasks(), page.suffixMinEnds())
+        .forEach(columnWriter::releaseColumn);
   }
 
-  private int sortRowsByEnd(long[] ends, int rowCount) {
-    rows = IntArrays.grow(rows, rowCount, 0);
-    sortBuffer = IntArrays.grow(sortBuffer, rowCount, 0);
-    int endCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[endCount] = row;
-      endCount += ends[row] == NOT_OK ? 0 : 1;
+  /** Scans the rows {@code [from, to)} backward, and returns their ok mask. */
+  private long scanGroup(long[] starts, long[] ends, int from, int to) {
+    long mask = 0;
+    for (int row = to - 1; row >= from; row--) {
+      // Outcomes are unpredictable, so this selects without branches. Only NOT_OK equals its own
+      // negation and is negative, and NOT_OK - 1 is NO_END.
+      long notOk = (ends[row] & -ends[row]) >> 63;
+      hasInversion |= minLaterEnd < starts[row];
+      maxStart = Math.max(maxStart, starts[row]);
+      minLaterEnd = Math.min(minLaterEnd, ends[row] + notOk);
+      narrowEnds[row] = (ends[row] & ~notOk) | (minLaterEnd & notOk);
+      mask = mask << 1 | (notOk + 1);
     }
-    System.arraycopy(rows, 0, sortBuffer, 0, endCount);
-    // Ends are nearly sorted already, which makes this merge sort nearly linear.
-    IntArrays.mergeSort(
-        rows, 0, endCount, (left, right) -> Long.compare(ends[left], ends[right]), sortBuffer);
-    return endCount;
+    return mask;
   }
 }

@@ -105,6 +105,13 @@ public final class Timeline {
     return getPage(graph.getPageIndex(rank)).ends().get(graph.getRow(rank));
   }
 
+  /** Returns bits for the rows from {@code rank} to the end of its group, set for outcome ok. */
+  public long getOkMask(long rank) {
+    int row = graph.getRow(rank);
+    return getPage(graph.getPageIndex(rank)).okMasks().get(row / TimePage.GROUP_SIZE)
+        >>> (row % TimePage.GROUP_SIZE);
+  }
+
   /** Returns false if the check needs no real-time order, so that no block is added. */
   public boolean isUsed() {
     return transactionCount > 0;
@@ -126,15 +133,15 @@ public final class Timeline {
     byte[] outcomes = block.getOutcomes();
     long[] ends = block.getLatestEnds();
     for (int index = 0; index < count; index++) {
-      long end = ends[blockRow + index];
+      long notOk = ((long) TransactionBlock.OK - outcomes[blockRow + index]) >> 63;
       target.ends[pageRow + index] =
-          outcomes[blockRow + index] == TransactionBlock.OK ? end : TimePageBuilder.NOT_OK;
+          (ends[blockRow + index] & ~notOk) | (TimePageBuilder.NOT_OK & notOk);
     }
   }
 
   private static void packPage(PageSlot slot, Intervals intervals, TimePageBuilder builder) {
     builder.releasePage(slot.page);
     slot.page = builder.buildPage(intervals.starts, intervals.ends, slot.rowCount);
-    slot.minEnd = slot.page.getMinEnd();
+    slot.minEnd = slot.page.getMinEndFrom(0);
   }
 }

@@ -30,7 +30,7 @@ public final class Inference {
   /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
   private static final int MIN_BATCH_SIZE = 16;
 
-  private static final int PHASES_PER_MAINTENANCE = 8;
+  private static final int PHASES_PER_LATE_EDGE_COUNT = 8;
 
   private final HistorySource history;
   private final InferenceSettings settings;
@@ -99,6 +99,7 @@ public final class Inference {
       pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
+      storage.summaryPool().recordAccess(blockBytes * decoded.size());
       blockBytes =
           (long)
               next.stream()
@@ -252,11 +253,9 @@ public final class Inference {
   private List<GraphPage> selectLaggingPages() {
     int fromPage = builtPageCount;
     builtPageCount = graph.getPageIndex(Math.max(0, getAnalyzedCount() - settings.buildLagRanks()));
-    if (++phaseCount % PHASES_PER_MAINTENANCE == 0) {
-      storage.unloadScratchPages();
-      if (graph.countPendingEdges(fromPage) > settings.getMaxLateEdgeCount()) {
-        fromPage = 0;
-      }
+    if (++phaseCount % PHASES_PER_LATE_EDGE_COUNT == 0
+        && graph.countPendingEdges(fromPage) > settings.getMaxLateEdgeCount()) {
+      fromPage = 0;
     }
     return graph.listChangedPages(fromPage, builtPageCount);
   }

@@ -21,6 +21,7 @@ final class KeyArchive {
   /** One slot for the read after retirement and one for the sweep. */
   private static final int READER_SLOT_COUNT = 2;
 
+  private static final int SUMMARY_FIELD_COUNT = 3;
   private static final int READER_SLOT_BYTES = 5;
   private static final long READER_SLOT_MASK = (1L << (READER_SLOT_BYTES * Byte.SIZE)) - 1;
 
@@ -44,20 +45,22 @@ final class KeyArchive {
   long archiveKey(KeyState state) {
     boolean needsFinishing = KeyFinisher.needsFinishing(state);
     detailsCodec.writeDetails(state);
-    long detailsAddress = writer.storeRecord(getDetailsAllocator(needsFinishing));
-    writer.writeZeroBytes(READER_SLOT_COUNT * READER_SLOT_BYTES);
-    writer.writeUnsigned((long) state.length << 1 | (state.isResolved() ? 1 : 0));
+    long detailsAddress = writer.storeRecord(getDetailsAllocator(needsFinishing), 0);
+    writer.beginRecord(state.length + SUMMARY_FIELD_COUNT);
+    writer.writeUnsigned(
+        (long) state.length << 1 | (state.isResolved() && !state.hasPartialWriter() ? 1 : 0));
     for (int index = 0; index < state.length; index++) {
       writer.writeSigned(state.orderValues[index]);
     }
     writer.writeSigned(state.lastWriter);
     writer.writeUnsigned(detailsAddress);
-    return writer.storeRecord(summaryAllocator) << 1 | (needsFinishing ? 1 : 0);
+    return writer.storeRecord(summaryAllocator, READER_SLOT_COUNT * READER_SLOT_BYTES) << 1
+        | (needsFinishing ? 1 : 0);
   }
 
   /**
-   * Records a read without restoring its key, if it returned exactly the archived version order and
-   * a slot is free. Returns false, and changes nothing, otherwise.
+   * Records a read without restoring its key, if it returned exactly the archived version order,
+   * that is no anomaly, and a slot is free. Returns false, and changes nothing, otherwise.
    */
   boolean tryRecordRead(long handle, GroupedBlock block, int operation, EdgeBuffer edges) {
     long address = handle >>> 1;

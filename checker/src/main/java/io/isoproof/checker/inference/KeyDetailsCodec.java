@@ -11,6 +11,9 @@ import java.util.BitSet;
  * come first, without their values. One thread owns an instance.
  */
 final class KeyDetailsCodec {
+  private static final int FIXED_FIELD_COUNT = 10;
+  private static final int MAX_FIELDS_PER_ENTRY = 4;
+
   private final VarintWriter writer;
   private final VarintReader reader;
   private final BitSet orderedElements = new BitSet();
@@ -24,6 +27,12 @@ final class KeyDetailsCodec {
   }
 
   void writeDetails(KeyState state) {
+    int entryCount =
+        state.elements.size()
+            + state.tailReaders.size()
+            + state.waitingReads.size()
+            + state.updaters.size();
+    writer.beginRecord(FIXED_FIELD_COUNT + entryCount * MAX_FIELDS_PER_ENTRY);
     writer.writeUnsigned(
         (long) state.resolvedLength << 2 | (state.interleaved ? 2 : 0) | (state.ordered ? 1 : 0));
     writer.writeSigned(state.sweepReader);

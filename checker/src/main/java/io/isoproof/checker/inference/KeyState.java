@@ -134,6 +134,11 @@ final class KeyState {
     return ordered && resolvedLength == length;
   }
 
+  /** Returns whether a read of the whole version order may be an intermediate read. */
+  boolean hasPartialWriter() {
+    return interleaved || (length > 0 && Append.isIntermediate(getAppendAt(length - 1)));
+  }
+
   long estimateBytes() {
     return FIXED_BYTES
         + (long) elements.getCapacity() * BYTES_PER_ELEMENT

@@ -65,10 +65,10 @@ public final class CycleSearch {
     searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline));
   }
 
-  /** Searches the pages in {@code [fromPage, toPage)} that are new or that a change affects. */
-  public void updatePages(int fromPage, int toPage) {
+  /** Searches the pages that are new or that a change affects. */
+  public void updatePages() {
     List<Integer> pageIndexes =
-        IntStream.range(fromPage, toPage)
+        IntStream.range(0, graph.getPageCount())
             .filter(page -> page >= results.size() || results.get(page).isStale(graph, timeline))
             .boxed()
             .toList();
@@ -173,9 +173,7 @@ public final class CycleSearch {
             .mapInputs(
                 pageIndexes,
                 (worker, page) ->
-                    createFinder(worker).findShortCycles(type, page, visitsPerPage).stream()
-                        .limit(countPerPage)
-                        .toList())
+                    createFinder(worker).findShortCycles(type, page, countPerPage, visitsPerPage))
             .stream()
             .flatMap(List::stream)
             .toList(),

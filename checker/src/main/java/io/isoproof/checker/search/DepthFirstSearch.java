@@ -79,7 +79,7 @@ final class DepthFirstSearch {
     status = Status.ACYCLIC;
     stack.clear();
     marks.clear();
-    cursor.resetToPage(pageIndexes.getInt(0));
+    cursor.reset();
     indeterminateOnly = false;
     usesRealtime = automaton.usesRealtime();
     LongList indeterminateRoots = new LongArrayList();

@@ -9,11 +9,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
@@ -41,24 +40,32 @@ final class ExampleFinder {
     this.depthFirst = depthFirst;
   }
 
-  /** Returns the cycles of {@code type} that a bounded effort finds, best first. */
-  List<CycleCandidate> findShortCycles(AnomalyType type, int pageIndex, long depthFirstBudget) {
-    Map<LongSet, CycleCandidate> cycles = new LinkedHashMap<>();
+  /**
+   * Returns the best cycle that a bounded effort finds in each of {@code count} parts of a page.
+   */
+  List<CycleCandidate> findShortCycles(
+      AnomalyType type, int pageIndex, int count, long depthFirstBudget) {
+    Map<Integer, CycleCandidate> cycles = new TreeMap<>();
+    long rowCount =
+        Math.clamp(
+            graph.getTransactionCount() - graph.getPage(pageIndex).getBaseVertex(),
+            1,
+            graph.getPageSize());
     remainingVisits = VISITS_PER_PAGE;
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
         depthFirstBudget,
         node -> {
-          findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
-              .ifPresent(cycle -> cycles.putIfAbsent(new LongOpenHashSet(cycle.ranks()), cycle));
+          int part = (int) ((long) graph.getRow(depthFirst.getRoot()) * count / rowCount);
+          CycleCandidate best = cycles.get(part);
+          if (best == null || best.redundant()) {
+            findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
+                .ifPresent(cycle -> cycles.put(part, cycle));
+          }
           return remainingVisits > 0;
         });
-    return cycles.values().stream()
-        .sorted(
-            Comparator.comparing(CycleCandidate::redundant)
-                .thenComparingInt(cycle -> cycle.ranks().size()))
-        .toList();
+    return List.copyOf(cycles.values());
   }
 
   /**

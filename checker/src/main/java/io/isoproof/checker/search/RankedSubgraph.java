@@ -2,7 +2,6 @@ package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.TimePage;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.history.Timing;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -28,22 +27,13 @@ record RankedSubgraph(
       DependencyGraph graph, Timeline timeline, long minRank, long maxRank) {
     LongArrayList ranks = new LongArrayList();
     LongArrayList ends = new LongArrayList();
-    for (int pageIndex = graph.getPageIndex(minRank);
-        minRank <= maxRank && pageIndex < graph.getPageCount();
-        pageIndex++) {
-      long baseRank = graph.getPage(pageIndex).getBaseVertex();
-      if (baseRank > maxRank) {
-        break;
-      }
-      TimePage page = timeline.getPage(pageIndex);
-      for (int index = 0; index < page.sortedRows().size(); index++) {
-        long rank = baseRank + page.sortedRows().get(index);
-        if (rank >= minRank && rank <= maxRank) {
-          ranks.add(rank);
-          ends.add(timeline.getEnd(rank));
-        }
+    for (long rank = minRank; rank <= maxRank && !graph.isAuxiliary(rank); rank++) {
+      if ((timeline.getOkMask(rank) & 1) != 0) {
+        ranks.add(rank);
+        ends.add(timeline.getEnd(rank));
       }
     }
+
     LongArrays.quickSort(ends.elements(), ranks.elements(), 0, ranks.size());
     return new RankedSubgraph(graph, timeline, minRank, ranks, ends);
   }

@@ -1,15 +1,16 @@
 package io.isoproof.checker.search;
 
+import static io.isoproof.checker.graph.TimePage.GROUP_SIZE;
+
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.TimePage;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.history.Timing;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 
 /**
- * Walks the ok transactions in the order of their ends, past those that a search is done with. The
- * real-time predecessors of any transaction are a prefix of that order, so one cursor serves all
- * vertices, and the quadratic real-time relation costs linear time. One thread owns an instance.
+ * Yields the real-time predecessors that a search is not done with. All vertices share one queue of
+ * row groups, ordered by their least end, and a finished row leaves it for good. So the quadratic
+ * real-time relation needs no stored edge and costs linear time. One thread owns an instance.
  */
 final class RealtimeCursor {
   static final long NONE = -1;
@@ -17,33 +18,30 @@ final class RealtimeCursor {
   private final DependencyGraph graph;
   private final Timeline timeline;
   private final NodeMarks marks;
-  private final ObjectHeapPriorityQueue<PageCursor> pages =
-      new ObjectHeapPriorityQueue<>((left, right) -> Long.compare(left.end, right.end));
-  private int nextPageIndex;
+  private final int groupSize;
+  private final ObjectHeapPriorityQueue<RowGroup> groups =
+      new ObjectHeapPriorityQueue<>(
+          (left, right) ->
+              left.minEnd != right.minEnd
+                  ? Long.compare(left.minEnd, right.minEnd)
+                  : Long.compare(left.baseRank, right.baseRank));
 
-  /** A lower bound of the ends that the cursor has not passed. */
-  private long minEnd;
+  /** The first rank that has not entered the queue, and the least end from there on. */
+  private long nextRank;
 
-  private static final class PageCursor {
-    private final TimePage page;
-    private final long baseRank;
-    private int nextIndex;
-    long rank;
-    long end;
+  private long nextMinEnd;
 
-    PageCursor(TimePage page, long baseRank) {
-      this.page = page;
+  private static final class RowGroup {
+    final long baseRank;
+    long remainingRows;
+
+    /** A lower bound of the ends of the remaining rows. */
+    long minEnd;
+
+    RowGroup(long baseRank, long remainingRows, long minEnd) {
       this.baseRank = baseRank;
-    }
-
-    boolean moveToNextRow() {
-      if (nextIndex == page.sortedRows().size()) {
-        return false;
-      }
-      int row = (int) page.sortedRows().get(nextIndex++);
-      rank = baseRank + row;
-      end = page.ends().get(row);
-      return true;
+      this.remainingRows = remainingRows;
+      this.minEnd = minEnd;
     }
   }
 
@@ -51,46 +49,68 @@ final class RealtimeCursor {
     this.graph = graph;
     this.timeline = timeline;
     this.marks = marks;
+    groupSize = Math.min(GROUP_SIZE, graph.getPageSize());
   }
 
-  void resetToPage(int pageIndex) {
-    pages.clear();
-    nextPageIndex = pageIndex;
-    minEnd = timeline.getMinEndFrom(pageIndex);
+  void reset() {
+    groups.clear();
+    nextRank = Long.MIN_VALUE;
   }
 
-  /** Returns an unfinished node from {@code minRank} on that ends before {@code start}, or NONE. */
+  /**
+   * Returns an unfinished node from {@code minRank} on that ends before {@code start}, or {@link
+   * #NONE}. Between resets, {@code minRank} must not decrease.
+   */
   long findPredecessor(long start, long minRank) {
-    while (minEnd < start) {
-      if (pages.isEmpty() || minEnd < pages.first().end) {
-        addNextPage();
+    if (nextRank <= minRank - groupSize) {
+      groups.clear();
+      moveToRank(minRank & -groupSize);
+    }
+    long node = NONE;
+    while (node == NONE) {
+      if (!groups.isEmpty() && groups.first().minEnd < start) {
+        node = scanFirstGroup(start, minRank);
+      } else if (nextMinEnd < start) {
+        groups.enqueue(new RowGroup(nextRank, timeline.getOkMask(nextRank), nextMinEnd));
+        moveToRank(nextRank + groupSize);
       } else {
-        PageCursor first = pages.first();
-        long node = CycleAutomaton.packNode(first.rank, CycleAutomaton.UNRESTRICTED);
-        if (first.rank >= minRank && marks.getMark(node) != NodeMarks.FINISHED) {
-          return node;
-        }
-        if (first.moveToNextRow()) {
-          pages.changed();
-        } else {
-          pages.dequeue();
-        }
+        break;
       }
-      minEnd =
-          Math.min(
-              timeline.getMinEndFrom(nextPageIndex),
-              pages.isEmpty() ? Timing.NO_END : pages.first().end);
+    }
+    return node;
+  }
+
+  private void moveToRank(long rank) {
+    int pageIndex = graph.getPageIndex(rank);
+    nextRank = rank;
+    nextMinEnd =
+        Math.min(
+            timeline.getPage(pageIndex).getMinEndFrom(graph.getRow(rank) / GROUP_SIZE),
+            timeline.getMinEndFrom(pageIndex + 1));
+  }
+
+  private long scanFirstGroup(long start, long minRank) {
+    RowGroup group = groups.first();
+    long minEnd = Timing.NO_END;
+    for (long rows = group.remainingRows; rows != 0; rows &= rows - 1) {
+      long rank = group.baseRank + Long.numberOfTrailingZeros(rows);
+      long node = CycleAutomaton.packNode(rank, CycleAutomaton.UNRESTRICTED);
+      if (rank < minRank || marks.getMark(node) == NodeMarks.FINISHED) {
+        group.remainingRows &= ~Long.lowestOneBit(rows);
+        continue;
+      }
+      long end = timeline.getEnd(rank);
+      if (end < start) {
+        return node;
+      }
+      minEnd = Math.min(minEnd, end);
+    }
+    group.minEnd = minEnd;
+    if (minEnd == Timing.NO_END) {
+      groups.dequeue();
+    } else {
+      groups.changed();
     }
     return NONE;
-  }
-
-  private void addNextPage() {
-    PageCursor cursor =
-        new PageCursor(
-            timeline.getPage(nextPageIndex), graph.getPage(nextPageIndex).getBaseVertex());
-    nextPageIndex++;
-    if (cursor.moveToNextRow()) {
-      pages.enqueue(cursor);
-    }
   }
 }

@@ -15,11 +15,15 @@ public final class BumpAllocator {
     this.pool = pool;
   }
 
-  /** Returns the address of {@code byteCount} bytes with unspecified contents. */
+  /**
+   * Returns the address of {@code byteCount} bytes with unspecified contents. A load of a long may
+   * begin at any of them, or right after them.
+   */
   long allocateBytes(long byteCount) {
-    if (byteCount > freeBytes) {
+    long paddedBytes = byteCount + Long.BYTES;
+    if (paddedBytes > freeBytes) {
       pool.releaseRange(nextAddress, freeBytes);
-      Extent chunk = pool.allocateExtent(byteCount, Math.max(byteCount, chunkBytes));
+      Extent chunk = pool.allocateExtent(paddedBytes, Math.max(paddedBytes, chunkBytes));
       chunkBytes = Math.min(chunkBytes * 4, MAX_CHUNK_BYTES);
       nextAddress = chunk.address();
       freeBytes = chunk.byteCount();

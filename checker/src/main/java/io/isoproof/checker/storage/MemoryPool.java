@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryPool implements AutoCloseable {
   private static final long MIN_REUSED_BYTES = 2048;
+  private static final long MIN_MAPPED_BYTES = 32L << 20;
 
   private final long residentLimitBytes;
   private final Path scratchDirectory;
   private final Arena arena = Arena.ofShared();
   private final AtomicLong requestedBytes = new AtomicLong();
+  private final AtomicLong accessedBytes = new AtomicLong();
   private final Queue<ScratchFile> files = new ConcurrentLinkedQueue<>();
 
   /** Files with free space that no thread is extending. Writes to one file would serialize. */
@@ -60,9 +62,15 @@ public final class MemoryPool implements AutoCloseable {
     }
   }
 
-  /** Removes the scratch files' pages from the resident set. Their contents stay accessible. */
-  public void unloadScratchPages() {
-    files.forEach(ScratchFile::unloadPages);
+  /**
+   * Notes that about {@code byteCount} bytes were accessed. After enough of them, this removes the
+   * scratch files' pages from the resident set. Their contents stay accessible.
+   */
+  public void recordAccess(long byteCount) {
+    if (accessedBytes.addAndGet(byteCount) > Math.max(MIN_MAPPED_BYTES, residentLimitBytes / 16)) {
+      accessedBytes.set(0);
+      files.forEach(ScratchFile::unloadPages);
+    }
   }
 
   @Override
@@ -76,6 +84,7 @@ public final class MemoryPool implements AutoCloseable {
   }
 
   private long allocateInFile(long byteCount) {
+    recordAccess(byteCount);
     try {
       ScratchFile file = idleFiles.pollFirst();
       if (file == null || file.getFreeBytes() < byteCount) {

@@ -23,10 +23,6 @@ public final class NativeMemory {
     ALL.set(LONG, address, value);
   }
 
-  static byte getByte(long address) {
-    return ALL.get(ValueLayout.JAVA_BYTE, address);
-  }
-
   static void putLongs(long address, long[] values, int count) {
     MemorySegment.copy(values, 0, ALL, LONG, address, count);
   }

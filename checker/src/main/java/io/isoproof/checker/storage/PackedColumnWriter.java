@@ -27,8 +27,7 @@ public final class PackedColumnWriter {
       int from = group * GROUP_SIZE;
       writeGroup(group, values, from, Math.min(count, from + GROUP_SIZE));
     }
-    // One word of padding keeps the load of the last value inside the allocation.
-    long byteCount = (wordCount + 1L) * Long.BYTES;
+    long byteCount = (long) wordCount * Long.BYTES;
     long address = allocator.allocateBytes(byteCount);
     NativeMemory.putLongs(address, words, wordCount);
     return new PackedColumn(address, byteCount, count);

@@ -7,11 +7,6 @@ package io.isoproof.checker.storage;
  * @param bulkPool for data that is written once and read in order or rarely
  */
 public record Storage(MemoryPool summaryPool, MemoryPool bulkPool) implements AutoCloseable {
-  /** Removes the scratch files' pages from the resident set. */
-  public void unloadScratchPages() {
-    summaryPool.unloadScratchPages();
-    bulkPool.unloadScratchPages();
-  }
 
   @Override
   public void close() {

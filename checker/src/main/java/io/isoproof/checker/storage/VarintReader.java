@@ -13,14 +13,14 @@ public final class VarintReader {
   }
 
   public long readUnsigned() {
-    long value = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = NativeMemory.getByte(address++);
-      value |= (next & 0x7fL) << shift;
-      if (next >= 0) {
-        return value;
-      }
+    long word = NativeMemory.getLong(address);
+    int byteCount = Long.numberOfTrailingZeros(word) + 1;
+    if (byteCount > Long.BYTES) {
+      address += Long.BYTES + 1;
+      return NativeMemory.getLong(address - Long.BYTES);
     }
+    address += byteCount;
+    return (word >>> byteCount) & ((1L << (byteCount * VarintWriter.BITS_PER_BYTE)) - 1);
   }
 
   public int readCount() {

@@ -1,42 +1,63 @@
 package io.isoproof.checker.storage;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Builds one record of variable-length integers at a time. One thread owns an instance. */
+/**
+ * Builds one record of variable-length integers at a time. The number of trailing zero bits in an
+ * integer's first byte is its number of further bytes, so neither side branches on the length. A
+ * zero first byte precedes a full long. One thread owns an instance.
+ */
 public final class VarintWriter {
-  private static final int MAX_VARINT_BYTES = 10;
+  /** Each byte holds this many bits of the value. */
+  static final int BITS_PER_BYTE = 7;
 
-  private byte[] bytes = new byte[64];
-  private int size;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private long[] values = LongArrays.EMPTY_ARRAY;
+  private int valueCount;
+  private byte[] bytes = ByteArrays.EMPTY_ARRAY;
+
+  /** Starts a record of at most {@code maxValueCount} integers. */
+  public void beginRecord(int maxValueCount) {
+    values = LongArrays.grow(values, maxValueCount, 0);
+    valueCount = 0;
+  }
 
   public void writeUnsigned(long value) {
-    if (size + MAX_VARINT_BYTES > bytes.length) {
-      bytes = ByteArrays.grow(bytes, size + MAX_VARINT_BYTES);
-    }
-    long remaining = value;
-    while ((remaining & ~0x7fL) != 0) {
-      bytes[size++] = (byte) (remaining | 0x80);
-      remaining >>>= 7;
-    }
-    bytes[size++] = (byte) remaining;
+    values[valueCount++] = value;
   }
 
   public void writeSigned(long value) {
     writeUnsigned((value << 1) ^ (value >> 63));
   }
 
-  public void writeZeroBytes(int count) {
-    bytes = ByteArrays.grow(bytes, size + count);
-    Arrays.fill(bytes, size, size + count, (byte) 0);
-    size += count;
-  }
-
-  /** Copies the record off-heap, returns its address, and starts the next record. */
-  public long storeRecord(BumpAllocator allocator) {
+  /**
+   * Stores {@code headerBytes} zero bytes and then the record off-heap, and returns their address.
+   */
+  public long storeRecord(BumpAllocator allocator, int headerBytes) {
+    bytes = ByteArrays.grow(bytes, headerBytes + Math.multiplyExact(valueCount, Long.BYTES + 1), 0);
+    Arrays.fill(bytes, 0, headerBytes, (byte) 0);
+    int size = headerBytes;
+    for (int index = 0; index < valueCount; index++) {
+      long value = values[index];
+      int extraBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / BITS_PER_BYTE;
+      if (extraBytes < Long.BYTES) {
+        LONG.set(bytes, size, (value << 1 | 1) << extraBytes);
+        size += extraBytes + 1;
+      } else {
+        bytes[size] = 0;
+        LONG.set(bytes, size + 1, value);
+        size += Long.BYTES + 1;
+      }
+    }
     long address = allocator.allocateBytes(size);
     NativeMemory.putBytes(address, bytes, size);
-    size = 0;
     return address;
   }
 }

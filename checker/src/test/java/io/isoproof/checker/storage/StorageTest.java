@@ -38,12 +38,13 @@ class StorageTest {
 
   @Test
   void varintsKeepExtremeValues() {
-    long[] values = {0, -1, 64, Long.MIN_VALUE, Long.MAX_VALUE};
+    long[] values = {0, -1, 64, (1L << 55) - 1, 1L << 55, Long.MIN_VALUE, Long.MAX_VALUE};
     try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
       VarintWriter writer = new VarintWriter();
+      writer.beginRecord(values.length);
       Arrays.stream(values).forEach(writer::writeSigned);
       VarintReader reader = new VarintReader();
-      reader.setAddress(writer.storeRecord(new BumpAllocator(pool)));
+      reader.setAddress(writer.storeRecord(new BumpAllocator(pool), 0));
 
       assertThat(LongStream.generate(reader::readSigned).limit(values.length).toArray())
           .isEqualTo(values);

@@ -1,0 +1,68 @@
+package io.isoproof.benchmarks.check;
+
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.storage.RunLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Makes a sealed run appear again in another directory, file by file. One thread owns it. */
+final class RunReplay {
+  private final Path source;
+  private final Path target;
+  private final List<Path> segments;
+  private final int workloadSegmentCount;
+
+  /** Prepares the replay of a generated run, which has one copy and one segment for each block. */
+  RunReplay(Path source, Path target) throws IOException {
+    this.source = source;
+    this.target = target;
+    segments =
+        HistoryDirectory.listFiles(source).stream()
+            .filter(file -> file.toString().endsWith(RunLayout.SEGMENT_SUFFIX))
+            .sorted()
+            .toList();
+    workloadSegmentCount = countWorkloadBlocks(source);
+    Files.createDirectories(resolveTarget(segments.getFirst().resolveSibling("")));
+  }
+
+  void replayWorkload(Duration duration) throws IOException, InterruptedException {
+    linkEvenly(segments.subList(0, workloadSegmentCount), duration);
+  }
+
+  void replaySweepAndSeal(Duration duration) throws IOException, InterruptedException {
+    linkEvenly(segments.subList(workloadSegmentCount, segments.size()), duration);
+    linkEvenly(List.of(segments.getFirst().resolveSibling(RunLayout.SEAL_FILE)), Duration.ZERO);
+  }
+
+  private void linkEvenly(List<Path> files, Duration duration)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < files.size(); index++) {
+      Thread.sleep(
+          duration
+              .multipliedBy(index + 1L)
+              .dividedBy(files.size())
+              .minusNanos(System.nanoTime() - startNanos));
+      Files.createLink(resolveTarget(files.get(index)), files.get(index));
+    }
+  }
+
+  private Path resolveTarget(Path file) {
+    return target.resolve(source.relativize(file));
+  }
+
+  private static int countWorkloadBlocks(Path run) {
+    try (RunHistory history = RunHistory.open(run)) {
+      TransactionBlock block = new TransactionBlock();
+      int blockIndex = history.getBlockCount();
+      do {
+        history.readBlock(--blockIndex, block);
+      } while (block.getRowCount() == 0 || block.getSweepFlags()[0]);
+      return blockIndex + 1;
+    }
+  }
+}
