@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
       "%nExit code: 0 valid, 1 invalid, 2 unknown, 3 valid with a stuck fault,",
       "254 bad input.",
       "%nExamples:",
-      "  isoproof check runs/latest",
+      "  isoproof check runs/TIMESTAMP",
       "  isoproof check -c snapshot-isolation -d results history.edn.gz",
       "  cat history.json | isoproof check --output json -"
     })

@@ -25,8 +25,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     footer = {
       "%nExamples:",
-      "  isoproof export runs/latest --format edn > history.edn",
-      "  isoproof export runs/latest --keys 17,42 --from 10m --until 11m"
+      "  isoproof export runs/TIMESTAMP --format edn > history.edn",
+      "  isoproof export runs/TIMESTAMP --keys 17,42 --from 10m --until 11m"
     })
 @SuppressWarnings("NullAway.Init")
 final class ExportCommand implements Runnable {

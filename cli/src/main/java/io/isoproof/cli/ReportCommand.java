@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     footer = {
       "%nFor a run, the exit code is that of its verdict.",
       "%nExamples:",
-      "  isoproof report runs/latest",
+      "  isoproof report runs/TIMESTAMP",
       "  isoproof report runs"
     })
 @SuppressWarnings("NullAway.Init")

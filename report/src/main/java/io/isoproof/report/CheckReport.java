@@ -17,8 +17,9 @@ import java.util.Optional;
 public record CheckReport(String historyPath, CheckResult result, RunLog runLog) {
   public CheckReport {
     List<String> unknownReasons = runLog.findUnknownReasons();
-    if (result.verdict() == Verdict.VALID && !unknownReasons.isEmpty()) {
-      result = result.withUnknownVerdict(String.join(" ", unknownReasons));
+    if (result.verdict() != Verdict.INVALID && !unknownReasons.isEmpty()) {
+      String checkerReason = result.verdict() == Verdict.UNKNOWN ? result.reason() + " " : "";
+      result = result.withUnknownVerdict(checkerReason + String.join(" ", unknownReasons));
     }
   }
 

@@ -4,6 +4,7 @@ import static io.isoproof.report.Formats.formatCount;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.CheckStatistics;
+import io.isoproof.checker.Verdict;
 import io.isoproof.coordinator.log.FaultRecord;
 import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.history.Gap;
@@ -52,7 +53,9 @@ public final class TextReport {
                 formatCount(statistics.failCount()),
                 formatCount(statistics.indeterminateCount())));
     if (!result.violatedModels().not().isEmpty()) {
-      lines.add("  Weakest models violated: " + Formats.joinNames(result.violatedModels().not()));
+      String label = result.verdict() == Verdict.VALID ? "other models" : "models";
+      lines.add(
+          "  Weakest " + label + " violated: " + Formats.joinNames(result.violatedModels().not()));
     }
   }
 

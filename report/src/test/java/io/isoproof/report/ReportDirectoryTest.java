@@ -69,6 +69,17 @@ class ReportDirectoryTest {
   }
 
   @Test
+  void anUnknownVerdictGivesTheCheckersReasonAndTheRuns() throws IOException {
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(SERIAL)
+            .addGap()
+            .endSweep("timeout")
+            .writeReport(directory);
+    assertThat(report.result().reason()).contains("gap", "sweep");
+  }
+
+  @Test
   void junitSuitePassesOnlyForAValidRunWithoutStuckFaults() throws Exception {
     assertThat(countProblems(new RunFixture().addTransactions(SERIAL)))
         .isEqualTo("0 failures, 0 errors");

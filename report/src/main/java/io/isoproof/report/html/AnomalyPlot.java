@@ -23,7 +23,7 @@ final class AnomalyPlot {
             .toList();
     List<AnomalyType> types = proofs.stream().map(Proof::type).distinct().sorted().toList();
     return new Plot(
-        "Reported anomalies",
+        "Anomalies (the reported examples, not every occurrence)",
         Plot.Style.MARKERS,
         proofs.stream().map(proof -> axis.toSeconds(findWallMicros(proof))).toList(),
         types.stream()

@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
 /** Plots the range of the processes' clock offsets, and the measured skew bound. */
 final class ClockPlot {
   private static final int MAX_POINT_COUNT = 500;
+  private static final int MIN_MEASUREMENTS_PER_POINT = 20;
   private static final int MIN_MEASUREMENTS_PER_STREAM = 2;
 
   private ClockPlot() {}
@@ -35,9 +36,9 @@ final class ClockPlot {
 
   private static List<List<ClockMeasurement>> groupByTime(List<ClockMeasurement> measurements) {
     long streamCount = measurements.stream().mapToInt(ClockMeasurement::stream).distinct().count();
-    int pointCount =
-        Math.clamp(
-            measurements.size() / streamCount / MIN_MEASUREMENTS_PER_STREAM, 1, MAX_POINT_COUNT);
+    long measurementsPerPoint =
+        Math.max(MIN_MEASUREMENTS_PER_POINT, streamCount * MIN_MEASUREMENTS_PER_STREAM);
+    int pointCount = Math.clamp(measurements.size() / measurementsPerPoint, 1, MAX_POINT_COUNT);
     long startMicros = measurements.getFirst().wallMicros();
     long intervalMicros = (measurements.getLast().wallMicros() - startMicros) / pointCount + 1;
     return List.copyOf(

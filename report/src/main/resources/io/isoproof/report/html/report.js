@@ -114,6 +114,11 @@ function listPowersOfTen(min, max) {
   return Array.from({ length: Math.round(Math.log10(max)) - first + 1 }, (_, index) => 10 ** (first + index));
 }
 
+// A value without a neighbour has no line segment, so it needs a marker.
+function listIsolatedIndexes(values) {
+  return [...values.keys()].filter((index) => values[index] != null && values[index - 1] == null && values[index + 1] == null);
+}
+
 function createChart(plot) {
   const style = getStyleOptions(plot);
   const options = {
@@ -133,7 +138,7 @@ function createChart(plot) {
         label: series.label,
         stroke: getColor(series.color),
         width: 1.3,
-        points: { show: plot.times.length < 3 },
+        points: { show: true, size: 4, fill: getColor(series.color), filter: listIsolatedIndexes(series.values) },
         value: (_, value) => formatNumber(value),
         ...style.series,
       })),
