@@ -31,10 +31,9 @@ import java.util.concurrent.Executors;
  */
 public final class HistoryWriter implements AutoCloseable {
   private static final int CONTROL_STREAM = -1;
-  private static final int SEGMENT_PAYLOAD_BYTES = 8 << 20;
 
-  /** A block whose payloads exceed this is written as several segments. */
-  private static final int MAX_SEGMENT_PAYLOAD_BYTES = 32 << 20;
+  /** A segment ends when the sum of its batches' {@link Batch#getWeight} exceeds this. */
+  private static final int MAX_SEGMENT_WEIGHT = 8 << 20;
 
   private final Path copyDirectory;
   private final int threadCount;
@@ -43,7 +42,7 @@ public final class HistoryWriter implements AutoCloseable {
   private final StreamBuilders streams = new StreamBuilders();
   private final List<Gap> gaps = new ArrayList<>();
   private List<Batch> bufferedBatches = new ArrayList<>();
-  private long bufferedBytes;
+  private long bufferedWeight;
   private long nextFileNumber;
   private boolean sharedClock = true;
   private long firstNameCode;
@@ -127,14 +126,14 @@ public final class HistoryWriter implements AutoCloseable {
     submitTask(
         () -> {
           List<Batch> batches = new ArrayList<>();
-          long payloadBytes = 0;
+          long weight = 0;
           for (int row = 0; row < rowStreams.length; row++) {
             batches.add(reserved.encodeRow(rowStreams[row], block, row));
-            payloadBytes += batches.getLast().payload().length;
-            if (payloadBytes > MAX_SEGMENT_PAYLOAD_BYTES) {
+            weight += batches.getLast().getWeight();
+            if (weight > MAX_SEGMENT_WEIGHT) {
               writeSegment(firstFileNumber + row, batches);
               batches.clear();
-              payloadBytes = 0;
+              weight = 0;
             }
           }
           batches.addAll(sampleBatches);
@@ -144,8 +143,8 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void bufferBatch(Batch batch) {
     bufferedBatches.add(batch);
-    bufferedBytes += batch.getWeight();
-    if (bufferedBytes > SEGMENT_PAYLOAD_BYTES) {
+    bufferedWeight += batch.getWeight();
+    if (bufferedWeight > MAX_SEGMENT_WEIGHT) {
       flushBuffer();
     }
   }
@@ -155,7 +154,7 @@ public final class HistoryWriter implements AutoCloseable {
       List<Batch> batches = bufferedBatches;
       long fileNumber = nextFileNumber++;
       bufferedBatches = new ArrayList<>();
-      bufferedBytes = 0;
+      bufferedWeight = 0;
       submitTask(() -> writeSegment(fileNumber, batches));
     }
   }

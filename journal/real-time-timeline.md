@@ -1,0 +1,52 @@
+# One timeline from many recorder clocks
+
+## Problem
+
+The checker needs two numbers for a transaction, so that real time is a linear number of edges.
+Readings are comparable only within one recorder incarnation, any recorder may die, and any clock may
+drift, step or freeze. The result should be the same from every copy, and opening a run cannot read
+all samples.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| One recorder's clock | Real-time checking ends when that recorder dies |
+| One chain of edges for each recorder | Five times the columns and edges |
+| The highest and lowest reading over a majority, on clocks that follow one another | Survives a death with no switch, but two majorities may meet only in different incarnations of a recorder, which needs links anyway |
+| Spans, where the reader chooses by counting samples | Summaries would need data for each stream and clock, or the choice would depend on segment boundaries |
+| Spans, where workers sample only one preferred recorder | A fifth of the bytes, but workers that disagree lose all order |
+| **Spans, where workers sample all recorders and record a handover when one stops** | |
+
+Spans are open intervals and all comparisons are strict. A frozen clock gives equal readings before
+and after a handover.
+
+## Evidence
+
+`RealTimeSimulationTest` runs the real sampler, encoder and reader under clocks that start 80 ms
+apart, run at 0.2 to 3 times the true rate, step and freeze. Delays are asymmetric, and recorders and
+workers are killed, paused and restarted. In 1,000 seeds, no asserted order contradicted true time.
+Raw stamps give over 100 false orders in one such run. Each of these planted mistakes fails it:
+
+| Mistake | Seeds of 12 that fail |
+|---|---|
+| The send stamp in place of the receive stamp | 12 |
+| Readings of different clocks compared directly | 12 |
+| A span that includes its last reading | 3 |
+
+With true clock rates, every pair 50 ms apart is ordered while each recorder in turn is killed, paused
+or frozen. In a real run on an overloaded machine, intervals were wider than the transactions by 18 ms
+at the median and 59 ms at the 99th percentile. All three copies gave the same times.
+
+## What failed
+
+- A live block was published 2.5 s after its last sample, but a handover could take 3 s to apply.
+  Some rows got no latest end. The delay is now derived from the other two constants.
+- Where no handover was recorded, the reader searched the neighbouring segments for a link. In 50 of
+  1,000 seeds, two copies then gave different, though sound, times. It now searches a fixed number of
+  samples around the clock's last one, and all 1,000 agree.
+- A live reader cannot wait for a worker that is paused, because it may be dead. Holding back only
+  that stream would mean encoding segments again. The reader publishes the block, and reports at the
+  end whether a cold reading would differ.
