@@ -24,9 +24,10 @@ import java.util.stream.IntStream;
 final class LocalCluster implements AutoCloseable {
   private final DatabasePlugin plugin = new ReferencePlugin();
   private final Path directory;
-  private final Cluster cluster;
+
   private final Database database;
   private final Map<Node, Process> processes = new HashMap<>();
+  private Cluster cluster;
 
   LocalCluster(Path directory, int nodeCount, Map<String, String> options) {
     this.directory = directory;
@@ -39,6 +40,11 @@ final class LocalCluster implements AutoCloseable {
             .toList();
     cluster = new Cluster("test", nodes, options);
     database = plugin.openDatabase(cluster);
+  }
+
+  /** Sets the plugin options of the nodes that start from now on. */
+  void setOptions(Map<String, String> options) {
+    cluster = new Cluster(cluster.runId(), cluster.nodes(), options);
   }
 
   List<Node> getNodes() {

@@ -40,10 +40,8 @@ class ReferenceStoreBenchmark {
   private LocalCluster cluster;
 
   @BeforeEach
-  void startCluster(@TempDir Path directory) throws Exception {
+  void createCluster(@TempDir Path directory) {
     cluster = new LocalCluster(directory, Integer.getInteger("nodes", 9), Map.of());
-    cluster.startNodes(cluster.getNodes());
-    cluster.getDatabase().setUp();
   }
 
   @AfterEach
@@ -78,7 +76,10 @@ class ReferenceStoreBenchmark {
   @Test
   void measureLargeStore() throws Exception {
     firstLiveKey = Long.getLong("keys", 14_000_000);
-    processKeyRanges("load", 8, 40, ReferenceStoreBenchmark::loadKeys);
+    // The bulk load writes much larger entries than a run does, so it keeps fewer of them.
+    startCluster(Map.of("retained-log-entries", "4000"));
+    processKeyRanges("load", 8, 200, ReferenceStoreBenchmark::loadKeys);
+    cluster.killNodes(cluster.getNodes());
     try (var _ = startWorkload()) {
       reportRate("steady", Integer.getInteger("seconds", 240));
       reportResources();
@@ -86,12 +87,30 @@ class ReferenceStoreBenchmark {
       cluster.killNodes(List.of(leader));
       reportRate("leader killed", 30);
       restartNode(leader);
+      // Without a minority of the other nodes, commits stall until the restarted one has caught up.
+      List<Node> requiredNodes = List.of(leader, cluster.awaitLeader());
+      List<Node> minority =
+          cluster.getNodes().stream()
+              .filter(node -> !requiredNodes.contains(node))
+              .limit(cluster.getNodes().size() / 2)
+              .toList();
+      longestStallNanos.set(0);
+      cluster.killNodes(minority);
+      reportRate("catching up", 20);
+      cluster.startNodes(minority);
     }
     processKeyRanges("sweep", 64, 1_000, ReferenceStoreBenchmark::sweepKeys);
     reportResources();
   }
 
-  private Workers startWorkload() throws InterruptedException {
+  private void startCluster(Map<String, String> options) throws Exception {
+    cluster.setOptions(options);
+    cluster.startNodes(cluster.getNodes());
+    cluster.getDatabase().setUp();
+  }
+
+  private Workers startWorkload() throws Exception {
+    startCluster(Map.of());
     lastCommitTime.set(System.nanoTime());
     Workers workers = new Workers(cluster, WORKER_COUNT, this::runRandomTransaction);
     reportRate("warm-up", 15);
