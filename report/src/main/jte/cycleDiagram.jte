@@ -1,7 +1,7 @@
 @import io.isoproof.report.html.CycleDiagram
 @param CycleDiagram diagram
 !{var arrows = diagram.getArrows();}
-<svg class="cycle ${arrows.size() > 8 ? "long" : "short"}" viewBox="${diagram.formatViewBox()}" role="img" aria-label="A cycle of ${arrows.size()} transactions">
+<svg class="cycle" width="${diagram.getWidth()}" viewBox="${diagram.formatViewBox()}" role="img" aria-label="A cycle of ${arrows.size()} transactions">
   @for(int index = 0; index < arrows.size(); index++)
     !{var arrow = arrows.get(index);}
     <g class="edge ${arrow.kind()}">

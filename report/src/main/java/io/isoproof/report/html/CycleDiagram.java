@@ -12,7 +12,7 @@ public final class CycleDiagram {
   public static final int NODE_RADIUS = 21;
 
   private static final int MIN_RADIUS = 78;
-  private static final int ARC_LENGTH = 105;
+  private static final int ARC_LENGTH = 175;
   private static final int LABEL_MARGIN = 42;
 
   private final List<Arrow> arrows;
@@ -43,8 +43,12 @@ public final class CycleDiagram {
     return arrows;
   }
 
+  public long getWidth() {
+    return 2 * Math.round(radius + LABEL_MARGIN + NODE_RADIUS);
+  }
+
   public String formatViewBox() {
-    double halfWidth = radius + LABEL_MARGIN + NODE_RADIUS;
+    double halfWidth = getWidth() / 2.0;
     double halfHeight = radius + NODE_RADIUS + 4;
     return String.format(
         Locale.ROOT, "%.0f %.0f %.0f %.0f", -halfWidth, -halfHeight, 2 * halfWidth, 2 * halfHeight);
