@@ -30,6 +30,11 @@ public final class ColumnReader {
         .start(() -> Zstd.decompress(Zstd.compress(new byte[1]), 1));
   }
 
+  /** Takes over the scratch buffer of {@code previous}, which must not be used afterwards. */
+  public void reuseBuffer(ColumnReader previous) {
+    plane = previous.plane;
+  }
+
   public int readCount(String name) {
     return input.readBoundedInt(name, maxCount);
   }

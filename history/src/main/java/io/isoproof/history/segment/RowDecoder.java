@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the rows of segments into transaction blocks, reusing its buffers. Every index in a
@@ -25,6 +26,7 @@ public final class RowDecoder {
   private int[] rowStreams = IntArrays.EMPTY_ARRAY;
   private int[] offsetsByKey = IntArrays.EMPTY_ARRAY;
   private int batchCount;
+  private @Nullable ColumnReader previousColumns;
 
   /**
    * Verifies the checksums of all sections, and decodes the rows. The earliest-start and latest-end
@@ -37,6 +39,10 @@ public final class RowDecoder {
     for (Section section : Section.values()) {
       ColumnReader columns = segment.readSection(section, sectionBuffer);
       if (section == Section.ROWS) {
+        if (previousColumns != null) {
+          columns.reuseBuffer(previousColumns);
+        }
+        previousColumns = columns;
         readRows(segment.getSummary(), columns, target);
       }
     }
