@@ -5,14 +5,9 @@ import io.isoproof.checker.inference.Finding;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.checker.search.CycleSearch;
-import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,11 +57,11 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
-    return proveAll(findings, cycles);
+    return proveAll(findings, cycles).listProofs();
   }
 
-  /** Returns the proofs for a finished history, by type and shortest first. */
-  Map<AnomalyType, List<Proof>> collectFinalProofs(boolean hasGaps) {
+  /** Returns the proofs for a finished history. */
+  ProofSet collectFinalProofs(boolean hasGaps) {
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {
@@ -80,41 +75,11 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
-    Map<AnomalyType, List<Proof>> proofs = new EnumMap<>(AnomalyType.class);
-    proveAll(findings, cycles)
-        .forEach(proof -> proofs.computeIfAbsent(proof.type(), _ -> new ArrayList<>()).add(proof));
-    proofs.replaceAll(
-        (type, examples) ->
-            examples.stream()
-                .sorted(Comparator.comparingInt(proof -> proof.transactions().size()))
-                .limit(policy.getExampleCount(type))
-                .toList());
-    return proofs;
+    return proveAll(findings, cycles);
   }
 
-  private List<Proof> proveAll(List<Finding> findings, List<CycleCandidate> cycles) {
-
-    Set<Proof> proofs = new LinkedHashSet<>(factory.proveFindings(findings));
-    List<Proof> cycleProofs = factory.proveCycles(cycles);
-    cycleProofs.stream().filter(proof -> agreesWithSearch(proof, cycles)).forEach(proofs::add);
-    for (int index = 0; index < cycles.size(); index++) {
-      AnomalyType type = cycles.get(index).type();
-      if (type.getCycleClass() == CycleClass.G0
-          && proofs.stream().noneMatch(proof -> CycleTypes.includes(type, proof.type()))) {
-        proofs.add(cycleProofs.get(index));
-      }
-    }
-    return List.copyOf(proofs);
-  }
-
-  /**
-   * Minimization can reach a write cycle through a key with incompatible reads, which has no order.
-   * Such a proof would change the verdict for read-uncommitted, so it is used only if a write cycle
-   * that the search found has no other.
-   */
-  private static boolean agreesWithSearch(Proof proof, List<CycleCandidate> cycles) {
-    return proof.type().getCycleClass() != CycleClass.G0
-        || cycles.stream().anyMatch(cycle -> CycleTypes.includes(proof.type(), cycle.type()));
+  private ProofSet proveAll(List<Finding> findings, List<CycleCandidate> cycles) {
+    return new ProofSet(factory.proveFindings(findings), cycles, factory.proveCycles(cycles));
   }
 
   /** Returns the first finding in each of several equal ranges of ranks. */

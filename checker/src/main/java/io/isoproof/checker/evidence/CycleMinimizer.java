@@ -26,12 +26,19 @@ final class CycleMinimizer {
     InducedSubgraph subgraph = new InducedSubgraph(transactions, relation);
     for (AnomalyType type : CycleTypes.listIncludedTypes(widestType)) {
       LongList cycle = subgraph.findShortestCycle(type);
+      if (cycle.size() == transactions.size()) {
+        relation.includeUnorderedKeys();
+        LongList shortest = new InducedSubgraph(transactions, relation).findShortestCycle(type);
+        if (shortest.size() == cycle.size()) {
+          return subgraph.createClaim(type, cycle);
+        }
+        cycle = shortest;
+      }
       if (!cycle.isEmpty()) {
-        return cycle.size() == transactions.size()
-            ? subgraph.createClaim(type, cycle)
-            : minimizeAmong(subgraph.listTransactions(cycle), type);
+        return minimizeAmong(subgraph.listTransactions(cycle), type);
       }
     }
+
     throw new IllegalStateException(
         "transactions "
             + transactions.stream().map(LoadedTransaction::getRank).toList()

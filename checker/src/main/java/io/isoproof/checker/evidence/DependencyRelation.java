@@ -33,6 +33,7 @@ final class DependencyRelation {
   private final LongFunction<KeyView> keyLoader;
   private final Map<Long, List<LoadedTransaction>> transactionsByKey = new HashMap<>();
   private final Map<Long, Optional<VersionOrder>> orders = new HashMap<>();
+  private boolean includesUnorderedKeys;
 
   /**
    * One reason why a transaction precedes another.
@@ -95,6 +96,16 @@ final class DependencyRelation {
     }
   }
 
+  /**
+   * From now on, a key with incompatible reads has the order that these transactions' own reads
+   * give, if they give one. A verifier judges minimality that way, because it cannot know the reads
+   * outside a proof.
+   */
+  void includeUnorderedKeys() {
+    includesUnorderedKeys = true;
+    orders.values().removeIf(Optional::isEmpty);
+  }
+
   /** Returns the reasons why {@code from} precedes {@code to}, which must be different. */
   List<Dependency> listDependencies(LoadedTransaction from, LoadedTransaction to) {
     List<Dependency> dependencies = new ArrayList<>();
@@ -119,14 +130,13 @@ final class DependencyRelation {
     return dependencies;
   }
 
-  /**
-   * A verifier cannot know that reads outside a proof are incompatible. So for such a key,
-   * minimality is judged by the order that these transactions' own reads give, if they give one.
-   */
   private Optional<VersionOrder> loadOrder(long key) {
     KeyView view = keyLoader.apply(key);
     if (view.isOrdered()) {
       return VersionOrder.fromRead(view.getWitness(), view.getVersionOrder());
+    }
+    if (!includesUnorderedKeys) {
+      return Optional.empty();
     }
     List<ObservedRead> reads =
         transactionsByKey.getOrDefault(key, List.of()).stream()
