@@ -59,7 +59,7 @@ final class ActiveRun {
     this.settings = settings;
     network = Network.open(configuration, getAssignment(), settings.getPortCount());
     supervisor = new ProcessSupervisor(configuration, settings, network, reportSender::queueLine);
-    processFaults = new ProcessFaults(configuration.name(), supervisor);
+    processFaults = new ProcessFaults(supervisor);
     if (!resume) {
       processFaults.disableRestarts();
     }

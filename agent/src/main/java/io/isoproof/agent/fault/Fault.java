@@ -32,7 +32,8 @@ public sealed interface Fault {
 
   /**
    * Kills each process tree with SIGKILL. Healing starts it again, except for a worker process,
-   * which the coordinator must start with a new stream ID. An agent's name kills that agent.
+   * which the coordinator must start with a new stream ID. The name {@code
+   * ProcessStatus.AGENT_PROCESS_NAME} kills the agent.
    */
   record Crash(List<String> processNames) implements ProcessFault {}
 

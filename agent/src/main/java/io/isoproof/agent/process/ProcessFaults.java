@@ -18,13 +18,12 @@ public final class ProcessFaults {
 
   private record Outcome(boolean succeeded, String detail) {}
 
-  private final String agentName;
   private final ProcessSupervisor supervisor;
   private final ClockOffsets clockOffsets;
   private volatile boolean restartsEnabled = true;
 
-  public ProcessFaults(String agentName, ProcessSupervisor supervisor) {
-    this.agentName = agentName;
+  public ProcessFaults(ProcessSupervisor supervisor) {
+
     this.supervisor = supervisor;
     this.clockOffsets = supervisor.getClockOffsets();
   }
@@ -39,8 +38,7 @@ public final class ProcessFaults {
     List<Outcome> outcomes =
         runOnTargets(fault, process -> applyToProcess(faultId, fault, process));
     if (fault instanceof Fault.Crash
-        && (fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)
-            || (fault.processNames().equals(List.of(agentName)) && outcomes.isEmpty()))) {
+        && fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)) {
       Signal.KILL.sendTo(ProcessHandle.current().pid()); // The agent's own supervisor restarts it.
     }
     if (outcomes.stream().noneMatch(Outcome::succeeded)) {

@@ -72,7 +72,7 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     Files.writeString(
         services.resolve(DatabasePlugin.class.getName()), ProbePlugin.class.getName());
     Map<String, Object> settings = new HashMap<>(extraSettings);
-    settings.put("name", "machine-1.test");
+    settings.put("name", "n1"); // A host may have the name of a node.
     settings.put("coordinators", List.of(Addresses.format(listener.getAddress())));
     settings.put("directory", getAgentDirectory().toString());
     settings.put("plugin-jars", List.of(directory.resolve("plugin").toString()));

@@ -14,6 +14,7 @@ import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.recorder.ClockFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +83,7 @@ class AgentRecoveryTest {
   private static void verifyRecovery(AgentFixture agent, long faultId, Fault fault)
       throws Exception {
     boolean logged =
-        Files.readString(agent.resolveRunFile("agents/machine-1.test/undo.jsonl"))
+        Files.readString(agent.resolveRunFile("agents/n1/undo.jsonl"))
             .contains("\"faultId\":" + faultId + ",");
     if (!logged) {
       agent.awaitNode("n1"); // A fault without a durable intent has no effect.
@@ -163,7 +164,8 @@ class AgentRecoveryTest {
               .call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE))
               .pid();
       agent.rejoinRun(5);
-      assertThatThrownBy(() -> agent.applyFault(1, new Fault.Crash(List.of("machine-1.test"))))
+      assertThatThrownBy(
+              () -> agent.applyFault(1, new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))))
           .hasMessageContaining("closed");
       agent.killAgent();
       ProcessHandle.of(recorderPid).orElseThrow().destroyForcibly();
