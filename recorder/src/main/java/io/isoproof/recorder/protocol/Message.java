@@ -26,6 +26,7 @@ public sealed interface Message {
    * Active recorder to writer: the reply to an {@link Append}.
    *
    * @param length the number of the stream's batches on the recorder's disk
+   * @param writerCount the number of writers that the recorder currently serves
    */
   record Acknowledgement(
       int recorder,
@@ -34,6 +35,7 @@ public sealed interface Message {
       long length,
       int attempt,
       long invocationTotal,
+      int writerCount,
       long sendStamp,
       long arrivalReading,
       long replyReading)

@@ -89,6 +89,7 @@ public final class MessageCodec {
         .writeLong(reply.length())
         .writeInt(reply.attempt())
         .writeLong(reply.invocationTotal())
+        .writeInt(reply.writerCount())
         .writeLong(reply.sendStamp())
         .writeLong(reply.arrivalReading())
         .writeLong(reply.replyReading());
@@ -102,6 +103,7 @@ public final class MessageCodec {
         reader.readCount(),
         reader.readInt(),
         reader.readCount(),
+        reader.readInt(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong());

@@ -130,7 +130,7 @@ final class CatchUp {
     for (int i = 0; i < peerLengths.size(); i++) {
       int stream = peerLengths.getStreamAt(i);
       long length = storage.getLength(stream);
-      if (length < peerLengths.getCountAt(i) && storage.hasSpaceFor(stream)) {
+      if (length < peerLengths.getCountAt(i) && storage.hasSpaceToCatchUp(stream)) {
         firstSequences.put(stream, length);
       }
     }

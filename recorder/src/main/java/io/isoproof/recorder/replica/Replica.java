@@ -39,6 +39,7 @@ public final class Replica implements StateMachine {
   private final Environment environment;
   private final Recovery recovery;
   private final CatchUp catchUp;
+  private final WriterCounter writers;
   private final InvocationCounter invocations = new InvocationCounter();
   private final List<PendingAppend> pendingAppends = new ArrayList<>();
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
@@ -60,6 +61,7 @@ public final class Replica implements StateMachine {
     this.environment = environment;
     recovery = new Recovery(index, recorders.size(), storage);
     catchUp = new CatchUp(index, recorders, storage, environment);
+    writers = new WriterCounter(environment.readTimerNanos());
     group = storage.getState().group();
     complete = storage.getState().complete();
     invocations.updateAll(storage.getState().invocationCounts());
@@ -136,6 +138,7 @@ public final class Replica implements StateMachine {
     }
     if (isActive() && storage.hasSpaceFor(append.stream())) {
       long arrivalReading = environment.readStamp();
+      writers.addMessage(append.stream(), environment.readTimerNanos());
       pendingAppends.add(new PendingAppend(writer, append, storeBatches(append), arrivalReading));
     }
   }
@@ -244,6 +247,7 @@ public final class Replica implements StateMachine {
             storage.getLength(append.stream()),
             append.attempt(),
             invocations.getTotal(),
+            writers.getCount(),
             append.sendStamp(),
             pending.arrivalReading(),
             environment.readStamp());

@@ -27,7 +27,14 @@ public interface Storage {
 
   StreamCounts getLengths();
 
+  /** Returns whether to accept batches of {@code stream} from its writer. */
   boolean hasSpaceFor(int stream);
+
+  /**
+   * Returns whether to copy batches of {@code stream} from peers. This may use reserved space,
+   * because a restart and a seal both depend on it.
+   */
+  boolean hasSpaceToCatchUp(int stream);
 
   /** Stores {@code batch} if it is the next of its stream. It is durable after {@link #sync}. */
   void append(Batch batch);

@@ -93,10 +93,12 @@ public final class RecorderStore implements Storage, AutoCloseable {
 
   @Override
   public boolean hasSpaceFor(int stream) {
-    return StreamIds.isControl(stream)
-        || space.hasSpaceForWorkers()
-        // Sealing makes a majority of the copies equally long, for which the reserve is meant.
-        || (space.getFreeBytes() > 0 && getState().group().fence().isClosed(stream));
+    return StreamIds.isControl(stream) || space.hasSpaceForWorkers();
+  }
+
+  @Override
+  public boolean hasSpaceToCatchUp(int stream) {
+    return StreamIds.isControl(stream) || space.hasSpaceToCatchUp();
   }
 
   @Override

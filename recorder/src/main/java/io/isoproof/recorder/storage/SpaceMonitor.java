@@ -41,6 +41,10 @@ final class SpaceMonitor {
     return freeBytes > lowSpaceBytes / 8;
   }
 
+  boolean hasSpaceToCatchUp() {
+    return freeBytes > lowSpaceBytes / 512;
+  }
+
   void createReserve() {
     if (hasSpaceForWorkers() && disk.getLength(RESERVE_FILE).isEmpty()) {
       disk.writeFile(

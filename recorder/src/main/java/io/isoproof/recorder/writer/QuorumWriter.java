@@ -23,7 +23,10 @@ import java.util.List;
  * incarnations confirmed. It never waits for a particular recorder. Owned by one thread.
  */
 public final class QuorumWriter implements StateMachine {
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Limits the probes of all writers together to 2,000 a second for each recorder. */
+  private static final long PROBE_INTERVAL_NANOS_PER_WRITER = 500_000;
 
   private final int stream;
   private final BufferLimits limits;
@@ -37,6 +40,7 @@ public final class QuorumWriter implements StateMachine {
   private long recordedLength;
   private long invocationCount;
   private long invocationTotal;
+  private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private boolean failed;
 
   public QuorumWriter(
@@ -49,7 +53,7 @@ public final class QuorumWriter implements StateMachine {
     this.limits = limits;
     this.environment = environment;
     this.listener = listener;
-    long sendNanos = environment.readTimerNanos() - PROBE_INTERVAL_NANOS;
+    long sendNanos = environment.readTimerNanos() - probeIntervalNanos;
     recorders =
         endpoints.stream().map(endpoint -> new RecorderProgress(endpoint, sendNanos)).toList();
     sortedLengths = new long[recorders.size()];
@@ -87,7 +91,7 @@ public final class QuorumWriter implements StateMachine {
   @Override
   public void onTick() {
     for (RecorderProgress recorder : recorders) {
-      if (environment.readTimerNanos() - recorder.sendNanos >= PROBE_INTERVAL_NANOS) {
+      if (environment.readTimerNanos() - recorder.sendNanos >= probeIntervalNanos) {
         sendAppend(recorder, List.of());
       }
     }
@@ -147,6 +151,8 @@ public final class QuorumWriter implements StateMachine {
             reply.replyReading(),
             environment.readStamp()));
     invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
+    probeIntervalNanos =
+        Math.max(MIN_PROBE_INTERVAL_NANOS, reply.writerCount() * PROBE_INTERVAL_NANOS_PER_WRITER);
     answeredRecorders.set(reply.recorder());
     discardVotesOfRestartedRecorders(reply.vector());
     if (incarnation == vector.getIncarnation(reply.recorder())) {

@@ -59,6 +59,7 @@ enum PlantedDefect {
           reply.length(),
           reply.attempt(),
           reply.invocationTotal(),
+          reply.writerCount(),
           reply.sendStamp(),
           reply.arrivalReading(),
           reply.replyReading());

@@ -173,6 +173,7 @@ final class RecorderStoreTest {
     }
 
     assertThat(wasLowWhileAccepting).isTrue();
+    assertThat(store.hasSpaceToCatchUp(0)).isTrue();
     assertThat(store.getUsage().usedBytes()).isLessThan(MAX_BYTES);
     assertThat(store.hasSpaceFor(StreamIds.getControlStream(1))).isTrue();
     assertThat(disks.get("a").listFiles()).doesNotContain("reserve");

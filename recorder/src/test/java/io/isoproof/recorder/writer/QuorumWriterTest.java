@@ -15,8 +15,10 @@ import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
 import io.isoproof.recorder.protocol.TestVectors;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,11 +26,17 @@ final class QuorumWriterTest implements StreamWriter.Listener {
   private static final BufferLimits LIMITS = new BufferLimits(10_000, 50_000);
 
   private final List<TestEndpoint> recorders = TestEndpoint.createEndpoints(3);
+  private final AtomicLong timerNanos = new AtomicLong();
   private final QuorumWriter writer =
       new QuorumWriter(
-          0, recorders, LIMITS, new Environment(() -> 0, () -> 0, new SplittableRandom(0)), this);
+          0,
+          recorders,
+          LIMITS,
+          new Environment(timerNanos::get, () -> 0, new SplittableRandom(0)),
+          this);
   private CrashVector vector = TestVectors.createVector(1, 1, 1);
   private long acknowledgedCount;
+  private int writerCount = 1;
   private Reason failure;
 
   @Override
@@ -123,6 +131,23 @@ final class QuorumWriterTest implements StreamWriter.Listener {
     assertThat(failure).isEqualTo(Reason.FENCED);
   }
 
+  @Test
+  void idleWriterProbesLessOftenAmongManyWriters() {
+    assertThat(countProbesInTenSeconds()).isEqualTo(100);
+
+    writerCount = 1000;
+    receiveReply(0, STORED, 0);
+    assertThat(countProbesInTenSeconds()).isEqualTo(20);
+  }
+
+  private int countProbesInTenSeconds() {
+    for (int tick = 0; tick < 500; tick++) {
+      timerNanos.addAndGet(Duration.ofMillis(20).toNanos());
+      writer.onTick();
+    }
+    return recorders.get(0).takeMessages(Append.class).size();
+  }
+
   private void appendBatch() {
     writer.append(new byte[1000], 1);
     writer.flush();
@@ -130,7 +155,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
 
   private void receiveReply(int recorder, Message.AppendResult result, long length) {
     writer.onMessage(
-        new Acknowledgement(recorder, vector, result, length, 0, 0, 0, 0, 0),
+        new Acknowledgement(recorder, vector, result, length, 0, 0, writerCount, 0, 0, 0),
         recorders.get(recorder));
     writer.flush();
   }
