@@ -26,6 +26,7 @@
     <module>coordinator</module>
     <module>report</module>
     <module>databases/reference</module>
+    <module>databases/common</module>
     <module>databases/mongodb</module>
     <module>databases/jdbc</module>
     <module>databases/postgresql</module>
@@ -158,6 +159,11 @@
       <dependency>
         <groupId>io.isoproof</groupId>
         <artifactId>isoproof-reference</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isoproof</groupId>
+        <artifactId>isoproof-common</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

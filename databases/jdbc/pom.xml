@@ -15,5 +15,9 @@
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-common</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -19,5 +19,10 @@
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-jdbc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.mariadb.jdbc</groupId>
+      <artifactId>mariadb-java-client</artifactId>
+      <version>3.5.11</version>
+    </dependency>
   </dependencies>
 </project>

@@ -15,5 +15,15 @@
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-common</artifactId>
+    </dependency>
+    <!-- An upgrade must still connect to MongoDB 4.2, which an example tests. -->
+    <dependency>
+      <groupId>org.mongodb</groupId>
+      <artifactId>mongodb-driver-sync</artifactId>
+      <version>5.7.1</version>
+    </dependency>
   </dependencies>
 </project>

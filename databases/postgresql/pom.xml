@@ -19,5 +19,10 @@
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-jdbc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.15</version>
+    </dependency>
   </dependencies>
 </project>

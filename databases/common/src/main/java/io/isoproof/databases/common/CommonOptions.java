@@ -1,0 +1,83 @@
+package io.isoproof.databases.common;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.api.PluginOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The options that have the same meaning in each plugin. */
+public final class CommonOptions {
+  public static final String VERSION = "version";
+  public static final String INSTALLATION_DIRECTORY = "installation-directory";
+  public static final String SERVER_ARGUMENTS = "server-arguments";
+  public static final String CONNECTION_PARAMETERS = "connection-parameters";
+  public static final String DATABASE = "database";
+  public static final String USER = "user";
+  public static final String PASSWORD = "password";
+
+  private CommonOptions() {}
+
+  /** Returns {@code pluginOptions} followed by the common options. */
+  public static List<PluginOption> listOptions(
+      String defaultVersion, PluginOption... pluginOptions) {
+    return Stream.concat(
+            Stream.of(pluginOptions),
+            Stream.of(
+                PluginOption.ofText(DATABASE, "The database for the run's data", "isoproof"),
+                PluginOption.ofText(USER, "The user that clients connect as", "isoproof"),
+                PluginOption.ofSecret(PASSWORD, "The user's password"),
+                PluginOption.ofText(
+                    VERSION, "Selects an installation of bin/install-database", defaultVersion),
+                PluginOption.ofLocal(
+                    INSTALLATION_DIRECTORY,
+                    "Another installation: the parent of its bin directory",
+                    null),
+                PluginOption.ofLocal(
+                    SERVER_ARGUMENTS, "Further server arguments, separated by whitespace", null),
+                PluginOption.ofLocal(
+                    CONNECTION_PARAMETERS, "The query string of the driver's URL", null)))
+        .toList();
+  }
+
+  /** Returns the name of the only table or collection that the run uses. */
+  public static String getTableName(Cluster cluster) {
+    return "isoproof_" + cluster.runId();
+  }
+
+  /** Returns the password, or an empty string if there is none. */
+  public static String getPassword(Cluster cluster) {
+    return cluster.options().getOrDefault(PASSWORD, "");
+  }
+
+  public static String getConnectionParameters(Cluster cluster) {
+    return cluster.options().getOrDefault(CONNECTION_PARAMETERS, "");
+  }
+
+  public static List<String> getServerArguments(Cluster cluster) {
+    String text = cluster.options().getOrDefault(SERVER_ARGUMENTS, "").strip();
+    return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
+  }
+
+  /**
+   * Returns the value of an integer option.
+   *
+   * @throws IllegalArgumentException if it is not an integer of at least {@code minimum}
+   */
+  public static int getInteger(Cluster cluster, String name, int minimum) {
+    String text = cluster.getOption(name);
+    if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < minimum) {
+      throw new IllegalArgumentException(
+          "option '%s' must be an integer of at least %d, not '%s'".formatted(name, minimum, text));
+    }
+    return Integer.parseInt(text);
+  }
+
+  /** Returns the error for a login that {@code node} rejected, which no retry can fix. */
+  public static IllegalArgumentException createLoginError(Node node, Exception cause) {
+    return new IllegalArgumentException(
+        "%s rejected the login. Check the options 'user', 'password' and 'database'. %s"
+            .formatted(node.formatAddress(), cause.getMessage()),
+        cause);
+  }
+}

@@ -1,0 +1,43 @@
+package io.isoproof.databases.jdbc;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.Transaction;
+import io.isoproof.databases.common.BulkRead;
+import java.sql.SQLException;
+
+/** One worker's sessions, which may be the same one. Owned by that worker's thread. */
+record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSession)
+    implements Client {
+  @Override
+  public void executeTransaction(Transaction transaction) throws SQLException {
+    boolean usesReadSession = transaction.isReadOnly() && !BulkRead.isBulkRead(transaction);
+    (usesReadSession ? readSession : writeSession).executeTransaction(transaction);
+  }
+
+  @Override
+  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
+    return !transaction.isCommitSent()
+            || (error instanceof SQLException reply && dialect.isCommitRejection(reply))
+        ? ErrorOutcome.FAILED
+        : ErrorOutcome.INDETERMINATE;
+  }
+
+  @Override
+  public String describeError(Exception error) {
+    return error instanceof SQLException reply
+        ? dialect.describeError(reply)
+        : Client.super.describeError(error);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return writeSession.isOpen() && readSession.isOpen();
+  }
+
+  @Override
+  public void close() {
+    writeSession.close();
+    readSession.close();
+  }
+}

@@ -1,0 +1,62 @@
+package io.isoproof.databases.jdbc;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.databases.common.CommonOptions;
+import io.isoproof.databases.common.Installation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Runs the resource {@code start-node.sh}, which initializes a node's data if necessary and then
+ * executes the server. The password reaches it through the environment, never in an argument.
+ */
+public final class StartScript {
+  /** 198.18.0.0/15, from which a local run's private namespaces take their addresses. */
+  private static final String PRIVATE_ADDRESS_PATTERN = "198\\.1[89]\\.[0-9]+\\.[0-9]+";
+
+  private StartScript() {}
+
+  /** Returns the command that runs the script in the package of {@code launcher}. */
+  public static List<String> createCommand(NodeLauncher launcher, List<String> serverCommand)
+      throws IOException {
+    try (InputStream script =
+        Objects.requireNonNull(launcher.getClass().getResourceAsStream("start-node.sh"))) {
+      String text = new String(script.readAllBytes(), StandardCharsets.UTF_8);
+      return Stream.concat(Stream.of("bash", "-c", text, "start-node.sh"), serverCommand.stream())
+          .toList();
+    }
+  }
+
+  /**
+   * Returns a mutable map with the variables that each script reads.
+   *
+   * @throws IOException if other machines could log in to {@code node} without a password
+   */
+  public static Map<String, String> createEnvironment(
+      Cluster cluster, Node node, Installation installation) throws IOException {
+    String password = CommonOptions.getPassword(cluster);
+    if (password.isEmpty()
+        && !node.host().matches(PRIVATE_ADDRESS_PATTERN)
+        && !InetAddress.getByName(node.host()).isLoopbackAddress()) {
+      throw new IOException(
+          "other machines can reach "
+              + node.formatAddress()
+              + ", so the option 'password' is required");
+    }
+    return new HashMap<>(
+        Map.of(
+            "INSTALLATION_DIRECTORY", installation.directory().toString(),
+            "DATABASE_NAME", SqlOptions.getIdentifier(cluster, CommonOptions.DATABASE),
+            "DATABASE_USER", SqlOptions.getIdentifier(cluster, CommonOptions.USER),
+            "DATABASE_PASSWORD", password));
+  }
+}

@@ -1,0 +1,75 @@
+package io.isoproof.databases.mariadb;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
+import io.isoproof.databases.common.CommonOptions;
+import io.isoproof.databases.common.Installation;
+import io.isoproof.databases.jdbc.SqlDatabase;
+import io.isoproof.databases.jdbc.SqlOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Tests MariaDB's InnoDB tables. Two or more nodes form a Galera cluster. */
+public final class MariaDbPlugin implements DatabasePlugin {
+  static final String NAME = "mariadb";
+  static final String SNAPSHOT_ISOLATION = "innodb-snapshot-isolation";
+  static final String SYNC_WAIT = "wsrep-sync-wait";
+  static final String SERVER_DEFAULT = "default";
+  private static final String CONNECT_TO = "connect-to";
+
+  @Override
+  public String getName() {
+    return NAME;
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return CommonOptions.listOptions(
+        "10.11",
+        SqlOptions.createIsolationOption(),
+        PluginOption.ofChoice(
+            SNAPSHOT_ISOLATION,
+            "Each session's innodb_snapshot_isolation",
+            SERVER_DEFAULT,
+            "true",
+            "false"),
+        PluginOption.ofChoice(
+            SYNC_WAIT,
+            "Whether a Galera node catches up before a read",
+            SERVER_DEFAULT,
+            "true",
+            "false"),
+        PluginOption.ofChoice(CONNECT_TO, "The nodes that run transactions", "all", "first"));
+  }
+
+  @Override
+  public String getDefaultConsistencyModel(Map<String, String> options) {
+    String isolation = options.getOrDefault(SqlOptions.ISOLATION, "serializable");
+    return isolation.equals("repeatable-read") ? "snapshot-isolation" : isolation;
+  }
+
+  @Override
+  public int getPortCount() {
+    return MariaDbLauncher.PORT_COUNT;
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    return new SqlDatabase(
+        cluster,
+        new MariaDbDialect(cluster),
+        cluster.getOption(CONNECT_TO).equals("all")
+            ? SqlDatabase.Routing.ASSIGNED_NODE
+            : SqlDatabase.Routing.FIRST_NODE);
+  }
+
+  @Override
+  public Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    return Optional.of(
+        new MariaDbLauncher(cluster, Installation.selectInstallation(NAME, cluster)));
+  }
+}

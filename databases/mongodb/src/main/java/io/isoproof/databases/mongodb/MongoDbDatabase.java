@@ -1,0 +1,152 @@
+package io.isoproof.databases.mongodb;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoSecurityException;
+import com.mongodb.ReadConcern;
+import com.mongodb.ReadConcernLevel;
+import com.mongodb.ReadPreference;
+import com.mongodb.TransactionOptions;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoDatabase;
+import io.isoproof.api.Client;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.Node;
+import io.isoproof.databases.common.CommonOptions;
+import io.isoproof.databases.common.NodeProbe;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.Document;
+
+/** One process's handle on a replica set or a sharded cluster. Thread-safe. */
+final class MongoDbDatabase implements Database {
+  private static final int NAMESPACE_EXISTS = 48;
+
+  private final Topology topology;
+  private final Connections connections;
+  private final ClusterFormation formation;
+  private final TransactionOptions transactionOptions;
+  private final boolean readFromReplicas;
+  private final String databaseName;
+  private final String collectionName;
+
+  MongoDbDatabase(Cluster cluster) {
+    topology = Topology.planTopology(cluster);
+    connections = new Connections(cluster);
+    formation = new ClusterFormation(cluster, topology, connections);
+    transactionOptions = parseTransactionOptions(cluster);
+    readFromReplicas = cluster.getOption(MongoDbPlugin.READ_FROM).equals("replicas");
+    databaseName = cluster.getOption(CommonOptions.DATABASE);
+    collectionName = CommonOptions.getTableName(cluster);
+  }
+
+  private static TransactionOptions parseTransactionOptions(Cluster cluster) {
+    String writeConcern = cluster.getOption(MongoDbPlugin.WRITE_CONCERN);
+    if (!writeConcern.matches("majority|[1-9][0-9]?")) {
+      throw new IllegalArgumentException(
+          "option 'write-concern' must be majority or a positive node count, not '"
+              + writeConcern
+              + "'");
+    }
+    return TransactionOptions.builder()
+        .readPreference(ReadPreference.primary())
+        .readConcern(
+            new ReadConcern(
+                ReadConcernLevel.fromString(cluster.getOption(MongoDbPlugin.READ_CONCERN))))
+        .writeConcern(
+            writeConcern.equals("majority")
+                ? WriteConcern.MAJORITY
+                : new WriteConcern(Integer.parseInt(writeConcern)))
+        .build();
+  }
+
+  @Override
+  public Client openClient(Node node, Duration timeout) {
+    MongoClient client = connections.getRoutingClient(topology.getSeeds(), timeout);
+    MongoDatabase database = client.getDatabase(databaseName);
+    database.runCommand(new Document("ping", 1));
+    return new MongoDbClient(
+        client, database.getCollection(collectionName), transactionOptions, readFromReplicas);
+  }
+
+  @Override
+  public boolean isReady(Node node) {
+    try {
+      // A router listens only after setUp has initiated the config servers.
+      if (!topology.routers().contains(node)
+          || !formation.needsInitiation(topology.getConfigServers())) {
+        connections.describeNode(node);
+      }
+      return true;
+    } catch (MongoSecurityException e) {
+      throw CommonOptions.createLoginError(node, e);
+    }
+  }
+
+  @Override
+  public void setUp() {
+    formation.formCluster();
+    MongoDatabase admin = getAdministrationClient().getDatabase("admin");
+    Document description = admin.runCommand(new Document("isMaster", 1));
+    if ("isdbgrid".equals(description.getString("msg"))) {
+      admin.runCommand(new Document("enableSharding", databaseName));
+      admin.runCommand(
+          new Document("shardCollection", databaseName + "." + collectionName)
+              .append("key", new Document("_id", "hashed")));
+    } else {
+      createCollection();
+    }
+    topology.replicaSets().forEach(set -> set.members().forEach(this::requireInitialSyncFinished));
+  }
+
+  private void createCollection() {
+    try {
+      getDatabase().createCollection(collectionName);
+    } catch (MongoCommandException e) {
+      if (e.getErrorCode() != NAMESPACE_EXISTS) {
+        throw e;
+      }
+    }
+  }
+
+  /** A member in initial sync cannot be elected, so an early fault would cause no failover. */
+  private void requireInitialSyncFinished(Node member) {
+    Document description = connections.describeNode(member);
+    if (Stream.of("ismaster", "secondary", "arbiterOnly")
+        .noneMatch(state -> description.getBoolean(state, false))) {
+      throw new IllegalStateException(member.name() + " is neither primary nor secondary yet");
+    }
+  }
+
+  @Override
+  public void tearDown() {
+    getDatabase().getCollection(collectionName).drop();
+  }
+
+  @Override
+  public List<Node> findPrimaries() {
+    return NodeProbe.selectNodes(
+        topology.replicaSets().stream()
+            .filter(set -> set.role() != Topology.Role.CONFIG_SERVER)
+            .flatMap(set -> set.members().stream())
+            .toList(),
+        node -> connections.describeNode(node).getBoolean("ismaster", false));
+  }
+
+  private MongoDatabase getDatabase() {
+    return getAdministrationClient()
+        .getDatabase(databaseName)
+        .withWriteConcern(WriteConcern.MAJORITY);
+  }
+
+  private MongoClient getAdministrationClient() {
+    return connections.getRoutingClient(topology.getSeeds(), ClusterFormation.TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+}

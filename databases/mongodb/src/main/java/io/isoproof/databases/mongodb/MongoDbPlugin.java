@@ -1,0 +1,57 @@
+package io.isoproof.databases.mongodb;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
+import io.isoproof.databases.common.CommonOptions;
+import java.util.List;
+import java.util.Optional;
+
+/** Tests MongoDB's multi-document transactions. Each key is one document with an array. */
+public final class MongoDbPlugin implements DatabasePlugin {
+  static final String NAME = "mongodb";
+  static final String READ_CONCERN = "read-concern";
+  static final String WRITE_CONCERN = "write-concern";
+  static final String READ_FROM = "read-from";
+  static final String SHARDS = "shards";
+  static final String ROUTERS = "routers";
+  static final String CONFIG_SERVERS = "config-servers";
+  static final String ELECTION_TIMEOUT = "election-timeout-ms";
+  static final String CACHE_SIZE = "cache-size-mb";
+  static final String AUTHENTICATION_DATABASE = "authentication-database";
+
+  @Override
+  public String getName() {
+    return NAME;
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return CommonOptions.listOptions(
+        "8.0",
+        PluginOption.ofChoice(
+            READ_CONCERN, "Each transaction's read concern", "snapshot", "majority", "local"),
+        PluginOption.ofText(WRITE_CONCERN, "Each commit's w: majority or a node count", "majority"),
+        PluginOption.ofChoice(READ_FROM, "Where read-only transactions run", "primary", "replicas"),
+        PluginOption.ofText(SHARDS, "The number of shards to start, or 0 for one replica set", "0"),
+        PluginOption.ofText(ROUTERS, "How many nodes of a sharded cluster run mongos", "1"),
+        PluginOption.ofText(
+            CONFIG_SERVERS, "How many nodes of a sharded cluster are config servers", "1"),
+        PluginOption.ofText(ELECTION_TIMEOUT, "Each replica set's electionTimeoutMillis", "2000"),
+        PluginOption.ofText(CACHE_SIZE, "Each node's WiredTiger cache", "512"),
+        PluginOption.ofText(
+            AUTHENTICATION_DATABASE, "The database that defines the user", "admin"));
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    return new MongoDbDatabase(cluster);
+  }
+
+  @Override
+  public Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    return Optional.of(new MongoDbLauncher(cluster));
+  }
+}

@@ -1,0 +1,53 @@
+package io.isoproof.databases.postgresql;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.databases.common.CommonOptions;
+import io.isoproof.databases.common.Installation;
+import io.isoproof.databases.jdbc.StartScript;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Starts the primary and its streaming replicas. */
+record PostgreSqlLauncher(Cluster cluster, Installation installation) implements NodeLauncher {
+  /** Requests a fast shutdown. After SIGTERM, the server would wait for its clients to leave. */
+  private static final String STOP_SIGNAL = "INT";
+
+  @Override
+  public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
+      throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                installation.requireFile("bin/postgres"),
+                "-Ddata",
+                "--listen_addresses=" + node.host(),
+                "--port=" + node.port(),
+                "--unix_socket_directories=",
+                "--max_connections=1000",
+                // The workload deadlocks often, and the default would detect that only after 1 s.
+                "--deadlock_timeout=10ms",
+                // Each aborted transaction would otherwise be logged. The history has its error.
+                "--log_min_messages=log",
+                "--hot_standby_feedback=on",
+                "--wal_retrieve_retry_interval=200ms"));
+    command.addAll(CommonOptions.getServerArguments(cluster));
+    Map<String, String> environment = StartScript.createEnvironment(cluster, node, installation);
+    Node primary = cluster.nodes().getFirst();
+    environment.put("PRIMARY_HOST", node.equals(primary) ? "" : primary.host());
+    environment.put("PRIMARY_PORT", Integer.toString(primary.port()));
+    environment.put("SLOT_PREFIX", "replica" + node.index());
+    return new NodeCommand.Foreground(
+        StartScript.createCommand(this, command), environment, STOP_SIGNAL);
+  }
+
+  @Override
+  public boolean requiresUnprivilegedUser() {
+    return true;
+  }
+}
