@@ -14,7 +14,10 @@ import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.proof.json.ProofJson;
 import java.util.Collection;
 
-/** Formats a report as one JSON object that has elle-cli's fields first. */
+/**
+ * Formats a report as one JSON object with elle-cli's fields. The proofs can be large, so they come
+ * last.
+ */
 public final class ResultsJson {
   public static final String FILE_NAME = "results.json";
 
@@ -28,12 +31,6 @@ public final class ResultsJson {
     ObjectNode root = MAPPER.createObjectNode();
     root.set("valid?", encodeVerdict(result.verdict()));
     root.set("anomaly-types", encodeSortedNames(result.proofs().keySet()));
-    ObjectNode anomalies = root.putObject("anomalies");
-    for (ProofFile file : report.listProofFiles()) {
-      anomalies
-          .withArrayProperty(file.proof().type().toString())
-          .add(ProofJson.toJsonTree(file.proof()));
-    }
     root.set("not", encodeSortedNames(result.violatedModels().not()));
     root.set("also-not", encodeSortedNames(result.violatedModels().alsoNot()));
     root.put("reason", result.reason());
@@ -47,6 +44,12 @@ public final class ResultsJson {
     root.set("gaps", MAPPER.valueToTree(result.gaps()));
     root.set("statistics", MAPPER.valueToTree(result.statistics()));
     report.runLog().findRunStart().ifPresent(start -> addRun(root, start, report.runLog()));
+    ObjectNode anomalies = root.putObject("anomalies");
+    for (ProofFile file : report.listProofFiles()) {
+      anomalies
+          .withArrayProperty(file.proof().type().toString())
+          .add(ProofJson.toJsonTree(file.proof()));
+    }
     return root.toPrettyString() + "\n";
   }
 

@@ -32,7 +32,8 @@ class ReportDirectoryTest {
     JsonNode results = readJson("results.json");
     assertThat(results.fieldNames())
         .toIterable()
-        .startsWith("valid?", "anomaly-types", "anomalies", "not", "also-not");
+        .startsWith("valid?", "anomaly-types", "not", "also-not")
+        .endsWith("anomalies");
     assertThat(results.get("valid?")).hasToString("false");
     assertThat(results.get("anomaly-types")).hasToString("[\"G-single-item\"]");
     assertThat(results.get("not").toString()).contains("\"snapshot-isolation\"");

@@ -3,9 +3,11 @@ package io.isoproof.report.html;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextFiles;
 import java.io.IOException;
@@ -98,8 +100,18 @@ public final class RunIndex {
 
   /** One missing or damaged file must not hide the other runs, so its run counts as unfinished. */
   private static JsonNode readResults(Path runDirectory) {
-    try {
-      return MAPPER.readTree(runDirectory.resolve(ResultsJson.FILE_NAME).toFile());
+    try (JsonParser parser =
+        MAPPER.createParser(runDirectory.resolve(ResultsJson.FILE_NAME).toFile())) {
+      ObjectNode results = MAPPER.createObjectNode();
+      parser.nextToken();
+      // The last field holds the proofs, which can be many megabytes.
+      for (String name = parser.nextFieldName();
+          name != null && !name.equals("anomalies");
+          name = parser.nextFieldName()) {
+        parser.nextToken();
+        results.set(name, parser.readValueAsTree());
+      }
+      return results;
     } catch (IOException _) {
       return MissingNode.getInstance();
     }
