@@ -29,7 +29,8 @@ import org.rocksdb.WriteOptions;
  * checkpoint that wrote it, then the encoded elements. One more record holds the position, and
  * changes atomically with the documents.
  *
- * <p>Any thread may read. Only the checkpoint thread writes.
+ * <p>One {@link DocumentStore} reads documents, any thread may export, and only the checkpoint
+ * thread writes.
  */
 public final class CheckpointStore implements AutoCloseable {
   /** Shorter than a document's key, so the two cannot collide. */
@@ -40,6 +41,7 @@ public final class CheckpointStore implements AutoCloseable {
   private final Path importFile;
   private final Options options;
   private final RocksDB database;
+  private final CheckpointReader reader;
   private volatile LogPosition position;
 
   /** Opens or creates the store in {@code directory}. */
@@ -57,6 +59,7 @@ public final class CheckpointStore implements AutoCloseable {
             .setTargetFileSizeBase(8 << 20);
     try {
       database = RocksDB.open(options, directory.resolve("rocksdb").toString());
+      reader = new CheckpointReader(database);
       position = readPosition();
     } catch (RocksDBException e) {
       options.close();
@@ -71,7 +74,7 @@ public final class CheckpointStore implements AutoCloseable {
 
   ByteBuffer readElements(long key) {
     try {
-      byte[] value = database.get(encodeLong(key));
+      byte[] value = reader.readRecord(key, position);
       return value == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(value).position(Long.BYTES);
     } catch (RocksDBException e) {
       throw new UncheckedIOException(new IOException("Cannot read key " + key, e));
@@ -139,6 +142,7 @@ public final class CheckpointStore implements AutoCloseable {
 
   @Override
   public void close() {
+    reader.close();
     database.close();
     options.close();
   }
@@ -152,7 +156,7 @@ public final class CheckpointStore implements AutoCloseable {
     return new LogPosition(fields.getLong(Long.BYTES), fields.getLong(0));
   }
 
-  private static byte[] encodeLong(long value) {
+  static byte[] encodeLong(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 

@@ -47,6 +47,19 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void consecutiveReadsSkipMissingKeysAndSeeLaterCheckpoints() throws Exception {
+    try (var store = new EngineFixture(directory)) {
+      commitAndCheckpoint(store, "a-1=1 a0=2 a1=3 a3=4 a4=5");
+      commitAndCheckpoint(store, "a-9=1");
+      assertThat(store.executeTransaction("r-2 r-1 r0 r1 r2 r3 r4 r5 r1 r2"))
+          .isEqualTo("[] [1] [2] [3] [] [4] [5] [] [3] []");
+      commitAndCheckpoint(store, "a3=6");
+      commitAndCheckpoint(store, "a-9=2");
+      assertThat(store.executeTransaction("r2 r3 r4")).isEqualTo("[] [4, 6] [5]");
+    }
+  }
+
+  @Test
   void importAppliesAllChangesOrNone() throws Exception {
     try (var source = new EngineFixture(directory.resolve("source"));
         var target = new EngineFixture(directory.resolve("target"))) {
