@@ -32,6 +32,13 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Netty uses BoringSSL when present. The JDK's TLS is slow until it is compiled, which stalls
+         a recorder that starts to catch up; see journal/recorder-storage.md. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

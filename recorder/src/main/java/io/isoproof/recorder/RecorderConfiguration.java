@@ -17,7 +17,7 @@ public record RecorderConfiguration(
   public static final long UNLIMITED_BYTES = Long.MAX_VALUE;
 
   /** JVM options for a recorder process; journal/recorder-storage.md compares the collectors. */
-  public static final List<String> JAVA_OPTIONS = List.of("-Xmx1g");
+  public static final List<String> JAVA_OPTIONS = List.of("-Xmx384m");
 
   public RecorderConfiguration {
     if (index < 0 || index >= group.addresses().size()) {

@@ -27,8 +27,8 @@ public record LoadOptions(int streamCount, long rate) {
     return LIVE_KEYS_PER_WORKER * getWorkersPerStream();
   }
 
-  /** Like worker processes, all streams together send at most 4,000 batches a second. */
+  /** Like worker processes: a batch every 6 ms, and at most 4,000 a second over all streams. */
   Duration getBatchInterval() {
-    return Duration.ofNanos(250_000L * Math.max(8, streamCount));
+    return Duration.ofNanos(Math.max(6_000_000, 250_000L * streamCount));
   }
 }

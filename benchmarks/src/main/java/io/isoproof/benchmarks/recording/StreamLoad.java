@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the listener methods only hand events over.
  */
 final class StreamLoad implements StreamWriter.Listener {
-  private static final int MAX_BATCH_INVOCATIONS = 1000;
+  private static final int MAX_BATCH_INVOCATIONS = 3000;
   private static final int MAX_OPEN_INVOCATIONS = 16_000;
 
   private record OpenInvocation(long number, long batchSequence, Request request, long hash) {}

@@ -6,6 +6,8 @@ import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.StreamCounts;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class CatchUp {
   private final Storage storage;
   private final Environment environment;
   private final Map<Integer, PeerLengths> peers = new TreeMap<>();
+  private final Int2LongMap deliveryNanosByStream = new Int2LongOpenHashMap();
   private Phase phase = Phase.IDLE;
   private int source;
   private long requestId;
@@ -54,12 +57,23 @@ final class CatchUp {
    * @param urgent whether to fetch without first giving writers one summary interval to deliver
    */
   void onSummary(Summary summary, boolean urgent) {
+    if (urgent) {
+      deliveryNanosByStream.clear();
+    }
     PeerLengths known = peers.get(summary.recorder());
     StreamCounts previous = urgent || known == null ? summary.lengths() : known.latest();
     peers.put(
         summary.recorder(),
         new PeerLengths(previous, summary.lengths(), environment.readTimerNanos()));
     requestMissingBatches();
+  }
+
+  /**
+   * Notes that a writer delivered batches. An overloaded recorder must not fetch what is already
+   * queued in its sockets, which would double its load.
+   */
+  void onDelivery(int stream) {
+    deliveryNanosByStream.put(stream, environment.readTimerNanos());
   }
 
   void onReply(FetchReply reply, Runnable onInstalled) {
@@ -120,6 +134,12 @@ final class CatchUp {
     }
   }
 
+  private boolean isWriterDelivering(int stream) {
+    return deliveryNanosByStream.containsKey(stream)
+        && environment.readTimerNanos() - deliveryNanosByStream.get(stream)
+            < Replica.SUMMARY_INTERVAL_NANOS;
+  }
+
   private boolean isReachable(PeerLengths peer) {
     return environment.readTimerNanos() - peer.receiveNanos() < MAX_SILENCE_NANOS;
   }
@@ -130,7 +150,9 @@ final class CatchUp {
     for (int i = 0; i < peerLengths.size(); i++) {
       int stream = peerLengths.getStreamAt(i);
       long length = storage.getLength(stream);
-      if (length < peerLengths.getCountAt(i) && storage.hasSpaceToCatchUp(stream)) {
+      if (length < peerLengths.getCountAt(i)
+          && storage.hasSpaceToCatchUp(stream)
+          && !isWriterDelivering(stream)) {
         firstSequences.put(stream, length);
       }
     }

@@ -17,9 +17,10 @@ import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamCounts;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -30,8 +31,12 @@ public final class Replica implements StateMachine {
   static final long SUMMARY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long COUNT_SAVE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private record PendingAppend(
-      Endpoint writer, Append append, Message.AppendResult result, long arrivalReading) {}
+  private record PendingReply(
+      Endpoint writer,
+      Message.AppendResult result,
+      int attempt,
+      long sendStamp,
+      long arrivalReading) {}
 
   private final int index;
   private final List<? extends Endpoint> recorders;
@@ -41,7 +46,10 @@ public final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final WriterCounter writers;
   private final InvocationCounter invocations = new InvocationCounter();
-  private final List<PendingAppend> pendingAppends = new ArrayList<>();
+
+  /** Acknowledgements are cumulative, so each stream gets one for each group commit. */
+  private final Map<Integer, PendingReply> pendingReplies = new LinkedHashMap<>();
+
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
   private GroupState group;
   private boolean complete;
@@ -93,8 +101,8 @@ public final class Replica implements StateMachine {
   public void flush() {
     storage.sync();
     saveStateIfChanged();
-    pendingAppends.forEach(this::sendAcknowledgement);
-    pendingAppends.clear();
+    pendingReplies.forEach(this::sendAcknowledgement);
+    pendingReplies.clear();
     if (!summaryRecipients.isEmpty()) {
       Summary summary = createSummary();
       summaryRecipients.forEach(recipient -> recipient.send(summary));
@@ -139,7 +147,10 @@ public final class Replica implements StateMachine {
     if (isActive() && storage.hasSpaceFor(append.stream())) {
       long arrivalReading = environment.readStamp();
       writers.addMessage(append.stream(), environment.readTimerNanos());
-      pendingAppends.add(new PendingAppend(writer, append, storeBatches(append), arrivalReading));
+      pendingReplies.put(
+          append.stream(),
+          new PendingReply(
+              writer, storeBatches(append), append.attempt(), append.sendStamp(), arrivalReading));
     }
   }
 
@@ -153,6 +164,9 @@ public final class Replica implements StateMachine {
     long sequence = append.firstSequence();
     for (byte[] payload : append.batches()) {
       storage.append(new Batch(append.stream(), sequence++, payload));
+    }
+    if (!append.batches().isEmpty()) {
+      catchUp.onDelivery(append.stream());
     }
     invocations.update(append.stream(), append.invocationCount());
     return Message.AppendResult.STORED;
@@ -194,7 +208,7 @@ public final class Replica implements StateMachine {
   private void startIncarnation() {
     group = group.withVector(group.vector().withNextIncarnation(index, environment.random()));
     progress = State.WAITING_FOR_PEERS;
-    pendingAppends.clear();
+    pendingReplies.clear();
     queueSummaryForPeers();
   }
 
@@ -237,18 +251,17 @@ public final class Replica implements StateMachine {
     }
   }
 
-  private void sendAcknowledgement(PendingAppend pending) {
-    Append append = pending.append();
+  private void sendAcknowledgement(int stream, PendingReply pending) {
     Acknowledgement acknowledgement =
         new Acknowledgement(
             index,
             group.vector(),
             pending.result(),
-            storage.getLength(append.stream()),
-            append.attempt(),
+            storage.getLength(stream),
+            pending.attempt(),
             invocations.getTotal(),
             writers.getCount(),
-            append.sendStamp(),
+            pending.sendStamp(),
             pending.arrivalReading(),
             environment.readStamp());
     pending.writer().send(acknowledgement);
