@@ -44,8 +44,13 @@ final class FollowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    CheckOptions defaults =
+        HistoryCheck.createOptions(
+            Json.MAPPER.readValue(input.readLine(), TestConfiguration.class));
+    // A recorder and an agent share the machine, so the limit is below a standalone check's.
     CheckOptions options =
-        HistoryCheck.createOptions(Json.MAPPER.readValue(input.readLine(), TestConfiguration.class))
+        defaults
+            .withMemoryLimitBytes(defaults.memoryLimitBytes() * 2 / 3)
             .withScratchDirectory(directory)
             .withAnomalyListener(this::printAnomaly);
     RunHistory history = RunHistory.follow(directory);

@@ -192,8 +192,11 @@ class FleetRunTest {
       }
       assertThat(first.runCommand("heal").standardOutput()).contains(": valid", "No fault remains");
     }
-    try (TestRun second = startRun("second", "--duration=5s")) {
+    try (TestRun second = startRun("second", "--duration=5s", "--leave-db-running")) {
       second.awaitExit(0);
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(4))).hasSize(2);
+      assertThat(second.runCommand("heal").exitCode()).isZero();
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(4))).hasSize(1);
     }
   }
 

@@ -152,5 +152,6 @@ class HarnessFailureTest {
     assertThat(results.get("valid?").asText()).isEqualTo("unknown");
     assertThat(results.get("anomaly-types")).isEmpty();
     assertThat(results.get("faults").findValuesAsText("state")).containsExactly("healed");
+    assertThat(results.at("/faults/0/effective").asBoolean()).isTrue();
   }
 }

@@ -33,13 +33,13 @@ import java.util.stream.Stream;
  * An {@code isoproof run} in progress. Its processes are identified by an environment variable, so
  * that orphans are found too. Owned by the test's thread.
  */
-final class TestRun implements AutoCloseable {
+public final class TestRun implements AutoCloseable {
   private static final String MARKER_VARIABLE = "ISOPROOF_TEST_RUN";
 
   private final RunFiles files;
   private final IsoproofProcess launcher;
 
-  TestRun(Path runDirectory, String testFileText, String... options) throws IOException {
+  public TestRun(Path runDirectory, String testFileText, String... options) throws IOException {
     files = new RunFiles(runDirectory);
     Path testFile = Files.writeString(Path.of(runDirectory + ".yaml"), testFileText);
     ProcessBuilder builder =
@@ -49,13 +49,13 @@ final class TestRun implements AutoCloseable {
   }
 
   /** Starts a process whose descendants {@link #listMarkedProcesses} finds by {@code marker}. */
-  static IsoproofProcess startMarkedProcess(Path marker, ProcessBuilder builder)
+  public static IsoproofProcess startMarkedProcess(Path marker, ProcessBuilder builder)
       throws IOException {
     builder.environment().put(MARKER_VARIABLE, marker.toString());
     return IsoproofProcess.startProcess(marker.getParent(), builder);
   }
 
-  static List<ProcessHandle> listMarkedProcesses(Path marker) {
+  public static List<ProcessHandle> listMarkedProcesses(Path marker) {
     return ProcessHandle.allProcesses()
         .filter(
             process ->
@@ -64,7 +64,7 @@ final class TestRun implements AutoCloseable {
   }
 
   /** Kills the processes as a machine failure would: none of them reacts to another's exit. */
-  static void killMarkedProcesses(Path marker) throws Exception {
+  public static void killMarkedProcesses(Path marker) throws Exception {
     sendSignal("STOP", listMarkedProcesses(marker));
     IsoproofProcess.waitUntil(
         "the processes have exited",
@@ -75,14 +75,14 @@ final class TestRun implements AutoCloseable {
         });
   }
 
-  static void sendSignal(String signal, List<ProcessHandle> processes) throws Exception {
+  public static void sendSignal(String signal, List<ProcessHandle> processes) throws Exception {
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "sh", "-" + signal));
     processes.forEach(process -> command.add(Long.toString(process.pid())));
     new ProcessBuilder(command).start().waitFor();
   }
 
   /** Returns a file under {@code /proc} with NUL as space, or "" if the process is gone. */
-  static String readProcessFile(ProcessHandle process, String name) {
+  public static String readProcessFile(ProcessHandle process, String name) {
     try {
       return new String(Files.readAllBytes(Path.of("/proc/" + process.pid(), name)), UTF_8)
           .replace('\0', ' ');
@@ -91,26 +91,27 @@ final class TestRun implements AutoCloseable {
     }
   }
 
-  Path getDirectory() {
+  public Path getDirectory() {
     return files.directory();
   }
 
-  String readProgress() {
+  public String readProgress() {
     return launcher.readStandardError();
   }
 
-  ProcessHandle getLauncher() {
+  public ProcessHandle getLauncher() {
     return launcher.getProcess().toHandle();
   }
 
   /** Returns the run's processes whose command line contains {@code text}. */
-  List<ProcessHandle> findProcesses(String text) {
+  public List<ProcessHandle> findProcesses(String text) {
     return listMarkedProcesses(getDirectory()).stream()
         .filter(process -> readProcessFile(process, "cmdline").contains(text))
         .toList();
   }
 
-  RunStatus awaitStatus(String description, Predicate<RunStatus> condition) throws Exception {
+  public RunStatus awaitStatus(String description, Predicate<RunStatus> condition)
+      throws Exception {
     AtomicReference<RunStatus> match = new AtomicReference<>();
     IsoproofProcess.waitUntil(
         description,
@@ -127,7 +128,7 @@ final class TestRun implements AutoCloseable {
   }
 
   /** Waits until a sample that starts after this call has commits. */
-  void awaitCommits() throws Exception {
+  public void awaitCommits() throws Exception {
     long startMillis = files.readStatus().map(RunStatus::elapsedMillis).orElse(0L);
     awaitStatus(
         "transactions commit",
@@ -137,12 +138,12 @@ final class TestRun implements AutoCloseable {
                 && status.sample().okCount() > 10);
   }
 
-  void requestStop() throws Exception {
+  public void requestStop() throws Exception {
     assertThat(runCommand("stop").exitCode()).isZero();
   }
 
   /** Runs a command that takes the run directory as its argument. */
-  IsoproofProcess.Result runCommand(String name) throws Exception {
+  public IsoproofProcess.Result runCommand(String name) throws Exception {
     try (IsoproofProcess process =
         startMarkedProcess(getDirectory(), IsoproofProcess.createBuilder(name, getDirectory()))) {
       return process.awaitResult();
@@ -150,25 +151,25 @@ final class TestRun implements AutoCloseable {
   }
 
   /** Waits for the end of the run, and checks its exit code and that it left no process. */
-  IsoproofProcess.Result awaitExit(int expectedExitCode) throws Exception {
+  public IsoproofProcess.Result awaitExit(int expectedExitCode) throws Exception {
     IsoproofProcess.Result result = launcher.awaitResult();
     assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
     assertThat(findProcesses("")).map(process -> readProcessFile(process, "cmdline")).isEmpty();
     return result;
   }
 
-  JsonNode readResults() throws IOException {
+  public JsonNode readResults() throws IOException {
     return Json.MAPPER.readTree(getDirectory().resolve("results.json").toFile());
   }
 
-  RunLog readLog() {
+  public RunLog readLog() {
     try (RunHistory history = RunHistory.open(getDirectory())) {
       return RunLog.readFromHistory(history);
     }
   }
 
   /** Checks that each recorded invocation that its worker did not cancel is in the history once. */
-  void verifyHistoryIsWhole() throws IOException {
+  public void verifyHistoryIsWhole() throws IOException {
     try (RunHistory history = RunHistory.open(getDirectory())) {
       assertThat(
               IntStream.range(0, history.getBlockCount())

@@ -19,6 +19,7 @@ import io.isoproof.workload.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns typed start requests into commands, using only local configuration. Thread-safe. */
@@ -31,8 +32,13 @@ final class LaunchPlanner {
           "-Xlog:disable",
           "-Xlog:all=warning:stderr");
 
-  private static final List<String> DEFAULT_CHECKER_JAVA_OPTIONS =
-      List.of("-XX:+UseParallelGC", "-XX:MaxRAMPercentage=50");
+  /** A recorder and the checker share a machine, so both heaps are bounded. */
+  private static final Map<Role, List<String>> DEFAULT_JAVA_OPTIONS =
+      Map.of(
+          Role.RECORDER,
+          RecorderConfiguration.JAVA_OPTIONS,
+          Role.CHECKER,
+          List.of("-XX:+UseParallelGC", "-XX:MaxRAMPercentage=50", "-XX:MaxNewSize=256m"));
 
   private final AgentConfiguration configuration;
   private final PluginSettings settings;
@@ -112,7 +118,7 @@ final class LaunchPlanner {
 
   private LaunchPlan planJvm(
       Role role, List<String> prefix, List<String> arguments, @Nullable Object firstInput) {
-    List<String> defaults = role == Role.CHECKER ? DEFAULT_CHECKER_JAVA_OPTIONS : List.of();
+    List<String> defaults = DEFAULT_JAVA_OPTIONS.getOrDefault(role, List.of());
     List<String> javaOptions =
         Commands.concatenate(
             COMMON_JAVA_OPTIONS, configuration.javaOptions().getOrDefault(role, defaults));

@@ -121,7 +121,7 @@ final class FaultsParser {
             shape,
             fault.getInteger("loss-percent", 1, 99, FaultSpecification.DEFAULT_LOSS_PERCENT),
             fault
-                .parseValue("offset", FaultsParser::parseOffsetMillis)
+                .parseValue("offset", Quantities::parseSignedMillis)
                 .orElse(FaultSpecification.DEFAULT_OFFSET_MILLIS));
     FaultSpecification specification =
         fault.findValue("target").map(target -> parseTarget(target, untargeted)).orElse(untargeted);
@@ -136,11 +136,6 @@ final class FaultsParser {
     if (kind != expectedKind && fault.findValue(key).isPresent()) {
       throw fault.createError(key, "only kind " + expectedKind + " has this key. Remove it.");
     }
-  }
-
-  private static long parseOffsetMillis(String text) {
-    long millis = Quantities.parseDuration(text.replaceFirst("^[-+]", "")).toMillis();
-    return text.startsWith("-") ? -millis : millis;
   }
 
   private FaultSpecification parseTarget(YamlValue target, FaultSpecification specification) {

@@ -48,6 +48,12 @@ public final class Quantities {
     return duration;
   }
 
+  /** Parses a duration that may have a sign. */
+  static long parseSignedMillis(String text) {
+    long millis = parseDuration(text.replaceFirst("^[-+]", "")).toMillis();
+    return text.startsWith("-") ? -millis : millis;
+  }
+
   /** Formats a duration in seconds, exactly, as {@link #parseDuration} reads it. */
   public static String formatMillis(long millis) {
     return BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + "s";

@@ -1,10 +1,13 @@
 package io.isoproof.coordinator.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isoproof.coordinator.schedule.ScheduleGenerator;
 import io.isoproof.coordinator.schedule.ScheduleOptions;
 import io.isoproof.coordinator.schedule.ScheduledFault;
 import io.isoproof.coordinator.schedule.TargetRole;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.recorder.ClockFault;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,8 @@ public record TestConfiguration(
     Timeouts timeouts) {
   public static final String CHECKER_NAME = "checker";
   public static final String COORDINATOR_NAME = "coordinator";
+  static final String RECORDER_PREFIX = "r";
+  static final String WORKER_PREFIX = "w";
 
   /**
    * The database under test.
@@ -65,8 +70,22 @@ public record TestConfiguration(
    *
    * @param maxBytes the limit for each recorder's directory, at which the run ends early
    * @param retainedRunCount how many runs to keep, this one included, or 0 to keep all
+   * @param clockFaults by the name of a worker process or a recorder
    */
-  public record RecordingSection(int recorderCount, long maxBytes, int retainedRunCount) {}
+  public record RecordingSection(
+      int recorderCount, long maxBytes, int retainedRunCount, Map<String, ClockFault> clockFaults) {
+    public RecordingSection {
+      clockFaults = requireNonNullElse(clockFaults, Map.of()); // Absent from the oldest histories.
+    }
+
+    public RecordingSection(int recorderCount, long maxBytes, int retainedRunCount) {
+      this(recorderCount, maxBytes, retainedRunCount, Map.of());
+    }
+
+    public ClockFault getClockFault(String processName) {
+      return clockFaults.getOrDefault(processName, ClockFault.NONE);
+    }
+  }
 
   /**
    * The deadlines of the run's waits.
@@ -97,8 +116,8 @@ public record TestConfiguration(
       DatabaseSection database, WorkloadSection workload, RecordingSection recording) {
     return Map.of(
         TargetRole.DATABASE, createNames("n", database.nodeCount()),
-        TargetRole.RECORDER, createNames("r", recording.recorderCount()),
-        TargetRole.WORKER, createNames("w", workload.processCount()),
+        TargetRole.RECORDER, createNames(RECORDER_PREFIX, recording.recorderCount()),
+        TargetRole.WORKER, createNames(WORKER_PREFIX, workload.processCount()),
         TargetRole.CHECKER, List.of(CHECKER_NAME),
         TargetRole.COORDINATOR, List.of(COORDINATOR_NAME));
   }
@@ -111,7 +130,7 @@ public record TestConfiguration(
     return ScheduleGenerator.generateSchedule(faults, listProcessNames(), duration, seed);
   }
 
-  private static List<String> createNames(String prefix, int count) {
+  static List<String> createNames(String prefix, int count) {
     return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + number).toList();
   }
 }

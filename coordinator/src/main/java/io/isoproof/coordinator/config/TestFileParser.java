@@ -15,6 +15,7 @@ import io.isoproof.workload.WorkloadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,8 @@ public final class TestFileParser {
           "appends-per-key",
           "lookahead",
           "timeout");
-  static final List<String> RECORDING_KEYS = List.of("recorders", "max-size", "keep-runs");
+  static final List<String> RECORDING_KEYS =
+      List.of("recorders", "max-size", "keep-runs", "clock-faults");
   static final List<String> TIMEOUT_KEYS =
       List.of(
           "startup", "recorder-majority", "agent", "heal", "recovery", "settle", "sweep", "check");
@@ -113,7 +115,8 @@ public final class TestFileParser {
     DatabaseSection database = databaseParser.parseSection();
     WorkloadSection workload = parseWorkload(root.getMapping("workload", WORKLOAD_KEYS));
     RecordingSection recording =
-        parseRecording(root.getMapping("recording", RECORDING_KEYS), usesFleet);
+        parseRecording(
+            root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
     Duration duration = root.getDuration("duration", Duration.ofSeconds(60));
     List<ConsistencyModel> models =
         root.getList("consistency-models").stream().map(TestFileParser::parseModel).toList();
@@ -200,13 +203,22 @@ public final class TestFileParser {
     return timeout;
   }
 
-  private static RecordingSection parseRecording(YamlMapping section, boolean usesFleet) {
+  private static RecordingSection parseRecording(
+      YamlMapping section, boolean usesFleet, int workerProcessCount) {
+    int recorderCount =
+        section.getInteger("recorders", 1, RecorderGroup.MAX_RECORDER_COUNT, usesFleet ? 5 : 3);
+    List<String> processNames =
+        new ArrayList<>(
+            TestConfiguration.createNames(TestConfiguration.RECORDER_PREFIX, recorderCount));
+    processNames.addAll(
+        TestConfiguration.createNames(TestConfiguration.WORKER_PREFIX, workerProcessCount));
     return new RecordingSection(
-        section.getInteger("recorders", 1, RecorderGroup.MAX_RECORDER_COUNT, usesFleet ? 5 : 3),
+        recorderCount,
         section
             .parseValue("max-size", Quantities::parseSize)
             .orElse(RecorderConfiguration.UNLIMITED_BYTES),
-        section.getInteger("keep-runs", 1, 1_000_000, 0));
+        section.getInteger("keep-runs", 1, 1_000_000, 0),
+        ClockFaultsParser.parseClockFaults(section.getMapping("clock-faults", processNames)));
   }
 
   private static Timeouts parseTimeouts(YamlMapping section, Duration runDuration) {

@@ -7,10 +7,12 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.config.LocalSettings;
 import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.status.RunDescription;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
 import io.isoproof.coordinator.status.RunOutcome;
@@ -75,8 +77,13 @@ public final class FleetMaintenance implements AutoCloseable {
         fleet.listConnectedAgents().stream()
             .filter(agent -> agent.servesRun(manifest.runId()))
             .toList();
-    if (!serving.isEmpty()) {
-      fleet.openRun(requireNonNull(serving.getFirst().getDescription().activeRun()), 0);
+    Placement placement = manifest.placement();
+    TestConfiguration.DatabaseSection database = manifest.configuration().database();
+    if (placement != null && (!serving.isEmpty() || database.leaveRunning())) {
+      fleet.openRun(
+          new RunDescription(manifest.runId(), manifest.configuration(), placement)
+              .createAssignment(database.options()),
+          0);
       loop.runUntil(
           () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
           manifest.configuration().timeouts().agent());

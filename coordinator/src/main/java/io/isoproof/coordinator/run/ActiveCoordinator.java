@@ -130,7 +130,8 @@ final class ActiveCoordinator {
       phases = new RunPhases(context, files, predecessorLog, exitMonitor, recorders);
       return phases.runPhases(manifest.usesFleet());
     } catch (ConfigurationException e) {
-      return RunOutcome.createBadInput(e);
+      return new RunOutcome(
+          RunOutcome.Kind.BAD_INPUT, context.database().redactSecrets(EventLoop.describeError(e)));
     }
   }
 

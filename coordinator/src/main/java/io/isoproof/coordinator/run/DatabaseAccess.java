@@ -8,12 +8,8 @@ import io.isoproof.api.Node;
 import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.config.LocalSettings;
 import io.isoproof.coordinator.fleet.EventLoop;
-import io.isoproof.coordinator.placement.Placement;
-import io.isoproof.coordinator.schedule.FaultKind;
-import io.isoproof.coordinator.schedule.TargetRole;
 import io.isoproof.coordinator.status.RunDescription;
 import io.isoproof.workload.SecretRedactor;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +23,9 @@ final class DatabaseAccess {
 
   DatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
     Map<String, String> options = new HashMap<>(run.configuration().database().options());
-    List<Node> nodes = listNodes(run);
+
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
-    boolean offsetsClocks =
-        run.configuration().generateSchedule().stream()
-            .anyMatch(fault -> fault.specification().kind() == FaultKind.CLOCK_OFFSET);
-    assignment =
-        new RunAssignment(
-            plugin.getName(),
-            new Cluster(run.runId(), nodes, options),
-            run.placement().listRecorderAddresses(),
-            offsetsClocks);
+    assignment = run.createAssignment(options);
     redactor = new SecretRedactor(plugin, assignment.cluster());
     // Local options are added only now, so that they are not part of the assignment.
     options.putAll(settings.pluginOptions());
@@ -45,28 +33,11 @@ final class DatabaseAccess {
         .getOptions()
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
     try {
-      database = plugin.openDatabase(new Cluster(run.runId(), nodes, options));
+      database =
+          plugin.openDatabase(new Cluster(run.runId(), assignment.cluster().nodes(), options));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
     }
-  }
-
-  private static List<Node> listNodes(RunDescription run) {
-    List<String> names = run.configuration().listProcessNames(TargetRole.DATABASE);
-    List<Node> nodes = new ArrayList<>();
-    for (Placement.Location node : run.placement().nodes()) {
-      nodes.add(new Node(nodes.size(), node.name(), node.host(), node.port()));
-    }
-    for (String address : run.configuration().database().attachedAddresses()) {
-      int separatorIndex = address.lastIndexOf(':');
-      nodes.add(
-          new Node(
-              nodes.size(),
-              names.get(nodes.size()),
-              address.substring(0, separatorIndex),
-              Integer.parseInt(address.substring(separatorIndex + 1))));
-    }
-    return nodes;
   }
 
   RunAssignment getAssignment() {

@@ -66,7 +66,7 @@ final class ExitMonitor {
   /** Throws {@link ConfigurationException} if a process has failed repeatedly. */
   void rejectRepeatedFailure() {
     if (repeatedFailure != null) {
-      throw new ConfigurationException(context.database().redactSecrets(repeatedFailure));
+      throw new ConfigurationException(repeatedFailure);
     }
   }
 

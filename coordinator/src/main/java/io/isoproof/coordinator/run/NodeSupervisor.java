@@ -79,7 +79,8 @@ final class NodeSupervisor {
   Optional<String> awaitReadiness(Duration timeout, BooleanSupplier abortCondition) {
     LinkedHashMap<Node, RepeatedAttempt> pending = new LinkedHashMap<>();
     for (Node node : context.database().getAssignment().cluster().nodes()) {
-      pending.put(node, new RepeatedAttempt(() -> context.database().checkReadiness(node)));
+      pending.put(
+          node, new RepeatedAttempt(() -> context.database().checkReadiness(node), !databaseSetUp));
     }
     context
         .loop()
@@ -104,7 +105,7 @@ final class NodeSupervisor {
 
   /** Forms the cluster and creates the run's tables. Returns the failure, if any. */
   Optional<String> setUpDatabase(Duration timeout, BooleanSupplier abortCondition) {
-    RepeatedAttempt setUp = new RepeatedAttempt(context.database()::setUpDatabase);
+    RepeatedAttempt setUp = new RepeatedAttempt(context.database()::setUpDatabase, true);
     context
         .loop()
         .runUntil(

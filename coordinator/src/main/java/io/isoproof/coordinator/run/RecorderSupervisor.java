@@ -1,12 +1,12 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.log.MetricsSample;
 import io.isoproof.coordinator.placement.Placement;
 import io.isoproof.coordinator.schedule.Keywords;
-import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import java.time.Duration;
@@ -53,6 +53,7 @@ final class RecorderSupervisor {
   /** Also starts the recorder on a replaced, empty machine, where it catches up from its peers. */
   private void startRecorder(int index, Throttle throttle) {
     Placement.Location location = locations.get(index);
+    TestConfiguration.RecordingSection recording = context.getConfiguration().recording();
     context
         .fleet()
         .findReadyAgent(location.agent())
@@ -64,8 +65,8 @@ final class RecorderSupervisor {
                     new AgentRequest.StartRecorder(
                         location.name(),
                         index,
-                        context.getConfiguration().recording().maxBytes(),
-                        ClockFault.NONE)));
+                        recording.maxBytes(),
+                        recording.getClockFault(location.name()))));
   }
 
   private void pollStatuses() {

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import java.time.Duration;
@@ -12,9 +13,17 @@ final class RepeatedAttempt {
   private final Supplier<CompletableFuture<Boolean>> call;
   private final Throttle throttle = new Throttle(Duration.ofMillis(250));
   private CompletableFuture<Boolean> attempt = CompletableFuture.completedFuture(false);
+  private final boolean startingUp;
   private String lastError = "none";
 
-  RepeatedAttempt(Supplier<CompletableFuture<Boolean>> call) {
+  /**
+   * Prepares the first attempt.
+   *
+   * @param startingUp whether an {@link IllegalArgumentException}, such as a plugin's for a wrong
+   *     password, becomes a {@link ConfigurationException}
+   */
+  RepeatedAttempt(Supplier<CompletableFuture<Boolean>> call, boolean startingUp) {
+    this.startingUp = startingUp;
     this.call = call;
   }
 
@@ -25,6 +34,9 @@ final class RepeatedAttempt {
     }
     if (attempt.state() == Future.State.FAILED) {
       lastError = EventLoop.describeError(attempt.exceptionNow());
+      if (startingUp && attempt.exceptionNow() instanceof IllegalArgumentException) {
+        throw new ConfigurationException("database: " + lastError);
+      }
     }
     if (attempt.isDone() && throttle.tryAcquire()) {
       attempt = call.get();

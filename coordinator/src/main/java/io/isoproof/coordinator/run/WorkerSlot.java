@@ -6,7 +6,6 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.log.ControlRecord;
-import io.isoproof.recorder.ClockFault;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
@@ -101,7 +100,7 @@ final class WorkerSlot {
         workload.rate(),
         context.getConfiguration().seed(),
         workload.options(),
-        ClockFault.NONE);
+        context.getConfiguration().recording().getClockFault(name));
   }
 
   void updateStatus(WorkerStatus newStatus) {

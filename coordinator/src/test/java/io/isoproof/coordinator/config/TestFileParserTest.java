@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.coordinator.schedule.ScheduleOptions;
+import io.isoproof.recorder.ClockFault;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
@@ -80,6 +81,19 @@ class TestFileParserTest {
     assertThatThrownBy(() -> parseText(lines.replace(';', '\n')))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("test.yaml:" + expectedMessage);
+  }
+
+  @Test
+  void clockFaultsAreAssignedByProcessName() throws IOException {
+    var recording =
+        parseText(
+                "recording: {clock-faults: {r2: {offset: -1ms, drift-ppm: 2, period: 3s, step: -4ms, freeze: 5ms, send-delay: 6ms, receive-delay: 7ms}}}")
+            .configuration()
+            .recording();
+    assertThat(recording.getClockFault("r2")).isEqualTo(new ClockFault(-1, 2, 3_000, -4, 5, 6, 7));
+    assertThat(recording.getClockFault("w1")).isEqualTo(ClockFault.NONE);
+    assertThatThrownBy(() -> parseText("recording: {clock-faults: {w1: {step: 1s}}}"))
+        .hasMessageContaining("need a 'period'");
   }
 
   @Test

@@ -52,6 +52,9 @@ class TestFileSchemaTest {
 
   @Test
   void schemaListsTheKeywords() {
+    assertThat(schema.at("/$defs/clockFault/properties").fieldNames())
+        .toIterable()
+        .containsExactlyElementsOf(ClockFaultsParser.KEYS);
     assertThat(schema.at("/$defs/faultKind/enum"))
         .isEqualTo(Json.MAPPER.valueToTree(FaultKind.values()));
     assertThat(schema.at("/$defs/fault/properties/role/enum"))

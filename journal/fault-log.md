@@ -1,0 +1,33 @@
+# The fault log
+
+**Problem.** A fault must be logged before it is applied, and end healed or reported as stuck, while coordinators, agents and recorders fail. Real processes reach only a few of the possible orderings.
+
+**Design.** `FaultLog` and the agent's `FaultStateMachine` do no I/O. `FaultLogSimulationTest` runs both under one seeded clock, with three agents and up to two coordinators. Messages are delayed, lost and duplicated; agents crash or get I/O errors before and after each step; a fenced coordinator keeps running. The recorders are a model of their contract, because they have a simulator of their own.
+
+## What a successor inherits
+
+A fenced coordinator can leave unacknowledged records. Its successor may not see them, yet they can reach the sealed history, where an intent without a heal reads as a stuck fault.
+
+| Option | Result |
+|---|---|
+| Put the epoch in fault IDs | Rejected on paper: it avoids collisions, but the orphan intent still reads as stuck |
+| The successor lists the open faults' IDs | Rejected on paper: a heal that only the successor saw can be missing from the sealed history |
+| The successor's first record holds every fault that it read, and replaces all earlier fault records | Chosen. Replay needs two lines. An intent that it did not see was never acknowledged, so it was never applied |
+
+## Results
+
+100,000 seeds, each with three endings (a normal end, no recorder majority, no coordinator), pass in 25 s on 8 cores. The normal endings logged 1.82 million faults: 585,000 took effect, and 383,000 ended stuck.
+
+```sh
+bin/mvn -pl coordinator -am test -Dtest=FaultLogSimulationTest -Disoproof.faultScheduleCount=100000
+```
+
+Each planted defect is caught within 1,000 seeds: an acknowledgement before durability, a forgotten fence, an unsynced undo log, and a failed heal counted as healed.
+
+The first run found a real bug, at seed 186. An agent recorded "healed, never applied" for a fault whose apply request was delayed. That write reached the disk but reported an error, so the apply was then accepted. After a restart, replay took the fault for resolved, left it in effect, and answered "healed". Replay now lets the later intent win.
+
+## With real processes
+
+`FaultLifecycleTest` kills the coordinator and the agent at four steps each, for pauses, partitions and crashes, and inspects processes and packet filters afterwards. It needs no hook in the product: SIGSTOP on the recorders or the agent holds a step open.
+
+It found that `heal` could not resume a dead run. An agent that has cleaned up announces no run but still rejects lower epochs, and the coordinator has no epoch until that agent starts the recorders. The coordinator now finds the agent's epoch by counting up, and uses it only until the recorders grant one.
