@@ -25,6 +25,7 @@
     <module>agent</module>
     <module>coordinator</module>
     <module>report</module>
+    <module>conformance</module>
     <module>databases/reference</module>
     <module>databases/common</module>
     <module>databases/mongodb</module>
@@ -154,6 +155,11 @@
       <dependency>
         <groupId>io.isoproof</groupId>
         <artifactId>isoproof-report</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isoproof</groupId>
+        <artifactId>isoproof-conformance</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

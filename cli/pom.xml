@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-conformance</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
       <artifactId>isoproof-reference</artifactId>
     </dependency>
     <dependency>

@@ -1,0 +1,127 @@
+package io.isoproof.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.network.PrivateNamespace;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.conformance.ConformanceRun;
+import io.isoproof.conformance.checks.ConformanceResult.Status;
+import io.isoproof.coordinator.config.TestFile;
+import io.isoproof.coordinator.config.TestFileParser;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "conformance",
+    description = {
+      "Exercises a database plugin under connection faults, and names its mistakes.",
+      "Exits with 0 if every check passes, 1 if one fails, and 2 if one has no result."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  isoproof conformance examples/tutorial/python/redis.yaml",
+      "  isoproof conformance test.yaml --set database.nodes=3"
+    })
+final class ConformanceCommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec specification;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "TEST.yaml",
+      description =
+          "The test file that names the plugin and its database. Default: the reference store.")
+  @Nullable Path testFile;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a key of the test file, such as workload.timeout=500ms.")
+  Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    return RunLauncher.translateErrors(
+        Path.of(System.getProperty("java.io.tmpdir")),
+        () -> {
+          TestFileParser parser = new TestFileParser();
+          overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
+          TestFile test = parser.parseTestFile(testFile);
+          List<String> prefix = createNamespacePrefix(test);
+          return prefix.isEmpty() ? runChecks(test) : repeatInNamespace(prefix);
+        });
+  }
+
+  /**
+   * Returns the prefix for a private network in which the proxy can intercept the nodes' addresses.
+   */
+  private static List<String> createNamespacePrefix(TestFile test) {
+    try {
+      return test.configuration().database().managesNodes()
+              && !PrivateNamespace.isEntered()
+              && Commands.findProgram("nft").isPresent()
+          ? PrivateNamespace.createCommandPrefix()
+          : List.of();
+    } catch (IOException _) {
+      return List.of(); // The plugin gets the proxy's addresses instead.
+    }
+  }
+
+  private int repeatInNamespace(List<String> prefix) throws IOException, InterruptedException {
+    List<String> arguments =
+        requireNonNull(specification).root().commandLine().getParseResult().originalArgs();
+    Process child =
+        new ProcessBuilder(
+                Commands.concatenate(
+                    prefix, JavaCommand.createCommand(List.of("-Xmx1g"), arguments)))
+            .inheritIO()
+            .start();
+    Runtime.getRuntime().addShutdownHook(new Thread(child::destroy));
+    return child.waitFor();
+  }
+
+  private static int runChecks(TestFile test) throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("isoproof-conformance-");
+    boolean managesNodes = test.configuration().database().managesNodes();
+    if (managesNodes) {
+      System.err.println(
+          "Starting the nodes. Unless every check passes, their logs stay in "
+              + directory.resolve("logs"));
+    }
+    List<Status> statuses = new ArrayList<>();
+    PrintStream output = System.out;
+    new ConformanceRun(test)
+        .runChecks(
+            directory,
+            result -> {
+              statuses.add(result.status());
+              output.printf(
+                  "%-7s %-15s %s%n", result.status(), result.checkName(), result.detail());
+            });
+    int passedCount = Collections.frequency(statuses, Status.PASS);
+    output.printf("%d of %d checks passed%n", passedCount, statuses.size());
+    if (passedCount == statuses.size() || !managesNodes) {
+      DurableFiles.deleteRecursively(directory);
+    }
+    return switch (Collections.max(statuses)) {
+      case PASS -> ExitCode.VALID;
+      case UNKNOWN -> ExitCode.UNKNOWN;
+      case FAIL -> ExitCode.INVALID;
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package io.isoproof.conformance.checks;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
+import io.isoproof.conformance.proxy.FaultProxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * Runs every check against a cluster whose nodes are started.
+ *
+ * @param interceptsNodeAddresses whether this process is in a private network namespace with
+ *     nftables
+ * @param listener receives each result as soon as it is known
+ */
+public record ConformanceSuite(
+    DatabasePlugin plugin,
+    Cluster cluster,
+    PluginCalls calls,
+    boolean interceptsNodeAddresses,
+    Consumer<ConformanceResult> listener) {
+  /** Skips the checks whose results would be meaningless after an earlier failure. */
+  public void runChecks(Duration startupTimeout) {
+    try (Database database = plugin.openDatabase(cluster)) {
+      PluginCalls startupCalls =
+          new PluginCalls(calls.transactionTimeout(), calls.settleDelay(), startupTimeout);
+      if (!runCheck(
+          "set-up", new LifecycleChecks(plugin, cluster, database, startupCalls)::checkSetUp)) {
+        return;
+      }
+      LifecycleChecks lifecycle = new LifecycleChecks(plugin, cluster, database, calls);
+      ListAccess lists = new ListAccess(database, cluster.nodes(), calls);
+      TransactionChecks transactions = new TransactionChecks(lists);
+      runCheck("repeated-set-up", lifecycle::checkRepeatedSetUp);
+      runCheck("readiness", lifecycle::checkReadiness);
+      runCheck("primaries", lifecycle::checkPrimaries);
+      if (runCheck("read-results", transactions::checkReadResults)
+          && runCheck("commit", transactions::checkCommit)) {
+        runCheck("operation-order", transactions::checkOperationOrder);
+        runCheck("large-numbers", transactions::checkLargeNumbers);
+        if (runCheck("bulk-read", transactions::checkBulkRead)) {
+          runFaultChecks(lists);
+        }
+        runCheck("run-isolation", () -> lifecycle.checkRunIsolation(lists));
+      }
+      runCheck("tear-down", lifecycle::checkTearDown);
+    }
+  }
+
+  private boolean runCheck(String checkName, Callable<String> check) {
+    ConformanceResult result = ConformanceResult.evaluateCheck(checkName, check);
+    listener.accept(result);
+    return result.status() == ConformanceResult.Status.PASS;
+  }
+
+  private void runFaultChecks(ListAccess lists) {
+    try (FaultProxy proxy = new FaultProxy(cluster.nodes(), plugin.getPortCount())) {
+      if (interceptsNodeAddresses) {
+        proxy.interceptNodeAddresses();
+      }
+      List<Node> nodes = interceptsNodeAddresses ? cluster.nodes() : proxy.getProxiedNodes();
+      try (Database database =
+          plugin.openDatabase(new Cluster(cluster.runId(), nodes, cluster.options()))) {
+        new FaultChecks(database, nodes, proxy, lists, calls).runChecks(listener);
+      }
+    } catch (Exception e) {
+      listener.accept(
+          new ConformanceResult(
+              "faults",
+              ConformanceResult.Status.UNKNOWN,
+              "the fault checks ended early with " + e));
+    }
+  }
+}

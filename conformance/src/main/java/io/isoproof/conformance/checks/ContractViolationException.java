@@ -1,0 +1,8 @@
+package io.isoproof.conformance.checks;
+
+/** A plugin's mistake. The message gives the evidence and the remedy. */
+final class ContractViolationException extends Exception {
+  ContractViolationException(String message) {
+    super(message);
+  }
+}

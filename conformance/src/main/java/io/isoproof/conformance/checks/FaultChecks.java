@@ -1,0 +1,188 @@
+package io.isoproof.conformance.checks;
+
+import io.isoproof.api.Database;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.Node;
+import io.isoproof.conformance.checks.ConformanceResult.Status;
+import io.isoproof.conformance.proxy.FaultProxy;
+import io.isoproof.conformance.proxy.ProxyFault;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Compares what clients report under faults with what the database holds afterwards. Owned by one
+ * thread.
+ */
+final class FaultChecks {
+  private static final int CLIENT_COUNT = 24;
+  private static final int MAX_ROUND_COUNT = 4;
+
+  private final Database proxiedDatabase;
+  private final List<Node> nodes;
+  private final FaultProxy proxy;
+  private final ListAccess lists;
+  private final PluginCalls calls;
+  private final List<Observation> observations = new ArrayList<>();
+  private final List<String> permanentErrors = new ArrayList<>();
+  private boolean proxyBypassed;
+
+  /** An attempt, and the number of elements in each of its two keys. */
+  private record Observation(Attempt attempt, int firstLength, int secondLength) {
+    boolean isVisible() {
+      return firstLength + secondLength > 0;
+    }
+
+    boolean isUnacknowledgedCommit() {
+      return isVisible() && !attempt.isAcknowledged();
+    }
+  }
+
+  FaultChecks(
+      Database proxiedDatabase,
+      List<Node> nodes,
+      FaultProxy proxy,
+      ListAccess lists,
+      PluginCalls calls) {
+    this.proxiedDatabase = proxiedDatabase;
+    this.nodes = nodes;
+    this.proxy = proxy;
+    this.lists = lists;
+    this.calls = calls;
+  }
+
+  void runChecks(Consumer<ConformanceResult> listener) throws Exception {
+    listener.accept(
+        checkClassification(
+            "timeout",
+            ProxyFault.REPLY_LOSS,
+            "A timeout after the commit was sent is indeterminate."));
+    listener.accept(
+        checkClassification(
+            "connection-loss",
+            ProxyFault.CONNECTION_LOSS,
+            "A connection error after the commit was sent is indeterminate."));
+    listener.accept(
+        checkClassification(
+            "late-commit",
+            ProxyFault.REQUEST_DELAY,
+            "A commit that was sent can arrive after any timeout, rollback or read, so it is indeterminate."));
+    listener.accept(
+        checkObservations(
+            "retries",
+            observations,
+            seen -> Math.max(seen.firstLength(), seen.secondLength()) > 1,
+            "were applied more than once",
+            "Switch off the driver's retries, and never run a transaction again."));
+    listener.accept(
+        checkObservations(
+            "atomicity",
+            observations,
+            seen -> (seen.firstLength() == 0) != (seen.secondLength() == 0),
+            "were applied in part",
+            "Run all micro-operations in one database transaction, with auto-commit off."));
+    listener.accept(
+        checkObservations(
+            "acknowledgement",
+            observations,
+            seen -> seen.attempt().isAcknowledged() && !seen.isVisible(),
+            "were reported as committed but are missing",
+            "Let every error propagate from executeTransaction."));
+    listener.accept(
+        checkObservations(
+            "blocking",
+            observations,
+            seen -> seen.attempt().blocked(),
+            "ignored both the timeout and an interrupt",
+            "Pass the timeout of openClient to the driver."));
+    listener.accept(
+        permanentErrors.isEmpty()
+            ? createPassingResult(
+                "reconnection", "every client commits again after a fault, or is replaced")
+            : new ConformanceResult(
+                "reconnection",
+                Status.FAIL,
+                "%d clients kept failing after the fault was healed (%s). Return false from isConnected when the connection is broken."
+                    .formatted(permanentErrors.size(), permanentErrors.getFirst())));
+  }
+
+  /** Repeats {@code fault} until a transaction commits although its client sees an error. */
+  private ConformanceResult checkClassification(String checkName, ProxyFault fault, String remedy)
+      throws Exception {
+    List<Observation> faultObservations = new ArrayList<>();
+    long unacknowledgedCount = 0;
+    for (int round = 0;
+        round < MAX_ROUND_COUNT && unacknowledgedCount == 0 && !proxyBypassed;
+        round++) {
+      faultObservations.addAll(observeRound(fault));
+      unacknowledgedCount =
+          faultObservations.stream().filter(Observation::isUnacknowledgedCommit).count();
+    }
+    observations.addAll(faultObservations);
+    return checkObservations(
+        checkName,
+        faultObservations.stream().filter(Observation::isUnacknowledgedCommit).toList(),
+        seen -> seen.attempt().errorOutcome() == ErrorOutcome.FAILED,
+        "that committed despite an error were reported as definite failures",
+        remedy);
+  }
+
+  private List<Observation> observeRound(ProxyFault fault) throws Exception {
+    List<AppendingClient> clients =
+        IntStream.range(0, CLIENT_COUNT)
+            .mapToObj(
+                index ->
+                    new AppendingClient(
+                        proxiedDatabase,
+                        nodes.get(index % nodes.size()),
+                        calls,
+                        lists::allocateKey))
+            .toList();
+    FaultRound.Result result = new FaultRound(clients).runRound(proxy, fault, calls);
+    proxyBypassed = !result.effective();
+    permanentErrors.addAll(result.permanentErrors());
+    Thread.sleep(calls.settleDelay());
+    Iterator<List<Long>> contents =
+        lists
+            .readLists(
+                result.attempts().stream().flatMap(attempt -> attempt.keys().stream()).toList())
+            .iterator();
+    List<Observation> roundObservations = new ArrayList<>();
+    for (Attempt attempt : result.attempts()) {
+      roundObservations.add(
+          new Observation(attempt, contents.next().size(), contents.next().size()));
+    }
+    return roundObservations;
+  }
+
+  private ConformanceResult checkObservations(
+      String checkName,
+      List<Observation> candidates,
+      Predicate<Observation> isMistake,
+      String mistake,
+      String remedy) {
+    List<Observation> mistakes = candidates.stream().filter(isMistake).toList();
+    String evidence =
+        "%d of %d transactions %s".formatted(mistakes.size(), candidates.size(), mistake);
+    if (mistakes.isEmpty()) {
+      return createPassingResult(checkName, evidence);
+    }
+    String error = mistakes.getFirst().attempt().error();
+    return new ConformanceResult(
+        checkName,
+        Status.FAIL,
+        evidence + (error.isEmpty() ? "" : " (" + error + ")") + ". " + remedy);
+  }
+
+  private ConformanceResult createPassingResult(String checkName, String evidence) {
+    return proxyBypassed
+        ? new ConformanceResult(
+            checkName,
+            Status.UNKNOWN,
+            "the driver bypasses the proxy's addresses. Install nftables, and use 'nodes' instead of 'attach'.")
+        : new ConformanceResult(checkName, Status.PASS, evidence);
+  }
+}

@@ -1,0 +1,109 @@
+package io.isoproof.conformance.checks;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.Database;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
+
+/** Runs transactions while no fault is active, each on a new client. Thread-safe. */
+final class ListAccess {
+  /** The largest transaction of a run's final sweep. */
+  static final int MAX_READ_COUNT = 1_000;
+
+  private final Database database;
+  private final List<Node> nodes;
+  private final PluginCalls calls;
+  private final AtomicInteger attemptCount = new AtomicInteger();
+  private final AtomicLong lastKey = new AtomicLong();
+
+  ListAccess(Database database, List<Node> nodes, PluginCalls calls) {
+    this.database = database;
+    this.nodes = nodes;
+    this.calls = calls;
+  }
+
+  /** Returns a key that no earlier call returned. */
+  long allocateKey() {
+    return lastKey.incrementAndGet();
+  }
+
+  /**
+   * Commits a transaction, and returns its operations. A failed attempt may have committed, so each
+   * attempt gets a new key, and the next node.
+   */
+  List<MicroOperation> commitTransaction(
+      LongFunction<List<? extends MicroOperation>> operationsOfKey) throws Exception {
+    return calls.callWithRetries(
+        () -> {
+          Node node = nodes.get(attemptCount.getAndIncrement() % nodes.size());
+          Transaction transaction = new Transaction(operationsOfKey.apply(allocateKey()), node);
+          try (Client client = database.openClient(node, calls.transactionTimeout())) {
+            client.executeTransaction(transaction);
+          }
+          return transaction.getOperations();
+        });
+  }
+
+  /** Appends {@code element} to a new key, and returns that key. */
+  long appendToNewKey(long element) throws Exception {
+    return commitTransaction(key -> List.of(new MicroOperation.Append(key, element)))
+        .getFirst()
+        .key();
+  }
+
+  /** Returns the list of each key, in the order of {@code keys}. */
+  List<List<Long>> readLists(List<Long> keys) throws Exception {
+    List<List<Long>> lists = new ArrayList<>();
+    for (List<Long> batch : keys.stream().gather(Gatherers.windowFixed(MAX_READ_COUNT)).toList()) {
+      lists.addAll(
+          getReadResults(
+              commitTransaction(_ -> batch.stream().map(MicroOperation.Read::new).toList())));
+    }
+    return lists;
+  }
+
+  /**
+   * Requires that {@code keys} have the {@code expected} lists, at the latest after the settle
+   * delay.
+   */
+  void requireLists(List<Long> keys, List<List<Long>> expected, String remedy) throws Exception {
+    List<List<Long>> actual = readLists(keys);
+    if (!actual.equals(expected)) {
+      Thread.sleep(calls.settleDelay());
+      actual = readLists(keys);
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      if (!actual.get(index).equals(expected.get(index))) {
+        throw new ContractViolationException(
+            "the read of key %d returned %s, expected %s. %s"
+                .formatted(keys.get(index), actual.get(index), expected.get(index), remedy));
+      }
+    }
+  }
+
+  static List<List<Long>> getReadResults(List<MicroOperation> operations)
+      throws ContractViolationException {
+    List<List<Long>> results = new ArrayList<>();
+    for (MicroOperation operation : operations) {
+      if (operation instanceof MicroOperation.Read read) {
+        long[] elements = read.getResult();
+        if (elements == null) {
+          throw new ContractViolationException(
+              "the read of key "
+                  + read.key()
+                  + " has no result. Call setResult on every read, with no elements for a missing key.");
+        }
+        results.add(Arrays.stream(elements).boxed().toList());
+      }
+    }
+    return results;
+  }
+}

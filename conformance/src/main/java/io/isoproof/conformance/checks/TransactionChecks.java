@@ -1,0 +1,78 @@
+package io.isoproof.conformance.checks;
+
+import io.isoproof.api.MicroOperation.Append;
+import io.isoproof.api.MicroOperation.Read;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks of transactions without faults or concurrency. Each returns its evidence. */
+record TransactionChecks(ListAccess lists) {
+  /** No 32-bit integer and no double-precision number represents an odd offset from this value. */
+  private static final long LARGE_NUMBER = 1L << 60;
+
+  String checkReadResults() throws Exception {
+    lists.requireLists(
+        List.of(lists.allocateKey()),
+        List.of(List.of()),
+        "A key that this run has not written must be empty. Put the run ID in the name of every table.");
+    return "a missing key is read as an empty list";
+  }
+
+  String checkCommit() throws Exception {
+    lists.requireLists(
+        List.of(lists.appendToNewKey(1)),
+        List.of(List.of(1L)),
+        "Commit before executeTransaction returns. If reads go to lagging replicas, raise timeouts.settle.");
+    return "another client reads a committed append";
+  }
+
+  String checkOperationOrder() throws Exception {
+    List<List<Long>> expected = List.of(List.of(), List.of(20L), List.of(20L, 0L, 10L));
+    List<List<Long>> actual =
+        ListAccess.getReadResults(
+            lists.commitTransaction(
+                key ->
+                    List.of(
+                        new Read(key),
+                        new Append(key, 20),
+                        new Read(key),
+                        new Append(key, 0),
+                        new Append(key, 10),
+                        new Read(key))));
+    if (!actual.equals(expected)) {
+      throw new ContractViolationException(
+          "the reads between the appends of one transaction returned %s, expected %s. Run the micro-operations in order, and return elements in the order of their appends."
+              .formatted(actual, expected));
+    }
+    return "reads contain the earlier appends of their transaction, in order";
+  }
+
+  String checkLargeNumbers() throws Exception {
+    long element = LARGE_NUMBER + 1;
+    long key =
+        lists
+            .commitTransaction(smallKey -> List.of(new Append(LARGE_NUMBER + smallKey, element)))
+            .getFirst()
+            .key();
+    lists.requireLists(
+        List.of(key, key + 1, key - LARGE_NUMBER),
+        List.of(List.of(element), List.of(), List.of()),
+        "Store keys and elements as 64-bit integers or as text.");
+    return "keys and elements keep 64 bits";
+  }
+
+  String checkBulkRead() throws Exception {
+    List<Long> keys = new ArrayList<>();
+    List<List<Long>> expected = new ArrayList<>();
+    for (long index = 0; index < ListAccess.MAX_READ_COUNT; index++) {
+      boolean written = index % 333 == 0;
+      keys.add(written ? lists.appendToNewKey(index) : lists.allocateKey());
+      expected.add(written ? List.of(index) : List.of());
+    }
+    lists.requireLists(
+        keys.reversed(),
+        expected.reversed(),
+        "Fetch every page of a bulk query, and match its rows to the reads by key.");
+    return "one transaction reads " + keys.size() + " keys, as in the final sweep";
+  }
+}

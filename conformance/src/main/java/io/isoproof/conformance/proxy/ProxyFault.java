@@ -1,0 +1,11 @@
+package io.isoproof.conformance.proxy;
+
+/** What a {@link FaultProxy} does to the connections that are open when the fault starts. */
+public enum ProxyFault {
+  /** Delivers requests and discards replies, so that the client times out. */
+  REPLY_LOSS,
+  /** Delivers requests, and closes the connection instead of delivering the next reply. */
+  CONNECTION_LOSS,
+  /** Delivers requests only once the fault is healed. */
+  REQUEST_DELAY
+}

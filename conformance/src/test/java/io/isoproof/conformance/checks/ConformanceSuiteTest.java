@@ -1,0 +1,69 @@
+package io.isoproof.conformance.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.conformance.checks.ConformanceResult.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ConformanceSuiteTest {
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "ADDRESS_DISCOVERY"})
+  void failsExactlyTheChecksOfAPlantedMistake(Mistake mistake) throws IOException {
+    List<ConformanceResult> results = runChecks(mistake);
+
+    assertThat(selectNames(results, Status.FAIL))
+        .as("%s", results)
+        .containsExactly(mistake.failingChecks.split(" ", -1));
+    assertThat(selectNames(results, Status.UNKNOWN)).as("%s", results).isEmpty();
+  }
+
+  @Test
+  void passesACorrectPluginInEveryCheckThatSomeMistakeFails() throws IOException {
+    List<ConformanceResult> results = runChecks(Mistake.NONE);
+
+    assertThat(results).allMatch(result -> result.status() == Status.PASS);
+    assertThat(selectNames(results, Status.PASS))
+        .hasSameElementsAs(
+            Stream.of(Mistake.values())
+                .flatMap(mistake -> Stream.of(mistake.failingChecks.split(" ", -1)))
+                .filter(name -> !name.isEmpty())
+                .toList());
+  }
+
+  @Test
+  void doesNotPassTheFaultChecksOfAClientThatBypassesTheProxy() throws IOException {
+    assertThat(selectNames(runChecks(Mistake.ADDRESS_DISCOVERY), Status.UNKNOWN))
+        .contains("timeout", "connection-loss", "late-commit", "retries");
+  }
+
+  private static List<ConformanceResult> runChecks(Mistake mistake) throws IOException {
+    List<ConformanceResult> results = new ArrayList<>();
+    try (ListServer server = new ListServer()) {
+      Cluster cluster = new Cluster("run_12", List.of(server.getNode()), Map.of());
+      PluginCalls calls =
+          new PluginCalls(Duration.ofSeconds(1), Duration.ofMillis(300), Duration.ofSeconds(5));
+      new ConformanceSuite(
+              new ListPlugin(mistake, server.getNode()), cluster, calls, false, results::add)
+          .runChecks(Duration.ofMinutes(1));
+    }
+    return results;
+  }
+
+  private static List<String> selectNames(List<ConformanceResult> results, Status status) {
+    return results.stream()
+        .filter(result -> result.status() == status)
+        .map(ConformanceResult::checkName)
+        .toList();
+  }
+}

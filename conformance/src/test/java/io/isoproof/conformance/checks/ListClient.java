@@ -1,0 +1,157 @@
+package io.isoproof.conformance.checks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A client of {@link ListServer} that is correct except for one mistake. Owned by one thread. */
+final class ListClient implements Client {
+  private static final int PAGE_SIZE = 100;
+
+  private final Mistake mistake;
+  private final Node node;
+  private final Duration timeout;
+  private final String keyPrefix;
+  private Socket socket;
+  private BufferedReader input;
+
+  ListClient(Mistake mistake, Node node, Duration timeout, String keyPrefix) throws IOException {
+    this.mistake = mistake;
+    this.node = node;
+    this.timeout = timeout;
+    this.keyPrefix = keyPrefix;
+    openSocket();
+  }
+
+  private void openSocket() throws IOException {
+    socket = new Socket(node.host(), node.port());
+    socket.setSoTimeout((int) timeout.toMillis());
+    input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+  }
+
+  String sendCommand(String command) throws IOException {
+    socket.getOutputStream().write((command + "\n").getBytes(UTF_8));
+    return Optional.ofNullable(input.readLine()).orElseThrow(EOFException::new);
+  }
+
+  @Override
+  public void executeTransaction(Transaction transaction) throws IOException {
+    try {
+      sendTransaction(transaction);
+    } catch (IOException e) {
+      socket.close();
+      if (mistake == Mistake.IGNORED_TIMEOUT && e instanceof EOFException) {
+        new CompletableFuture<>().completeOnTimeout(true, 1, TimeUnit.MINUTES).join();
+      }
+      if (mistake == Mistake.DRIVER_RETRY) {
+        openSocket();
+        sendTransaction(transaction);
+      } else if (mistake != Mistake.SWALLOWED_ERROR) {
+        throw e;
+      }
+    }
+  }
+
+  private void sendTransaction(Transaction transaction) throws IOException {
+    int readCount = 0;
+    for (MicroOperation operation : transaction.getOperations()) {
+      switch (operation) {
+        case MicroOperation.Append(long key, long value) -> {
+          sendCommand("append " + keyPrefix + key + " " + value);
+          if (mistake == Mistake.AUTO_COMMIT) {
+            sendCommit(transaction);
+          }
+        }
+        case MicroOperation.Read read -> executeRead(read, readCount++);
+      }
+    }
+    if (mistake != Mistake.NO_COMMIT) {
+      sendCommit(transaction);
+    }
+  }
+
+  private void sendCommit(Transaction transaction) throws IOException {
+    transaction.markCommitSent();
+    sendCommand("commit");
+  }
+
+  private void executeRead(MicroOperation.Read read, int readIndex) throws IOException {
+    long[] elements =
+        Stream.of(sendCommand("read " + keyPrefix + read.key()).split(" ", -1))
+            .filter(word -> !word.isEmpty())
+            .mapToLong(
+                word ->
+                    mistake == Mistake.DOUBLE_PRECISION_ELEMENTS
+                        ? (long) Double.parseDouble(word)
+                        : Long.parseLong(word))
+            .toArray();
+    if (mistake == Mistake.SORTED_ELEMENTS) {
+      Arrays.sort(elements);
+    }
+    if (mistake == Mistake.FIRST_PAGE_ONLY && readIndex >= PAGE_SIZE) {
+      read.setResult();
+    } else if (mistake != Mistake.NO_RESULT_FOR_MISSING_KEY || elements.length > 0) {
+      read.setResult(elements);
+    }
+  }
+
+  @Override
+  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
+    boolean timedOut = error instanceof SocketTimeoutException;
+    boolean misclassified =
+        switch (mistake) {
+          case TIMEOUT_AS_FAILURE -> timedOut;
+          case CONNECTION_LOSS_AS_FAILURE -> error instanceof EOFException;
+          case ABSENCE_AFTER_TIMEOUT_AS_FAILURE -> timedOut && isAbsent(transaction);
+          default -> false;
+        };
+    return misclassified || !transaction.isCommitSent()
+        ? ErrorOutcome.FAILED
+        : ErrorOutcome.INDETERMINATE;
+  }
+
+  private boolean isAbsent(Transaction transaction) {
+    return sendSingleCommand(
+            node, "read " + keyPrefix + transaction.getOperations().getFirst().key())
+        .isEmpty();
+  }
+
+  static String sendSingleCommand(Node node, String command) {
+    try (ListClient client = new ListClient(Mistake.NONE, node, Duration.ofMinutes(1), "")) {
+      return client.sendCommand(command);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean isConnected() {
+    return mistake == Mistake.UNREPORTED_DISCONNECTION || !socket.isClosed();
+  }
+
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

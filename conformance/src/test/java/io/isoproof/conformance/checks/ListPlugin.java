@@ -1,0 +1,71 @@
+package io.isoproof.conformance.checks;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** A plugin for {@link ListServer} that is correct except for one mistake. */
+record ListPlugin(Mistake mistake, Node serverNode) implements DatabasePlugin {
+  @Override
+  public String getName() {
+    return "list";
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    Node firstNode = cluster.nodes().getFirst();
+    String table = mistake == Mistake.FIXED_TABLE_NAME ? "lists" : cluster.runId();
+    if (mistake == Mistake.CONNECTION_IN_OPEN_DATABASE) {
+      ListClient.sendSingleCommand(firstNode, "commit");
+    }
+    return new Database() {
+      @Override
+      public Client openClient(Node node, Duration timeout) throws IOException {
+        return new ListClient(
+            mistake,
+            mistake == Mistake.ADDRESS_DISCOVERY ? serverNode : node,
+            timeout,
+            table + ":");
+      }
+
+      @Override
+      public boolean isReady(Node node) {
+        return mistake == Mistake.ALWAYS_READY
+            || ListClient.sendSingleCommand(node, "commit").isEmpty();
+      }
+
+      @Override
+      public void setUp() throws IOException {
+        if (mistake == Mistake.MISSING_DRIVER_CLASS) {
+          throw new NoClassDefFoundError("com/example/Driver");
+        }
+        if (ListClient.sendSingleCommand(firstNode, "create " + table).equals("exists")
+            && mistake == Mistake.NON_IDEMPOTENT_SET_UP) {
+          throw new IOException("table " + table + " exists");
+        }
+      }
+
+      @Override
+      public void tearDown() throws IOException {
+        if (mistake == Mistake.FAILING_TEAR_DOWN) {
+          throw new IOException("permission denied");
+        }
+        ListClient.sendSingleCommand(
+            firstNode, "drop " + table + (mistake == Mistake.TEAR_DOWN_BY_PREFIX ? "" : ":"));
+      }
+
+      @Override
+      public List<Node> findPrimaries() {
+        return List.of(
+            mistake == Mistake.UNKNOWN_PRIMARY
+                ? new Node(0, "primary", firstNode.host(), firstNode.port())
+                : firstNode);
+      }
+    };
+  }
+}

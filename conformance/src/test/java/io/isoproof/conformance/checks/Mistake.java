@@ -1,0 +1,35 @@
+package io.isoproof.conformance.checks;
+
+/** A defect to plant in {@link ListPlugin}, and the checks that must fail because of it. */
+enum Mistake {
+  NONE(""),
+  TIMEOUT_AS_FAILURE("timeout late-commit"),
+  CONNECTION_LOSS_AS_FAILURE("connection-loss"),
+  ABSENCE_AFTER_TIMEOUT_AS_FAILURE("late-commit"),
+  DRIVER_RETRY("retries"),
+  AUTO_COMMIT("atomicity"),
+  SWALLOWED_ERROR("acknowledgement"),
+  IGNORED_TIMEOUT("blocking"),
+  UNREPORTED_DISCONNECTION("reconnection"),
+  NO_RESULT_FOR_MISSING_KEY("read-results"),
+  NO_COMMIT("commit"),
+  SORTED_ELEMENTS("operation-order"),
+  DOUBLE_PRECISION_ELEMENTS("large-numbers"),
+  FIRST_PAGE_ONLY("bulk-read"),
+  FIXED_TABLE_NAME("run-isolation"),
+  TEAR_DOWN_BY_PREFIX("run-isolation"),
+  FAILING_TEAR_DOWN("run-isolation tear-down"),
+  NON_IDEMPOTENT_SET_UP("repeated-set-up"),
+  ALWAYS_READY("readiness"),
+  CONNECTION_IN_OPEN_DATABASE("readiness"),
+  UNKNOWN_PRIMARY("primaries"),
+  MISSING_DRIVER_CLASS("set-up"),
+  /** Not a defect: the client connects to the server's own address, as after discovery. */
+  ADDRESS_DISCOVERY("");
+
+  final String failingChecks;
+
+  Mistake(String failingChecks) {
+    this.failingChecks = failingChecks;
+  }
+}
