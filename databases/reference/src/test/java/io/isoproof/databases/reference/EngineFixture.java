@@ -28,6 +28,7 @@ public final class EngineFixture implements AutoCloseable {
   public static final String ABORTED = "aborted";
 
   public final CheckpointStore checkpoints;
+  public final DocumentStore documents;
   public final TransactionEngine engine;
   private CompletableFuture<Void> lastReply;
   private LogPosition position;
@@ -38,7 +39,7 @@ public final class EngineFixture implements AutoCloseable {
 
   public EngineFixture(Path directory, Bug bug, double probability) throws IOException {
     checkpoints = new CheckpointStore(directory);
-    DocumentStore documents = new DocumentStore(checkpoints);
+    documents = new DocumentStore(checkpoints);
     engine =
         new TransactionEngine(
             documents, bug.createExecutor(documents, probability, Duration.ofHours(1)));

@@ -99,7 +99,7 @@ class ReferenceStoreBenchmark {
       reportRate("catching up", 20);
       cluster.startNodes(minority);
     }
-    processKeyRanges("sweep", 64, 1_000, ReferenceStoreBenchmark::sweepKeys);
+    processKeyRanges("sweep", 64, 1_000, this::sweepKeys);
     reportResources();
   }
 
@@ -146,8 +146,12 @@ class ReferenceStoreBenchmark {
     assertThat(Workers.runTransaction(client, appends)).isNull();
   }
 
-  private static void sweepKeys(Client client, LongStream keys) throws Exception {
-    List<MicroOperation.Read> reads = keys.mapToObj(MicroOperation.Read::new).toList();
+  /**
+   * A run sweeps in retirement order, not in key order. A prime stride scatters the keys likewise.
+   */
+  private void sweepKeys(Client client, LongStream keys) throws Exception {
+    List<MicroOperation.Read> reads =
+        keys.mapToObj(key -> new MicroOperation.Read(key * 10_007 % firstLiveKey)).toList();
     assertThat(Workers.runTransaction(client, reads)).isNull();
     assertThat(reads).allMatch(read -> read.getResult().length == ELEMENTS_PER_KEY);
   }

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.storage;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
@@ -29,8 +32,7 @@ import org.rocksdb.WriteOptions;
  * checkpoint that wrote it, then the encoded elements. One more record holds the position, and
  * changes atomically with the documents.
  *
- * <p>One {@link DocumentStore} reads documents, any thread may export, and only the checkpoint
- * thread writes.
+ * <p>Any thread may read. Only the checkpoint thread writes.
  */
 public final class CheckpointStore implements AutoCloseable {
   /** Shorter than a document's key, so the two cannot collide. */
@@ -40,8 +42,8 @@ public final class CheckpointStore implements AutoCloseable {
 
   private final Path importFile;
   private final Options options;
+  private final ReadOptions readOptions;
   private final RocksDB database;
-  private final CheckpointReader reader;
   private volatile LogPosition position;
 
   /** Opens or creates the store in {@code directory}. */
@@ -50,16 +52,19 @@ public final class CheckpointStore implements AutoCloseable {
     // By default each start extracts the library to a new temporary file, which a crash leaks.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
     importFile = directory.resolve("import.sst");
+    // Cold documents are read once and in no key order, so blocks are small, plain and uncached.
+    readOptions = new ReadOptions().setFillCache(false);
     options =
         new Options()
             .setCreateIfMissing(true)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig().setBlockSize(2048).setFilterPolicy(new BloomFilter()))
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
             .setTargetFileSizeBase(8 << 20);
     try {
       database = RocksDB.open(options, directory.resolve("rocksdb").toString());
-      reader = new CheckpointReader(database);
       position = readPosition();
     } catch (RocksDBException e) {
       options.close();
@@ -74,11 +79,20 @@ public final class CheckpointStore implements AutoCloseable {
 
   ByteBuffer readElements(long key) {
     try {
-      byte[] value = reader.readRecord(key, position);
+      byte[] value = database.get(readOptions, encodeLong(key));
       return value == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(value).position(Long.BYTES);
     } catch (RocksDBException e) {
       throw new UncheckedIOException(new IOException("Cannot read key " + key, e));
     }
+  }
+
+  PrefetchedDocuments prefetchDocuments(long[] keys) {
+    PrefetchedDocuments documents =
+        new PrefetchedDocuments(position, new Long2ObjectOpenHashMap<>(keys.length));
+    for (long key : keys) {
+      documents.elements().put(key, readElements(key));
+    }
+    return documents;
   }
 
   /** Makes {@code checkpoint} durable, atomically. */
@@ -103,8 +117,7 @@ public final class CheckpointStore implements AutoCloseable {
 
   /** Writes a consistent copy of the records that checkpoints after {@code baseIndex} wrote. */
   public void exportChanges(long baseIndex, DataOutputStream output) throws IOException {
-    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
-        RocksIterator records = database.newIterator(readOptions)) {
+    try (RocksIterator records = database.newIterator(readOptions)) {
       for (records.seekToFirst(); records.isValid(); records.next()) {
         byte[] value = records.value();
         if (ByteBuffer.wrap(value).getLong() > baseIndex) {
@@ -142,8 +155,8 @@ public final class CheckpointStore implements AutoCloseable {
 
   @Override
   public void close() {
-    reader.close();
     database.close();
+    readOptions.close();
     options.close();
   }
 
@@ -156,7 +169,7 @@ public final class CheckpointStore implements AutoCloseable {
     return new LogPosition(fields.getLong(Long.BYTES), fields.getLong(0));
   }
 
-  static byte[] encodeLong(long value) {
+  private static byte[] encodeLong(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 

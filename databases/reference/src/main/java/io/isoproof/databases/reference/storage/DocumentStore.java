@@ -18,6 +18,7 @@ public final class DocumentStore {
   private final Long2ObjectMap<Document> recentDocuments = new Long2ObjectOpenHashMap<>();
   private LogPosition appliedPosition;
   private long appendsSinceCheckpoint;
+  private PrefetchedDocuments prefetched = PrefetchedDocuments.NONE;
 
   public DocumentStore(CheckpointStore checkpoints) {
     this.checkpoints = checkpoints;
@@ -37,7 +38,28 @@ public final class DocumentStore {
    */
   public ByteBuffer readVersion(long key, long snapshotIndex) {
     Document document = recentDocuments.get(key);
-    return document == null ? checkpoints.readElements(key) : document.getVersion(snapshotIndex);
+    if (document != null) {
+      return document.getVersion(snapshotIndex);
+    }
+    ByteBuffer elements = prefetched.elements().get(key);
+    return elements == null ? checkpoints.readElements(key) : elements.duplicate();
+  }
+
+  /** Reads {@code keys} from disk. Unlike the other methods, this one needs no lock. */
+  public PrefetchedDocuments prefetchDocuments(long[] keys) {
+    return checkpoints.prefetchDocuments(keys);
+  }
+
+  /**
+   * Serves reads from {@code documents} until the next call, which must precede the next read after
+   * the lock is released. They are ignored after a later checkpoint, which lets newer versions
+   * leave memory.
+   */
+  public void usePrefetched(PrefetchedDocuments documents) {
+    prefetched =
+        documents.position().equals(checkpoints.getPosition())
+            ? documents
+            : PrefetchedDocuments.NONE;
   }
 
   /**

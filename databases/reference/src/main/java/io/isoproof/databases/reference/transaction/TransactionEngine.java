@@ -1,10 +1,12 @@
 package io.isoproof.databases.reference.transaction;
 
+import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.storage.Checkpoint;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.storage.LogPosition;
+import io.isoproof.databases.reference.storage.PrefetchedDocuments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionEngine {
   private static final int MAX_REPLICATING_BATCHES = 8;
 
+  /** Transactions of this size read the disk in parallel, before they take the monitor. */
+  private static final int BULK_OPERATION_COUNT = 64;
+
   private final DocumentStore documents;
   private final TransactionExecutor executor;
   private final Deque<CommitBatch> openBatches = new ArrayDeque<>();
@@ -56,19 +61,39 @@ public final class TransactionEngine {
     while (input.isReadable()) {
       transactions.add(new TransactionRequest(TransactionCodec.readOperations(input)));
     }
-    synchronized (this) {
-      if (leaderTerm != documents.getAppliedPosition().term()) {
-        return CompletableFuture.failedFuture(
-            new IOException("Term " + leaderTerm + " is not the applied term"));
-      }
-      CommitBatch batch = getOpenBatch();
-      for (TransactionRequest transaction : transactions) {
-        if (executor.executeTransaction(transaction, output)) {
-          batch.addTransaction(transaction);
-        }
-      }
-      return executor.scheduleReply(transactions, batch.getCommit());
+    long[] bulkKeys =
+        transactions.stream()
+            .map(TransactionRequest::getOperations)
+            .filter(operations -> operations.size() >= BULK_OPERATION_COUNT)
+            .flatMap(List::stream)
+            .filter(MicroOperation.Read.class::isInstance)
+            .mapToLong(MicroOperation::key)
+            .toArray();
+    if (bulkKeys.length == 0) {
+      return executeInOpenBatch(leaderTerm, transactions, PrefetchedDocuments.NONE, output);
     }
+    return CompletableFuture.supplyAsync(() -> documents.prefetchDocuments(bulkKeys))
+        .thenCompose(
+            prefetched -> executeInOpenBatch(leaderTerm, transactions, prefetched, output));
+  }
+
+  private synchronized CompletableFuture<Void> executeInOpenBatch(
+      long leaderTerm,
+      List<TransactionRequest> transactions,
+      PrefetchedDocuments prefetched,
+      ByteBuf output) {
+    if (leaderTerm != documents.getAppliedPosition().term()) {
+      return CompletableFuture.failedFuture(
+          new IOException("Term " + leaderTerm + " is not the applied term"));
+    }
+    documents.usePrefetched(prefetched);
+    CommitBatch batch = getOpenBatch();
+    for (TransactionRequest transaction : transactions) {
+      if (executor.executeTransaction(transaction, output)) {
+        batch.addTransaction(transaction);
+      }
+    }
+    return executor.scheduleReply(transactions, batch.getCommit());
   }
 
   /** Blocks until a batch can be replicated, and closes it to further transactions. */

@@ -10,6 +10,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -47,15 +48,15 @@ class CheckpointStoreTest {
   }
 
   @Test
-  void consecutiveReadsSkipMissingKeysAndSeeLaterCheckpoints() throws Exception {
+  void prefetchedDocumentIsIgnoredAfterANewerVersionWasEvicted() throws Exception {
     try (var store = new EngineFixture(directory)) {
-      commitAndCheckpoint(store, "a-1=1 a0=2 a1=3 a3=4 a4=5");
-      commitAndCheckpoint(store, "a-9=1");
-      assertThat(store.executeTransaction("r-2 r-1 r0 r1 r2 r3 r4 r5 r1 r2"))
-          .isEqualTo("[] [1] [2] [3] [] [4] [5] [] [3] []");
-      commitAndCheckpoint(store, "a3=6");
-      commitAndCheckpoint(store, "a-9=2");
-      assertThat(store.executeTransaction("r2 r3 r4")).isEqualTo("[] [4, 6] [5]");
+      commitAndCheckpoint(store, "a1=1");
+      PrefetchedDocuments prefetched = store.documents.prefetchDocuments(new long[] {1});
+      commitAndCheckpoint(store, "a1=2");
+      commitAndCheckpoint(store, "a2=1");
+      store.documents.usePrefetched(prefetched);
+      assertThat(store.documents.readVersion(1, Long.MAX_VALUE))
+          .isEqualTo(ByteBuffer.wrap(new byte[] {1, 2}));
     }
   }
 
