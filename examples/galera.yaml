@@ -11,6 +11,10 @@ database:
     version: "10.11"
     isolation: repeatable-read
 
+workload:
+  workers: 18
+  live-keys: 32
+
 faults:
   interval: 8s
   duration: 4s

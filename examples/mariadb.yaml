@@ -12,4 +12,8 @@ database:
     isolation: repeatable-read
     innodb-snapshot-isolation: false
 
+workload:
+  workers: 16
+  live-keys: 32
+
 faults: none

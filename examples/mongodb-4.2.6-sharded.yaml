@@ -1,5 +1,6 @@
 # yaml-language-server: $schema=../docs/test-file.schema.json
 # MongoDB 4.2.6 with a router, a config server and two shards of 3 nodes, under failovers.
+# A resent commit can be reported as aborted although it committed. Expected: G1a.
 # Install it with: bin/install-database mongodb-4.2.6-sharded
 duration: 2m
 consistency-models: [snapshot-isolation]
@@ -9,7 +10,8 @@ database:
   nodes: 8
   options:
     version: "4.2.6"
-    shards: "2"
+    shards: 2
+    commit-attempts: 15
 
 workload:
   workers: 64

@@ -1,6 +1,7 @@
 package io.isoproof.databases.mongodb;
 
 import com.mongodb.ClientSessionOptions;
+import com.mongodb.MongoException;
 import com.mongodb.MongoServerException;
 import com.mongodb.ReadPreference;
 import com.mongodb.TransactionOptions;
@@ -15,6 +16,7 @@ import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.BulkRead;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,21 +37,21 @@ final class MongoDbClient implements Client {
   private final MongoClient client;
   private final MongoCollection<Document> collection;
   private final TransactionOptions transactionOptions;
-  private final boolean readFromReplicas;
+  private final ClientOptions options;
 
   MongoDbClient(
       MongoClient client,
       MongoCollection<Document> collection,
-      TransactionOptions transactionOptions,
-      boolean readFromReplicas) {
+      ClientOptions options,
+      Duration timeout) {
     this.client = client;
     // Inside a transaction, the transaction's read preference overrides this one.
     this.collection =
-        readFromReplicas
+        options.readFromReplicas()
             ? collection.withReadPreference(ReadPreference.secondaryPreferred())
             : collection;
-    this.transactionOptions = transactionOptions;
-    this.readFromReplicas = readFromReplicas;
+    this.options = options;
+    transactionOptions = options.createTransactionOptions(timeout);
   }
 
   @Override
@@ -59,7 +61,9 @@ final class MongoDbClient implements Client {
   }
 
   private void routeTransaction(Transaction transaction) {
-    if (readFromReplicas && transaction.isReadOnly() && !BulkRead.isBulkRead(transaction)) {
+    if (options.readFromReplicas()
+        && transaction.isReadOnly()
+        && !BulkRead.isBulkRead(transaction)) {
       // Secondaries run no transactions. A snapshot session reads at one timestamp instead.
       try (ClientSession session = client.startSession(SNAPSHOT_SESSION)) {
         executeOperations(session, transaction);
@@ -75,7 +79,7 @@ final class MongoDbClient implements Client {
       session.startTransaction(transactionOptions);
       executeOperations(session, transaction);
       transaction.markCommitSent();
-      session.commitTransaction();
+      commitTransaction(session);
     } catch (MongoServerException e) {
       session.close();
       throw e;
@@ -85,6 +89,20 @@ final class MongoDbClient implements Client {
       throw e;
     }
     session.close();
+  }
+
+  private void commitTransaction(ClientSession session) {
+    for (int attempt = 1; attempt < options.commitAttemptCount(); attempt++) {
+      try {
+        session.commitTransaction();
+        return;
+      } catch (MongoException e) {
+        if (!e.hasErrorLabel(MongoException.UNKNOWN_TRANSACTION_COMMIT_RESULT_LABEL)) {
+          throw e;
+        }
+      }
+    }
+    session.commitTransaction();
   }
 
   private void executeOperations(ClientSession session, Transaction transaction) {

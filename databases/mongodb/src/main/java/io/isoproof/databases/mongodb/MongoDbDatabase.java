@@ -2,10 +2,6 @@ package io.isoproof.databases.mongodb;
 
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoSecurityException;
-import com.mongodb.ReadConcern;
-import com.mongodb.ReadConcernLevel;
-import com.mongodb.ReadPreference;
-import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -27,8 +23,7 @@ final class MongoDbDatabase implements Database {
   private final Topology topology;
   private final Connections connections;
   private final ClusterFormation formation;
-  private final TransactionOptions transactionOptions;
-  private final boolean readFromReplicas;
+  private final ClientOptions clientOptions;
   private final String databaseName;
   private final String collectionName;
 
@@ -36,30 +31,9 @@ final class MongoDbDatabase implements Database {
     topology = Topology.planTopology(cluster);
     connections = new Connections(cluster);
     formation = new ClusterFormation(cluster, topology, connections);
-    transactionOptions = parseTransactionOptions(cluster);
-    readFromReplicas = cluster.getOption(MongoDbPlugin.READ_FROM).equals("replicas");
+    clientOptions = ClientOptions.parseOptions(cluster);
     databaseName = cluster.getOption(CommonOptions.DATABASE);
     collectionName = CommonOptions.getTableName(cluster);
-  }
-
-  private static TransactionOptions parseTransactionOptions(Cluster cluster) {
-    String writeConcern = cluster.getOption(MongoDbPlugin.WRITE_CONCERN);
-    if (!writeConcern.matches("majority|[1-9][0-9]?")) {
-      throw new IllegalArgumentException(
-          "option 'write-concern' must be majority or a positive node count, not '"
-              + writeConcern
-              + "'");
-    }
-    return TransactionOptions.builder()
-        .readPreference(ReadPreference.primary())
-        .readConcern(
-            new ReadConcern(
-                ReadConcernLevel.fromString(cluster.getOption(MongoDbPlugin.READ_CONCERN))))
-        .writeConcern(
-            writeConcern.equals("majority")
-                ? WriteConcern.MAJORITY
-                : new WriteConcern(Integer.parseInt(writeConcern)))
-        .build();
   }
 
   @Override
@@ -68,7 +42,7 @@ final class MongoDbDatabase implements Database {
     MongoDatabase database = client.getDatabase(databaseName);
     database.runCommand(new Document("ping", 1));
     return new MongoDbClient(
-        client, database.getCollection(collectionName), transactionOptions, readFromReplicas);
+        client, database.getCollection(collectionName), clientOptions, timeout);
   }
 
   @Override

@@ -15,6 +15,7 @@ public final class MongoDbPlugin implements DatabasePlugin {
   static final String READ_CONCERN = "read-concern";
   static final String WRITE_CONCERN = "write-concern";
   static final String READ_FROM = "read-from";
+  static final String COMMIT_ATTEMPTS = "commit-attempts";
   static final String SHARDS = "shards";
   static final String ROUTERS = "routers";
   static final String CONFIG_SERVERS = "config-servers";
@@ -35,6 +36,8 @@ public final class MongoDbPlugin implements DatabasePlugin {
             READ_CONCERN, "Each transaction's read concern", "snapshot", "majority", "local"),
         PluginOption.ofText(WRITE_CONCERN, "Each commit's w: majority or a node count", "majority"),
         PluginOption.ofChoice(READ_FROM, "Where read-only transactions run", "primary", "replicas"),
+        PluginOption.ofText(
+            COMMIT_ATTEMPTS, "How often a commit with an unknown result is sent", "1"),
         PluginOption.ofText(SHARDS, "The number of shards to start, or 0 for one replica set", "0"),
         PluginOption.ofText(ROUTERS, "How many nodes of a sharded cluster run mongos", "1"),
         PluginOption.ofText(

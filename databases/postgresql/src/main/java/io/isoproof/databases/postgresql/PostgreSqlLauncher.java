@@ -41,7 +41,7 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
     Node primary = cluster.nodes().getFirst();
     environment.put("PRIMARY_HOST", node.equals(primary) ? "" : primary.host());
     environment.put("PRIMARY_PORT", Integer.toString(primary.port()));
-    environment.put("SLOT_PREFIX", "replica" + node.index());
+    environment.put("SLOT_NAME", "replica" + node.index());
     return new NodeCommand.Foreground(
         StartScript.createCommand(this, command), environment, STOP_SIGNAL);
   }

@@ -16,16 +16,18 @@ initialize_primary() {
 }
 
 copy_primary() {
-  # The script's process ID keeps the slot distinct from one that an interrupted copy left.
   local address=(--host="$PRIMARY_HOST" --port="$PRIMARY_PORT" --username="$DATABASE_USER")
   until pg_isready --quiet "${address[@]}" --dbname="$DATABASE_NAME"; do sleep 0.2; done
-  pg_basebackup "${address[@]}" --no-password --pgdata=data.new --checkpoint=fast \
-    --create-slot --slot="${SLOT_PREFIX}_$$"
+  # pg_basebackup --create-slot reserves WAL too late: another replica's checkpoint can remove it.
+  psql "${address[@]}" --no-psqlrc --no-password --dbname="$DATABASE_NAME" --command="
+    SELECT pg_create_physical_replication_slot('$SLOT_NAME', true)
+    WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '$SLOT_NAME')"
+  pg_basebackup "${address[@]}" --no-password --pgdata=data.new --checkpoint=fast --slot="$SLOT_NAME"
   # --write-recovery-conf would store the password. The WAL receiver inherits PGPASSWORD instead.
   touch data.new/standby.signal
   cat >>data.new/postgresql.conf <<SETTINGS
 primary_conninfo = 'host=$PRIMARY_HOST port=$PRIMARY_PORT user=$DATABASE_USER'
-primary_slot_name = '${SLOT_PREFIX}_$$'
+primary_slot_name = '$SLOT_NAME'
 SETTINGS
 }
 

@@ -1,0 +1,96 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.Database;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AttachedDatabaseTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mongodb", "postgresql", "mariadb"})
+  void runLeavesOtherDataIntactAndStoresNoPassword(String plugin) throws Exception {
+    try (var server = new StandaloneDatabase(plugin, directory.resolve("server"));
+        Database otherData = server.openDatabase("other")) {
+      server.awaitReadiness();
+      otherData.setUp();
+      executeOperation(otherData, server.getNode(), new MicroOperation.Append(1, Long.MIN_VALUE));
+
+      try (TestRun run = startRun(plugin, server, StandaloneDatabase.PASSWORD)) {
+        verifyPasswordIsAbsent(run, run.awaitExit(0));
+      }
+
+      var read = new MicroOperation.Read(1);
+      executeOperation(otherData, server.getNode(), read);
+      assertThat(read.getResult()).containsExactly(Long.MIN_VALUE);
+      assertThat(server.listTables()).containsExactly("isoproof_other");
+    }
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @ValueSource(strings = {"mongodb", "postgresql", "mariadb"})
+  void wrongPasswordIsAnInputError(String plugin) throws Exception {
+    try (var server = new StandaloneDatabase(plugin, directory.resolve("server"))) {
+      server.awaitReadiness();
+      try (TestRun run = startRun(plugin, server, StandaloneDatabase.PASSWORD + "x")) {
+        IsoproofProcess.Result result = run.awaitExit(254);
+
+        assertThat(result.standardError()).contains("rejected the login");
+        verifyPasswordIsAbsent(run, result);
+      }
+    }
+  }
+
+  private TestRun startRun(String plugin, StandaloneDatabase server, String password)
+      throws IOException {
+    Files.writeString(directory.resolve("database.secret"), password + "\n");
+    return new TestRun(
+        directory.resolve("run"),
+        """
+        duration: 3s
+        workload: {workers: 4}
+        timeouts: {settle: 100ms}
+        database:
+          plugin: %s
+          attach: %s
+          options: {password: {file: database.secret}}
+        """
+            .formatted(plugin, server.getNode().formatAddress()));
+  }
+
+  private static void executeOperation(Database database, Node node, MicroOperation operation)
+      throws Exception {
+    try (Client client = database.openClient(node, Duration.ofMinutes(1))) {
+      client.executeTransaction(new Transaction(List.of(operation), node));
+    }
+  }
+
+  private static void verifyPasswordIsAbsent(TestRun run, IsoproofProcess.Result result)
+      throws IOException {
+    String unescapedPrefix = StandaloneDatabase.PASSWORD.substring(0, 8);
+    assertThat(result.toString()).doesNotContain(unescapedPrefix);
+    try (Stream<Path> paths = Files.walk(run.getDirectory())) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(file)
+            .content(StandardCharsets.ISO_8859_1)
+            .as("%s", file)
+            .doesNotContain(unescapedPrefix);
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the examples against the real databases: shortened, and in full as extended tests. */
+class DatabaseExampleTest {
+  @TempDir private Path directory;
+
+  @Test
+  void mongoDbStaysValidThroughAFailover() throws Exception {
+    InstalledDatabases.assumeInstalled("mongodb-8.0");
+    verifyExample(
+        "mongodb",
+        List.of(),
+        "--duration=8s",
+        "--set=database.nodes=3",
+        "--set=faults={schedule: {at: 2s, duration: 3s, kind: crash, target: primaries}}");
+  }
+
+  @Test
+  void postgreSqlStaysValidThroughACrashOfAllNodes() throws Exception {
+    InstalledDatabases.assumeInstalled("postgresql-18");
+    verifyExample(
+        "postgresql",
+        List.of(),
+        "--duration=6s",
+        "--set=faults={schedule: {at: 2s, duration: 1s, kind: crash, target: all}}");
+  }
+
+  @Test
+  void mariaDbLosesUpdatesAtRepeatableRead() throws Exception {
+    InstalledDatabases.assumeInstalled("mariadb-10.11");
+    verifyExample("mariadb", List.of("lost-update", "G-single-item"), "--duration=5s");
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @CsvSource({
+    "mongodb, mongodb-8.0,",
+    "mongodb-weak, mongodb-8.0, lost-write",
+    "postgresql, postgresql-18,",
+    "postgresql-12.3, postgresql-12.3, G2-item",
+    "mariadb-snapshot-isolation, mariadb-10.11,",
+    "galera, mariadb-10.11, lost-update"
+  })
+  void exampleGivesItsDocumentedVerdict(String example, String installation, String anomaly)
+      throws Exception {
+    InstalledDatabases.assumeInstalled(installation);
+    verifyExample(example, Stream.ofNullable(anomaly).toList());
+  }
+
+  @Test
+  void missingProgramNamesTheInstallCommand() throws Exception {
+    try (TestRun run = startExample("postgresql", "--set=database.options.version=999")) {
+      assertThat(run.awaitExit(254).standardError())
+          .contains("bin/install-database postgresql-999");
+    }
+  }
+
+  private TestRun startExample(String name, String... options) throws IOException {
+    String text = Files.readString(IsoproofProcess.HOME.resolve("examples/" + name + ".yaml"));
+    return new TestRun(directory.resolve("run"), text, options);
+  }
+
+  private void verifyExample(String name, List<String> expectedAnomalies, String... options)
+      throws Exception {
+    try (TestRun run = startExample(name, options)) {
+      run.awaitExit(expectedAnomalies.isEmpty() ? 0 : 1);
+      JsonNode results = run.readResults();
+      assertThat(results.get("process-exits")).isEmpty();
+      assertThat(results.get("faults"))
+          .allMatch(fault -> fault.get("state").asText().equals("healed"));
+      for (String anomaly : expectedAnomalies) {
+        Path proof = run.getDirectory().resolve("proofs/" + anomaly + "-1.json");
+        assertThat(proof).exists();
+        assertThat(IsoproofProcess.runCommand(directory, "verify", proof).exitCode()).isZero();
+      }
+    }
+  }
+}
