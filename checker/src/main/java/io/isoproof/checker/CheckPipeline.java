@@ -90,12 +90,19 @@ final class CheckPipeline implements AutoCloseable {
     inference.finishHistory();
     searchGraph();
     List<Gap> gaps = history.getGaps();
-    return ResultFactory.createResult(
-        options,
-        policy,
-        collector.collectFinalProofs(!gaps.isEmpty()),
-        gaps,
-        inference.computeStatistics());
+    CheckResult result =
+        ResultFactory.createResult(
+            options,
+            policy,
+            collector.collectFinalProofs(!gaps.isEmpty()),
+            gaps,
+            inference.computeStatistics());
+    return inference
+        .getLostWriteDetector()
+        .findUnprovenLoss()
+        .filter(_ -> result.verdict() == Verdict.VALID)
+        .map(loss -> result.withUnknownVerdict(ResultFactory.explainUnprovenLoss(history, loss)))
+        .orElse(result);
   }
 
   /** Analyzes blocks as they appear, until the history is complete, and returns the result. */

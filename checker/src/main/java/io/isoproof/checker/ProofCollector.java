@@ -87,7 +87,7 @@ final class ProofCollector {
     List<Finding> findings = inference.getFindings().listFindings(type);
     int count = policy.getExampleCount(type);
     if (findings.isEmpty() && type == AnomalyType.LOST_WRITE) {
-      return inference.listIndeterminateLostWrites().stream()
+      return inference.getLostWriteDetector().listIndeterminateCandidates().stream()
           .filter(factory::hasCommittedBeforeSweep)
           .limit(count)
           .toList();

@@ -14,7 +14,10 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,6 +55,44 @@ class CheckerTest {
     assertThat(result.modelVerdicts())
         .containsExactly(Map.entry(SNAPSHOT_ISOLATION, Verdict.VALID));
     assertThat(result.violatedModels().not()).containsExactly(STRONG_SNAPSHOT_ISOLATION);
+  }
+
+  @Test
+  void missingAppendThatOnlyWallClocksPlaceBeforeSweepGivesUnknown() {
+    Timing sweep = new Timing(0, 50, 60, 5_000_000, 10);
+
+    assertThat(checkMissingAppend(new Timing(0, 1, Timing.NO_END, 4_900_000, 10), sweep).verdict())
+        .isEqualTo(Verdict.UNKNOWN);
+    assertThat(checkMissingAppend(new Timing(0, 1, 70, 1_000_000, 10), sweep).reason())
+        .contains("writer appended 7 to key 1");
+    assertThat(
+            checkMissingAppend(
+                    new Timing(0, 1, 2, 10, 10), new Timing(0, Timing.NO_START, 60, 100, 10))
+                .verdict())
+        .isEqualTo(Verdict.UNKNOWN);
+    assertThat(checkMissingAppend(new Timing(0, 1, 70, 4_900_000, 10), sweep).verdict())
+        .isEqualTo(Verdict.VALID);
+    assertThat(checkMissingAppend(new Timing(0, 1, Timing.NO_END, 5_000_000, 10), sweep).verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  private static CheckResult checkMissingAppend(Timing writer, Timing sweep) {
+    return Checker.check(
+        new InMemoryHistory(
+            List.of(
+                RecordedTransaction.of(
+                    "writer", 0, Outcome.OK, List.of(new MicroOperation.Append(1, 7)), writer),
+                new RecordedTransaction(
+                    "reader",
+                    1,
+                    Outcome.OK,
+                    true,
+                    List.of(new MicroOperation.Read(1, List.of())),
+                    sweep,
+                    null,
+                    null,
+                    null))),
+        OPTIONS);
   }
 
   @Test

@@ -35,8 +35,6 @@ enum Scenario {
           Map.of(
               "--plant",
               Arrays.stream(AnomalyType.values()).map(AnomalyType::toString).collect(joining(",")),
-              "--isolation",
-              "serializable",
               "--consistency-model",
               "strict-serializable");
       case DISTANT_CYCLE ->

@@ -22,14 +22,11 @@ record GeneratedHistories(Path directory) {
   static final int TRANSACTION_COUNT = 60_000;
 
   static Trial parseTrial(Scenario scenario, String arguments) {
-    // A cycle can hide a less severe one within a few thousand ranks, so these must be further
-    // apart.
-    int transactionCount = scenario == Scenario.EVERY_ANOMALY ? 400_000 : TRANSACTION_COUNT;
     CommandLine command =
         new CommandLine(new CheckBenchmark()).setCaseInsensitiveEnumValuesAllowed(true);
-    command.parseArgs(("--transactions " + transactionCount + " " + arguments).strip().split(" "));
+    command.parseArgs(("--transactions " + TRANSACTION_COUNT + " " + arguments).strip().split(" "));
     return Trial.parseWithDefaults(
-        command.getCommandSpec(), scenario.getDefaults(transactionCount));
+        command.getCommandSpec(), scenario.getDefaults(TRANSACTION_COUNT));
   }
 
   static GeneratorOptions parseOptions(Scenario scenario, String arguments) {

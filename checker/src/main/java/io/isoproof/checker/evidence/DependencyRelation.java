@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -49,16 +50,14 @@ final class DependencyRelation {
     }
   }
 
-  /**
-   * The index of each element in the longest read, which the transaction at {@code witness} made.
-   */
-  private record VersionOrder(long witness, Long2IntMap indexes) {
-    static Optional<VersionOrder> fromRead(long witness, LongList values) {
+  /** The index of each element in the longest read, and a reader for each length. */
+  private record VersionOrder(IntToLongFunction witnessByLength, Long2IntMap indexes) {
+    static Optional<VersionOrder> fromRead(IntToLongFunction witnessByLength, LongList values) {
       Long2IntMap indexes = new Long2IntOpenHashMap(values.size());
       indexes.defaultReturnValue(UNREAD);
       values.forEach((long value) -> indexes.put(value, indexes.size()));
       return indexes.size() == values.size()
-          ? Optional.of(new VersionOrder(witness, indexes))
+          ? Optional.of(new VersionOrder(witnessByLength, indexes))
           : Optional.empty();
     }
 
@@ -133,7 +132,7 @@ final class DependencyRelation {
   private Optional<VersionOrder> loadOrder(long key) {
     KeyView view = keyLoader.apply(key);
     if (view.isOrdered()) {
-      return VersionOrder.fromRead(view.getWitness(), view.getVersionOrder());
+      return VersionOrder.fromRead(view::findWitness, view.getVersionOrder());
     }
     if (!includesUnorderedKeys) {
       return Optional.empty();
@@ -149,7 +148,8 @@ final class DependencyRelation {
                 reads.stream()
                     .allMatch(read -> LoadedTransaction.isPrefix(read.values(), longest.values())))
         .flatMap(
-            longest -> VersionOrder.fromRead(longest.reference().transaction(), longest.values()));
+            longest ->
+                VersionOrder.fromRead(_ -> longest.reference().transaction(), longest.values()));
   }
 
   private void addDataDependencies(
@@ -175,6 +175,8 @@ final class DependencyRelation {
     long earlier = order.findFirst(from.getAppends(key));
     long later = order.findLast(to.getAppends(key));
     int earlierIndex = order.indexes().get(earlier);
+    int laterIndex = order.indexes().get(later);
+    int witnessLength = (laterIndex == UNREAD ? earlierIndex : laterIndex) + 1;
     Supplier<Edge> factory =
         () ->
             new Edge.WriteWrite(
@@ -184,10 +186,10 @@ final class DependencyRelation {
                 history.formatElement(earlier),
                 history.formatElement(later),
                 history
-                    .loadTransaction(order.witness())
-                    .findRead(key, read -> read.values().size() >= order.indexes().size())
+                    .loadTransaction(order.witnessByLength().applyAsLong(witnessLength))
+                    .findRead(key, read -> read.values().size() >= witnessLength)
                     .reference());
-    return earlierIndex < order.indexes().get(later)
+    return earlierIndex < laterIndex
         ? Optional.of(new Dependency(EdgeKind.WRITE_WRITE, factory))
         : Optional.empty();
   }

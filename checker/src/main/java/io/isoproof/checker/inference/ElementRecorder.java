@@ -76,6 +76,9 @@ final class ElementRecorder {
     boolean isSweep = OperationHeader.isSweep(header);
     int knownLength = offset == matchedOffset ? matchedLength : 0;
     if (length > knownLength) {
+      if (length > state.length && !isSweep) {
+        state.workloadRead = KeyState.packRead(rank, length);
+      }
       if (!mergeRead(state, rank, pool, offset, knownLength, length)) {
         discardOrder(state);
         recordDivergentRead(state, rank, pool, offset, length);

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  */
 public final class Inference {
   /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
-  private static final int MIN_BATCH_SIZE = 16;
+  private static final int MIN_BATCH_SIZE = 8;
 
   private static final int PHASES_PER_LATE_EDGE_COUNT = 8;
 
@@ -151,9 +151,8 @@ public final class Inference {
     return context.findings();
   }
 
-  /** Returns the appends of indeterminate transactions that committed and that the sweep lacks. */
-  public List<Finding> listIndeterminateLostWrites() {
-    return lostWriteDetector.listIndeterminateCandidates();
+  public LostWriteDetector getLostWriteDetector() {
+    return lostWriteDetector;
   }
 
   /** Returns what is known about {@code key}. Workers may call this in phases of other stages. */

@@ -11,7 +11,7 @@ import java.util.BitSet;
  * come first, without their values. One thread owns an instance.
  */
 final class KeyDetailsCodec {
-  private static final int FIXED_FIELD_COUNT = 10;
+  private static final int FIXED_FIELD_COUNT = 11;
   private static final int MAX_FIELDS_PER_ENTRY = 4;
 
   private final VarintWriter writer;
@@ -40,6 +40,7 @@ final class KeyDetailsCodec {
     previousRank = 0;
     writeRank(state.endRank);
     writeRank(state.witness);
+    writer.writeSigned(state.workloadRead - KeyState.packRead(state.witness, state.length));
     writeReaders(state);
     writeRank(state.firstRank);
     writeElements(state);
@@ -56,6 +57,7 @@ final class KeyDetailsCodec {
     previousRank = 0;
     state.endRank = readRank();
     state.witness = readRank();
+    state.workloadRead = reader.readSigned() + KeyState.packRead(state.witness, state.length);
     readReaders(state);
     state.firstRank = readRank();
     for (int element = 0; element < state.length; element++) {

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * thread at a time modifies a partition.
  */
 final class KeyPartition {
-  private static final int MIN_EVICTION_GROWTH = 256;
-  private static final int MAX_SPARE_STATES = 64;
+  private static final int MIN_EVICTION_GROWTH = 64;
+  private static final int KEYS_PER_ADAPTATION = 256;
+  private static final int MAX_SPARE_STATES = 128;
   private static final long MAX_SPARE_STATE_BYTES = 64 << 10;
 
   private final long budgetBytes;
@@ -127,7 +128,9 @@ final class KeyPartition {
     int keptCount = 0;
     for (int index = 0; index < activeStates.size(); index++) {
       KeyState state = activeStates.get(index);
-      if (currentRank - state.endRank >= idleRanks || keptBytes >= budgetBytes) {
+      if (currentRank - state.endRank >= idleRanks
+          || state.sweepReader != KeyState.NONE
+          || keptBytes >= budgetBytes) {
         evictKey(state, archive);
       } else {
         keptBytes += state.estimateBytes();
@@ -151,13 +154,13 @@ final class KeyPartition {
 
   /** Keeps keys longer while many come back, and shorter while memory is short. */
   private void adaptIdleRanks(long keptBytes) {
-    if (recentlyArchivedCount < MIN_EVICTION_GROWTH) {
+    if (recentlyArchivedCount < KEYS_PER_ADAPTATION) {
       return;
     }
     if (keptBytes >= budgetBytes) {
       idleRanks -= idleRanks / 4;
     } else if (recentlyRestoredCount * 8 > recentlyArchivedCount) {
-      idleRanks *= 2;
+      idleRanks = Math.min(idleRanks * 2, Integer.MAX_VALUE);
     }
     recentlyArchivedCount = 0;
     recentlyRestoredCount = 0;

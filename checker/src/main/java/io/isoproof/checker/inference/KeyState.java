@@ -39,6 +39,12 @@ final class KeyState {
   /** The rank of a transaction that read the whole version order. */
   long witness;
 
+  /**
+   * The longest such read outside the final sweep, whose transactions are large, as {@link
+   * #packRead}.
+   */
+  long workloadRead;
+
   /** False once reads were incompatible or repeated an element. The key then gives no edges. */
   boolean ordered;
 
@@ -96,6 +102,7 @@ final class KeyState {
     elements.clear();
     length = 0;
     witness = NONE;
+    workloadRead = 0;
     ordered = true;
     interleaved = false;
     resolvedLength = 0;

@@ -22,9 +22,11 @@ public final class KeyView {
     return LongArrayList.wrap(state.orderValues, state.length);
   }
 
-  /** Returns the rank of a transaction that read a non-empty {@link #getVersionOrder}. */
-  public long getWitness() {
-    return state.witness;
+  /** Returns the rank of a transaction that read at least {@code length} elements of the order. */
+  public long findWitness(int length) {
+    return length <= KeyState.getReadLength(state.workloadRead)
+        ? KeyState.getReadRank(state.workloadRead)
+        : state.witness;
   }
 
   /** Returns the rank of an ok transaction that read {@code value}. */

@@ -9,14 +9,11 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * A closed walk that contains a cycle of {@code type} or of a type that it includes.
  *
  * @param ranks the transactions in edge order
- * @param redundant whether they are known to form a cycle of a narrower type too
  */
-public record CycleCandidate(AnomalyType type, LongList ranks, boolean redundant) {
-  static CycleCandidate fromVertices(
-      AnomalyType type, LongList vertices, boolean redundant, DependencyGraph graph) {
+public record CycleCandidate(AnomalyType type, LongList ranks) {
+  static CycleCandidate fromVertices(AnomalyType type, LongList vertices, DependencyGraph graph) {
     return new CycleCandidate(
         type,
-        LongArrayList.toList(vertices.longStream().filter(vertex -> !graph.isAuxiliary(vertex))),
-        redundant);
+        LongArrayList.toList(vertices.longStream().filter(vertex -> !graph.isAuxiliary(vertex))));
   }
 }

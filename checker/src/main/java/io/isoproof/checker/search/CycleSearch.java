@@ -31,6 +31,9 @@ public final class CycleSearch {
   /** A long cycle is costly to minimize, because its transactions are in many blocks. */
   private static final int MAX_LONG_EXAMPLES = 2;
 
+  /** How many pages with narrower cycles are searched for a type, which cannot change a verdict. */
+  private static final int MAX_OTHER_PAGES = 24;
+
   private final DependencyGraph graph;
   private final Timeline timeline;
   private final WorkerPool pool;
@@ -100,27 +103,21 @@ public final class CycleSearch {
   public List<CycleCandidate> findExamples(AnomalyType type, int count) {
     AnomalyType searchedType = CycleTypes.getSearchedType(type);
     List<Integer> specificPages = listSpecificPages(searchedType);
-
-    List<Integer> pageIndexes =
-        specificPages.isEmpty()
-            ? listPages(result -> result.isCyclic(searchedType))
-            : specificPages;
-    List<CycleCandidate> cycles = findShortCycles(type, selectEvenly(pageIndexes, count), count);
-    if (cycles.isEmpty() && type != searchedType && specificPages.size() > count) {
-      return findShortCycles(type, specificPages, count);
+    List<CycleCandidate> cycles = findShortCycles(type, selectEvenly(specificPages, count), count);
+    if (cycles.isEmpty() && type == searchedType) {
+      List<IntList> groups =
+          selectEvenly(specificPages, MAX_LONG_EXAMPLES).stream()
+              .map(page -> IntList.of(page))
+              .toList();
+      cycles = selectLongCycles(searchGroups(type, groups, visitsPerPage));
+    } else if (cycles.isEmpty() && specificPages.size() > count) {
+      cycles = findShortCycles(type, specificPages, count);
     }
-    if (specificPages.isEmpty() || type != searchedType) {
-      return cycles.stream().filter(cycle -> !cycle.redundant()).toList();
+    if (cycles.isEmpty()) {
+      List<Integer> otherPages = listPages(result -> result.hasNarrowerCycle(searchedType));
+      cycles = findShortCycles(type, selectEvenly(otherPages, MAX_OTHER_PAGES), count);
     }
-    if (!cycles.isEmpty()) {
-      return cycles;
-    }
-
-    List<IntList> groups =
-        selectEvenly(specificPages, MAX_LONG_EXAMPLES).stream()
-            .map(page -> IntList.of(page))
-            .toList();
-    return selectLongCycles(searchGroups(type, groups, visitsPerPage));
+    return cycles;
   }
 
   /**
@@ -208,7 +205,7 @@ public final class CycleSearch {
     List<CycleCandidate> cycles = new ArrayList<>();
     DepthFirstSearch.CycleListener listener =
         node -> {
-          cycles.add(CycleCandidate.fromVertices(type, search.extractCycle(node), false, graph));
+          cycles.add(CycleCandidate.fromVertices(type, search.extractCycle(node), graph));
           return false;
         };
     return new GroupResult(

@@ -41,7 +41,8 @@ final class ExampleFinder {
   }
 
   /**
-   * Returns the best cycle that a bounded effort finds in each of {@code count} parts of a page.
+   * Returns a cycle that needs {@code type} from each of {@code count} parts of a page, with
+   * bounded effort.
    */
   List<CycleCandidate> findShortCycles(
       AnomalyType type, int pageIndex, int count, long depthFirstBudget) {
@@ -58,8 +59,7 @@ final class ExampleFinder {
         depthFirstBudget,
         node -> {
           int part = (int) ((long) graph.getRow(depthFirst.getRoot()) * count / rowCount);
-          CycleCandidate best = cycles.get(part);
-          if (best == null || best.redundant()) {
+          if (!cycles.containsKey(part)) {
             findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
                 .ifPresent(cycle -> cycles.put(part, cycle));
           }
@@ -97,11 +97,9 @@ final class ExampleFinder {
     LongList vertices = breadthFirst.findCycle(subgraph, automaton, startNode, visitBudget);
     remainingVisits -=
         breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
-    return vertices.isEmpty()
+    return vertices.isEmpty() || hasNarrowerCycle(type, subgraph, vertices)
         ? Optional.empty()
-        : Optional.of(
-            CycleCandidate.fromVertices(
-                type, vertices, hasNarrowerCycle(type, subgraph, vertices), graph));
+        : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
   }
 
   private boolean hasNarrowerCycle(AnomalyType type, RankedSubgraph subgraph, LongList vertices) {
