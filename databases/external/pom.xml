@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-api</artifactId>
+      <artifactId>isoproof-common</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -1,31 +1,43 @@
 package io.isoproof.api;
 
-import java.net.MalformedURLException;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Loads the built-in plugins and those in users' jars. */
 public final class Plugins {
+  private static final Map<List<Path>, ClassLoader> LOADERS = new ConcurrentHashMap<>();
+
   private Plugins() {}
 
   /**
-   * Returns every plugin on the class path or in {@code jars}, by name.
+   * Returns every plugin on the class path or in {@code jars}, by name. Makes the jars visible to
+   * the context class loader of this thread and of those that it starts, where drivers look for
+   * services.
    *
-   * @throws IllegalArgumentException if a jar does not exist
+   * @throws IllegalArgumentException if a jar is unreadable, or a plugin in it cannot be loaded
    */
   public static SortedMap<String, DatabasePlugin> loadPlugins(List<Path> jars) {
-    ClassLoader loader =
-        new URLClassLoader(
-            jars.stream().map(Plugins::toUrl).toArray(URL[]::new), Plugins.class.getClassLoader());
+    ClassLoader loader = Plugins.class.getClassLoader();
+    if (!jars.isEmpty()) {
+      loader = LOADERS.computeIfAbsent(List.copyOf(jars), PluginClassLoader::new);
+      Thread.currentThread().setContextClassLoader(loader);
+    }
     SortedMap<String, DatabasePlugin> plugins = new TreeMap<>();
-    for (DatabasePlugin plugin : ServiceLoader.load(DatabasePlugin.class, loader)) {
-      plugins.put(plugin.getName(), plugin);
+    try {
+      for (DatabasePlugin plugin : ServiceLoader.load(DatabasePlugin.class, loader)) {
+        plugins.put(plugin.getName(), plugin);
+      }
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw new IllegalArgumentException(
+          "cannot load a plugin from %s: %s%s"
+              .formatted(jars, e, e.getCause() == null ? "" : ", caused by " + e.getCause()),
+          e);
     }
     return plugins;
   }
@@ -33,7 +45,7 @@ public final class Plugins {
   /**
    * Returns the plugin called {@code name}.
    *
-   * @throws IllegalArgumentException if there is none, or if a jar does not exist
+   * @throws IllegalArgumentException if there is none, or if a jar is unusable
    */
   public static DatabasePlugin loadPlugin(String name, List<Path> jars) {
     SortedMap<String, DatabasePlugin> plugins = loadPlugins(jars);
@@ -46,16 +58,5 @@ public final class Plugins {
               + String.join(", ", plugins.keySet()));
     }
     return plugin;
-  }
-
-  private static URL toUrl(Path jar) {
-    if (!Files.exists(jar)) {
-      throw new IllegalArgumentException("plugin jar " + jar + " does not exist");
-    }
-    try {
-      return jar.toUri().toURL();
-    } catch (MalformedURLException e) {
-      throw new IllegalArgumentException("plugin jar " + jar + " has no URL", e);
-    }
   }
 }

@@ -73,6 +73,7 @@ final class ConformanceCommand implements Callable<Integer> {
   private static List<String> createNamespacePrefix(TestFile test) {
     try {
       return test.configuration().database().managesNodes()
+              && !test.localSettings().hostNetwork()
               && !PrivateNamespace.isEntered()
               && Commands.findProgram("nft").isPresent()
           ? PrivateNamespace.createCommandPrefix()

@@ -76,6 +76,7 @@ final class RunLauncher {
   private static List<String> createNamespacePrefix(RunManifest manifest) {
     try {
       return manifest.usesFleet()
+              || manifest.localSettings().hostNetwork()
               || !manifest.configuration().database().managesNodes()
               || PrivateNamespace.isEntered()
           ? List.of()

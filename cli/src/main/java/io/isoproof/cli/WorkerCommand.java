@@ -14,7 +14,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -38,6 +37,7 @@ public final class WorkerCommand implements Callable<Integer> {
     DatabasePlugin plugin =
         Plugins.loadPlugin(
             configuration.pluginName(), configuration.pluginJars().stream().map(Path::of).toList());
+    new SecretRedactor(plugin, configuration.cluster()).redactStandardStreams();
     try (WorkerProcess process =
         new WorkerProcess(
             configuration,
@@ -50,10 +50,7 @@ public final class WorkerCommand implements Callable<Integer> {
       process.awaitTermination();
       return ExitCode.VALID;
     } catch (ExecutionException | RuntimeException e) {
-      StringWriter stackTrace = new StringWriter();
-      e.printStackTrace(new PrintWriter(stackTrace));
-      System.err.print(
-          new SecretRedactor(plugin, configuration.cluster()).redactSecrets(stackTrace.toString()));
+      e.printStackTrace(System.err);
       return ExitCode.INTERNAL_ERROR;
     }
   }

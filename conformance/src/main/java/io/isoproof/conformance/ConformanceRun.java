@@ -52,6 +52,7 @@ public final class ConformanceRun {
       options.computeIfAbsent(option.name(), _ -> option.defaultValue());
     }
     redactor = new SecretRedactor(plugin, new Cluster(runId, List.of(), options));
+    redactor.redactStandardStreams();
   }
 
   /** Runs the checks. Nodes that it starts keep their data and logs in {@code directory}. */

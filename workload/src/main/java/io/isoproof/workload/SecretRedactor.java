@@ -1,31 +1,108 @@
 package io.isoproof.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.support.LineSplitter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Removes the values of a plugin's secret options from text. Immutable. */
+/**
+ * Removes secrets from text, also where JSON, a string literal or a URL has escaped their
+ * characters. Each line of a secret counts as a secret, because logs are redacted line by line.
+ * Immutable.
+ */
 public final class SecretRedactor {
-  private final List<String> secrets;
+  private static final String ESCAPED_CHARACTER =
+      "(?:\\\\{1,4}(?:u\\p{XDigit}{4}|x\\p{XDigit}{2}|t)|%\\p{XDigit}{2}){1,4}|\\+";
+
+  private final List<Pattern> patterns;
 
   public SecretRedactor(DatabasePlugin plugin, Cluster cluster) {
-    // Longest first, because one secret may contain another.
-    secrets =
+    this(
         plugin.getOptions().stream()
             .filter(option -> option.scope() == PluginOption.Scope.SECRET)
             .map(option -> cluster.options().getOrDefault(option.name(), ""))
-            .filter(secret -> !secret.isEmpty())
+            .toList());
+  }
+
+  public SecretRedactor(Collection<String> secrets) {
+    // Longest first, because one secret may contain another.
+    patterns =
+        secrets.stream()
+            .flatMap(String::lines)
+            .filter(line -> !line.isBlank())
             .sorted(Comparator.comparingInt(String::length).reversed())
+            .map(SecretRedactor::compilePattern)
             .toList();
+  }
+
+  private static Pattern compilePattern(String secret) {
+    return Pattern.compile(
+        secret
+            .codePoints()
+            .mapToObj(Character::toString)
+            .map(
+                character ->
+                    character.matches("\\w")
+                        ? character
+                        : "(?:" + ESCAPED_CHARACTER + "|\\\\{0,4}" + Pattern.quote(character) + ")")
+            .collect(Collectors.joining()));
   }
 
   public String redactSecrets(String text) {
     String redacted = text;
-    for (String secret : secrets) {
-      redacted = redacted.replace(secret, "[redacted]");
+    for (Pattern pattern : patterns) {
+      redacted = pattern.matcher(redacted).replaceAll("[redacted]");
     }
     return redacted;
+  }
+
+  /**
+   * If there are secrets, sends {@code System.out} and {@code System.err}, redacted, to standard
+   * error.
+   */
+  public void redactStandardStreams() {
+    if (!patterns.isEmpty()) {
+      PrintStream stream =
+          new PrintStream(
+              createRedactingStream(new FileOutputStream(FileDescriptor.err)), true, UTF_8);
+      System.setOut(stream);
+      System.setErr(stream);
+    }
+  }
+
+  /** Redacts a text file in place, so that a process that appends to it can go on. */
+  public void redactFile(Path file) throws IOException {
+    if (patterns.isEmpty() || !Files.isRegularFile(file)) {
+      return;
+    }
+    Path original =
+        Files.copy(file, Path.of(file + ".unredacted"), StandardCopyOption.REPLACE_EXISTING);
+    try (InputStream input = Files.newInputStream(original, StandardOpenOption.DELETE_ON_CLOSE);
+        OutputStream output = Files.newOutputStream(file);
+        OutputStream redactingOutput = createRedactingStream(output)) {
+      input.transferTo(redactingOutput);
+    }
+  }
+
+  private OutputStream createRedactingStream(OutputStream destination) {
+    PrintStream output = new PrintStream(destination, true, UTF_8);
+    return new LineSplitter(line -> output.println(redactSecrets(line)));
   }
 }

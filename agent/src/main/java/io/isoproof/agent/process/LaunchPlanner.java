@@ -80,7 +80,7 @@ final class LaunchPlanner {
   }
 
   String redactSecrets(String text) {
-    return settings.redactSecrets(text);
+    return settings.createRedactor().redactSecrets(text);
   }
 
   private RecorderGroup createRecorderGroup() {

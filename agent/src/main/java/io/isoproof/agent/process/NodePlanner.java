@@ -9,6 +9,7 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,16 +128,25 @@ final class NodePlanner {
     }
   }
 
-  /** Copies the log files that the plugin names to {@code logs/NAME.FILE}. */
+  /**
+   * Copies the log files that the plugin names to {@code logs/NAME.FILE}, and redacts all of the
+   * node's logs.
+   */
   void copyLogFiles(String name) throws IOException {
     Path directory = runDirectory.resolveNode(name);
     Node node = settings.getPublicAssignment().getNode(name);
+    SecretRedactor redactor = settings.createRedactor();
+    redactor.redactFile(runDirectory.resolveLog(name));
     for (Path logFile : settings.createLauncher().getLogFiles(node, directory)) {
       Path source = directory.resolve(logFile);
       if (Files.isRegularFile(source)) {
         Path target =
             runDirectory.resolveLog(name).resolveSibling(name + "." + source.getFileName());
         Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+        redactor.redactFile(target);
+        if (source.normalize().startsWith(directory)) {
+          redactor.redactFile(source);
+        }
       }
     }
   }

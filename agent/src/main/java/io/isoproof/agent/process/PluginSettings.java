@@ -8,6 +8,7 @@ import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.PluginOption.Scope;
 import io.isoproof.api.Plugins;
+import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -116,12 +117,8 @@ public final class PluginSettings {
     return publicAssignment;
   }
 
-  public String redactSecrets(String text) {
-    String redacted = text;
-    for (String secret : secrets.values()) {
-      redacted = secret.isEmpty() ? redacted : redacted.replace(secret, "<secret>");
-    }
-    return redacted;
+  SecretRedactor createRedactor() {
+    return new SecretRedactor(secrets.values());
   }
 
   /** Returns the cluster with the options of all scopes. */

@@ -32,6 +32,7 @@ final class ProcessControl {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessControl.class);
   private static final int LOG_TAIL_LENGTH = 600;
+  private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
   private final LaunchPlanner planner;
   private final Path logFile;
@@ -80,18 +81,41 @@ final class ProcessControl {
       Consumer<Incarnation> incarnationStore)
       throws IOException {
     Commands.runWithLog(command.startCommand(), plan.workingDirectory(), logFile);
-    String output =
-        Commands.runCommand(
-            new ProcessBuilder(command.processIdCommand())
-                .directory(plan.workingDirectory().toFile()),
-            "");
-    if (!output.matches("[0-9]{1,9}")) {
-      throw new IOException("The process ID command of " + name + " printed '" + output + "'");
-    }
-    ProcessTree tree = ProcessTree.identify(Long.parseLong(output), UUID.randomUUID().toString());
+    ProcessTree tree =
+        ProcessTree.identify(awaitServicePid(name, command, plan), UUID.randomUUID().toString());
     incarnationStore.accept(
         createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
     planner.registerService(name, tree.pid());
+  }
+
+  /** A daemon may write its PID file only after the start command has returned. */
+  private static long awaitServicePid(String name, NodeCommand.Service command, LaunchPlan plan)
+      throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command.processIdCommand()).directory(plan.workingDirectory().toFile());
+    StringBuilder output = new StringBuilder();
+    Polling.Condition printsLivePid =
+        () -> {
+          output.setLength(0);
+          try {
+            output.append(Commands.runCommand(builder, ""));
+          } catch (IOException e) {
+            output.append(e.getMessage());
+          }
+          return output.toString().matches("[0-9]{1,9}")
+              && ProcessEntry.find(Long.parseLong(output.toString()))
+                  .filter(ProcessEntry::isAlive)
+                  .isPresent();
+        };
+    if (!Polling.waitUntil(SERVICE_PID_TIMEOUT, printsLivePid)) {
+      throw new IOException(
+          "The process ID command of "
+              + name
+              + " printed '"
+              + output
+              + "', which is no running process");
+    }
+    return Long.parseLong(output.toString());
   }
 
   private Incarnation createIncarnation(

@@ -25,7 +25,7 @@ public final class FaultProxy implements Closeable {
   /** A listening socket, and the address to which the proxy relays its connections. */
   private final Map<ServerSocket, InetSocketAddress> targets = new ConcurrentHashMap<>();
 
-  private final List<Closeable> listeningPorts = new ArrayList<>();
+  private final List<Closeable> resources = new ArrayList<>();
   private final List<Node> proxiedNodes = new ArrayList<>();
   private final Set<ProxyConnection> connections = ConcurrentHashMap.newKeySet();
   private List<ProxyConnection> faultedConnections = List.of();
@@ -33,7 +33,7 @@ public final class FaultProxy implements Closeable {
   public FaultProxy(List<Node> nodes, int portCount) throws IOException {
     for (Node node : nodes) {
       LoopbackPorts<ServerSocket> ports = LoopbackPorts.bindListeningPorts(portCount);
-      listeningPorts.add(ports);
+      resources.add(ports);
       for (int offset = 0; offset < portCount; offset++) {
         ServerSocket listener = ports.sockets().get(offset);
         targets.put(listener, new InetSocketAddress(node.host(), node.port() + offset));
@@ -67,7 +67,7 @@ public final class FaultProxy implements Closeable {
   /**
    * Makes new connections to the nodes' own addresses pass through the proxy, for drivers that
    * discover those addresses. Each node gets the listener's port number as an alias, which only the
-   * proxy uses. The rules last as long as the private network namespace.
+   * proxy uses.
    */
   public void interceptNodeAddresses() throws IOException {
     if (!PrivateNamespace.isEntered()) {
@@ -82,11 +82,15 @@ public final class FaultProxy implements Closeable {
       rules.append(formatTranslation(alias, target));
       targets.put(listener, alias);
     }
-    Commands.runCommand(
-        List.of(Commands.requireProgram("nft", "nftables"), "-f", "-"),
+    runNftables(
         "table ip conformance { chain output { type nat hook output priority -100;\n"
             + rules
             + "}\n}\n");
+    resources.addFirst(() -> runNftables("delete table ip conformance\n"));
+  }
+
+  private static void runNftables(String script) throws IOException {
+    Commands.runCommand(List.of(Commands.requireProgram("nft", "nftables"), "-f", "-"), script);
   }
 
   private static String formatTranslation(InetSocketAddress from, InetSocketAddress to) {
@@ -110,7 +114,7 @@ public final class FaultProxy implements Closeable {
 
   @Override
   public void close() throws IOException {
-    closeAll(listeningPorts);
+    closeAll(resources);
     closeAll(connections);
     healFault();
   }

@@ -15,7 +15,15 @@ import java.util.function.BiFunction;
 /** Parses the {@code database} section, whose options the selected plugin defines. */
 final class DatabaseParser {
   static final List<String> KEYS =
-      List.of("plugin", "plugin-jars", "nodes", "attach", "port", "options", "leave-running");
+      List.of(
+          "plugin",
+          "plugin-jars",
+          "nodes",
+          "attach",
+          "port",
+          "options",
+          "leave-running",
+          "host-network");
   static final List<String> SECRET_KEYS = List.of("env", "file");
   private static final int MAX_NODE_COUNT = 10_000;
 
@@ -32,7 +40,12 @@ final class DatabaseParser {
         section.getList("plugin-jars").stream()
             .map(jar -> TestFileParser.resolveExistingPath(jar, baseDirectory))
             .toList();
-    Map<String, DatabasePlugin> plugins = Plugins.loadPlugins(pluginJars);
+    Map<String, DatabasePlugin> plugins;
+    try {
+      plugins = Plugins.loadPlugins(pluginJars);
+    } catch (IllegalArgumentException e) {
+      throw section.createError("plugin-jars", String.valueOf(e.getMessage()));
+    }
     String name =
         section
             .findValue("plugin")
@@ -50,6 +63,10 @@ final class DatabaseParser {
 
   List<String> getPluginJars() {
     return pluginJars.stream().map(Path::toString).toList();
+  }
+
+  boolean usesHostNetwork() {
+    return section.getBoolean("host-network", false);
   }
 
   DatabaseSection parseSection() {

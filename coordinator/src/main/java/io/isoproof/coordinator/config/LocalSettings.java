@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pluginOptions options of scope LOCAL, which a local run gives to its own agent
  * @param secrets the sources of the options of scope SECRET
+ * @param hostNetwork whether a local run stays in the machine's network namespace
  * @param fleet null for a run on this machine alone
  * @param metricsPort the loopback port that serves Prometheus metrics, or 0 for none
  */
@@ -17,6 +18,7 @@ public record LocalSettings(
     List<String> pluginJars,
     Map<String, String> pluginOptions,
     Map<String, SecretSource> secrets,
+    boolean hostNetwork,
     @Nullable FleetSection fleet,
     int metricsPort) {
   /**

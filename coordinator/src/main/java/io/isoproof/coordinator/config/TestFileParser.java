@@ -106,6 +106,7 @@ public final class TestFileParser {
             databaseParser.getPluginJars(),
             databaseParser.parseLocalOptions(),
             databaseParser.parseSecretSources(),
+            databaseParser.usesHostNetwork(),
             fleet,
             root.getInteger("metrics-port", 0, 65_535, 0)));
   }

@@ -27,6 +27,7 @@ final class DatabaseAccess {
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
     assignment = run.createAssignment(options);
     redactor = new SecretRedactor(plugin, assignment.cluster());
+    redactor.redactStandardStreams();
     // Local options are added only now, so that they are not part of the assignment.
     options.putAll(settings.pluginOptions());
     plugin

@@ -1,14 +1,22 @@
 package io.isoproof.coordinator.status;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.transport.Json;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON line on the coordinator's standard output, which holds a message or a status. */
 public record CoordinatorOutput(@Nullable String message, @Nullable RunStatus status) {
+  /** Not {@code System.out}, which a test with secrets redirects. */
+  private static final PrintStream OUTPUT =
+      new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+
   public static void printMessage(String message) {
     new CoordinatorOutput(message, null).printLine();
   }
@@ -28,6 +36,6 @@ public record CoordinatorOutput(@Nullable String message, @Nullable RunStatus st
   }
 
   private void printLine() {
-    System.out.println(Json.MAPPER.<JsonNode>valueToTree(this));
+    OUTPUT.println(Json.MAPPER.<JsonNode>valueToTree(this));
   }
 }

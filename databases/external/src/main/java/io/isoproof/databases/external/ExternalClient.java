@@ -1,0 +1,126 @@
+package io.isoproof.databases.external;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.api.Client;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One connection inside a client program. Owned by a worker's thread. */
+final class ExternalClient implements Client {
+  private final ProgramPool pool;
+  private final ClientProgram program;
+  private final long clientId;
+  private final List<Node> nodes;
+  private final Duration timeout;
+
+  /** Longer than the program's own timeout, and shorter than the delay of a worker's interrupt. */
+  private final Duration replyTimeout;
+
+  private boolean connected = true;
+
+  ExternalClient(
+      ProgramPool pool, ClientProgram program, long clientId, List<Node> nodes, Duration timeout) {
+    this.pool = pool;
+    this.program = program;
+    this.clientId = clientId;
+    this.nodes = nodes;
+    this.timeout = timeout;
+    replyTimeout = timeout.multipliedBy(3).dividedBy(2);
+  }
+
+  void openConnection(Node node) throws Exception {
+    program.callProgram(
+        createRequest("open").putPOJO("node", node).put("timeoutMillis", timeout.toMillis()),
+        replyTimeout);
+  }
+
+  private ObjectNode createRequest(String type) {
+    return ClientProgram.createRequest(type).put("client", clientId);
+  }
+
+  @Override
+  public void executeTransaction(Transaction transaction) throws Exception {
+    ObjectNode request = createRequest("execute");
+    ArrayNode operations = request.putArray("operations");
+    List<MicroOperation.Read> reads = new ArrayList<>();
+    for (MicroOperation operation : transaction.getOperations()) {
+      switch (operation) {
+        case MicroOperation.Append(long key, long value) ->
+            operations.addArray().add("append").add(key).add(value);
+        case MicroOperation.Read read -> {
+          operations.addArray().add("read").add(read.key()).addNull();
+          reads.add(read);
+        }
+      }
+    }
+    JsonNode reply = program.exchangeMessages(request, replyTimeout);
+    connected = reply.path("connected").asBoolean(true);
+    if (reply.hasNonNull("node")) {
+      transaction.setNode(ExternalDatabase.findNode(nodes, reply.path("node")));
+    }
+    if (reply.hasNonNull("transactionId")) {
+      transaction.setDatabaseTransactionId(reply.path("transactionId").asText());
+    }
+    setReadResults(reads, ClientProgram.requireSuccess(reply).path("reads"));
+  }
+
+  private static void setReadResults(List<MicroOperation.Read> reads, JsonNode results)
+      throws ProgramException {
+    if (results.size() != reads.size()) {
+      throw ProgramException.createMalformedReply(
+          "%d arrays in 'reads', but got %d".formatted(reads.size(), results.size()));
+    }
+    for (int index = 0; index < reads.size(); index++) {
+      reads.get(index).setResult(parseElements(results.path(index)));
+    }
+  }
+
+  private static long[] parseElements(JsonNode list) throws ProgramException {
+    if (!list.isArray()) {
+      throw ProgramException.createMalformedReply(
+          "an array for each read, but got " + list.getNodeType());
+    }
+    long[] elements = new long[list.size()];
+    for (int index = 0; index < elements.length; index++) {
+      JsonNode element = list.path(index);
+      if (!element.isIntegralNumber() || !element.canConvertToLong()) {
+        throw ProgramException.createMalformedReply(
+            "64-bit integers in 'reads', but got " + element);
+      }
+      elements[index] = element.longValue();
+    }
+    return elements;
+  }
+
+  @Override
+  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
+    return error instanceof ProgramException failure
+        ? failure.getOutcome()
+        : ErrorOutcome.INDETERMINATE;
+  }
+
+  @Override
+  public String describeError(Exception error) {
+    return error instanceof ProgramException
+        ? String.valueOf(error.getMessage())
+        : Client.super.describeError(error);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return connected && program.isRunning();
+  }
+
+  @Override
+  public void close() {
+    program.sendRequest(createRequest("close"));
+    pool.releaseProgram(program);
+  }
+}

@@ -1,0 +1,86 @@
+package io.isoproof.databases.external;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.api.Client;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Turns each call into a request to the client program. Thread-safe. */
+final class ExternalDatabase implements Database {
+  private final List<Node> nodes;
+  private final ProgramPool pool;
+  private final AtomicLong lastClientId = new AtomicLong();
+
+  ExternalDatabase(Cluster cluster) {
+    nodes = cluster.nodes();
+    pool = new ProgramPool(cluster);
+  }
+
+  @Override
+  public Client openClient(Node node, Duration timeout) throws Exception {
+    ExternalClient client =
+        new ExternalClient(
+            pool, pool.acquireProgram(), lastClientId.incrementAndGet(), nodes, timeout);
+    try {
+      client.openConnection(node);
+      return client;
+    } catch (Exception e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public boolean isReady(Node node) throws Exception {
+    callProgram(ClientProgram.createRequest("check-ready").putPOJO("node", node));
+    return true;
+  }
+
+  @Override
+  public void setUp() throws Exception {
+    callProgram(ClientProgram.createRequest("set-up"));
+  }
+
+  @Override
+  public void tearDown() throws Exception {
+    callProgram(ClientProgram.createRequest("tear-down"));
+  }
+
+  @Override
+  public List<Node> findPrimaries() throws Exception {
+    List<Node> primaries = new ArrayList<>();
+    for (JsonNode name :
+        callProgram(ClientProgram.createRequest("find-primaries")).path("primaries")) {
+      primaries.add(findNode(nodes, name));
+    }
+    return primaries;
+  }
+
+  static Node findNode(List<Node> nodes, JsonNode name) throws ProgramException {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name.textValue()))
+        .findFirst()
+        .orElseThrow(
+            () -> ProgramException.createMalformedReply("the name of a node, but got " + name));
+  }
+
+  private JsonNode callProgram(ObjectNode request) throws Exception {
+    ClientProgram program = pool.acquireProgram();
+    try {
+      return program.callProgram(request, ClientProgram.ADMINISTRATION_TIMEOUT);
+    } finally {
+      pool.releaseProgram(program);
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,71 @@
+package io.isoproof.databases.external;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs transactions through a client program, and nodes through configured shell commands. */
+public final class ExternalPlugin implements DatabasePlugin {
+  static final String CLIENT_COMMAND = "client-command";
+  static final String WORKERS_PER_PROGRAM = "workers-per-program";
+  static final String SETTINGS = "settings";
+  static final String PASSWORD = "password";
+  static final String INITIALIZE_COMMAND = "initialize-command";
+  static final String START_COMMAND = "start-command";
+  static final String STOP_COMMAND = "stop-command";
+  static final String PID_COMMAND = "pid-command";
+  static final String WIPE_COMMAND = "wipe-command";
+  static final String LOG_FILES = "log-files";
+
+  /** Leaves ports for replication and administration after each node's client port. */
+  private static final int PORT_COUNT = 4;
+
+  @Override
+  public String getName() {
+    return "external";
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return List.of(
+        PluginOption.ofLocal(CLIENT_COMMAND, "Starts the client program", null),
+        PluginOption.ofText(
+            WORKERS_PER_PROGRAM,
+            "The most workers that share one process of the client program",
+            "8"),
+        PluginOption.ofText(SETTINGS, "Any text for the client program", ""),
+        PluginOption.ofSecret(PASSWORD, "A secret for the client program and for foreground nodes"),
+        PluginOption.ofLocal(INITIALIZE_COMMAND, "Prepares a node before its first start", null),
+        PluginOption.ofLocal(
+            START_COMMAND,
+            "Runs a node in the foreground, or with pid-command starts it as a service",
+            null),
+        PluginOption.ofLocal(PID_COMMAND, "Prints the process ID of a service", null),
+        PluginOption.ofLocal(STOP_COMMAND, "Stops a service", null),
+        PluginOption.ofLocal(WIPE_COMMAND, "Deletes a node's data before it is initialized", null),
+        PluginOption.ofLocal(LOG_FILES, "A node's log files, separated by commas", ""));
+  }
+
+  @Override
+  public int getPortCount() {
+    return PORT_COUNT;
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    CommandLauncher.validateOptions(cluster);
+    return new ExternalDatabase(cluster);
+  }
+
+  @Override
+  public Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    CommandLauncher.validateOptions(cluster);
+    return cluster.options().containsKey(START_COMMAND)
+        ? Optional.of(new CommandLauncher(cluster))
+        : Optional.empty();
+  }
+}

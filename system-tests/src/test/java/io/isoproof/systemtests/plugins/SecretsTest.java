@@ -1,0 +1,104 @@
+package io.isoproof.systemtests.plugins;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.systemtests.ExtendedTest;
+import io.isoproof.systemtests.IsoproofProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a client that crashes, hangs and prints its password, against a node that prints it too. */
+class SecretsTest {
+  /** The part of the password that no escaping changes. */
+  private final String marker = UUID.randomUUID().toString().replace("-", "");
+
+  private final String password = marker + "\"&/é x";
+
+  @TempDir private Path directory;
+
+  @Test
+  void keepsASecretFromAFileOutOfEveryOutput() throws Exception {
+    Files.writeString(directory.resolve("password.txt"), password + "\r\n");
+    assertSecretConfined("{file: password.txt}", Map.of());
+  }
+
+  @Test
+  @ExtendedTest
+  void keepsASecretFromTheEnvironmentOutOfEveryOutput() throws Exception {
+    assertSecretConfined("{env: DATABASE_PASSWORD}", Map.of("DATABASE_PASSWORD", password));
+  }
+
+  private void assertSecretConfined(String source, Map<String, String> environment)
+      throws Exception {
+    Path testFile =
+        RedisRuns.writeTestFile(
+            directory,
+            IsoproofProcess.HOME.resolve(
+                "system-tests/src/test/resources/unreliable_redis_client.py"),
+            """
+        nodes: 1
+        options:
+          password: %s
+          log-files: configuration.log
+          start-command: |
+            echo "password: $ISOPROOF_PASSWORD" | tee configuration.log
+            exec redis-server - --bind "$ISOPROOF_HOST" --port "$ISOPROOF_PORT" <<END
+            requirepass '$ISOPROOF_PASSWORD'
+            appendonly yes
+            appendfsync always
+            END
+        """
+                .formatted(source));
+    ProcessBuilder builder =
+        RedisRuns.createRunCommand(testFile, List.of("kind: restart", "kind: crash"));
+    builder.environment().putAll(environment);
+    FutureTask<String> run = new FutureTask<>(() -> RedisRuns.runCommand(directory, builder, 0));
+
+    Thread.startVirtualThread(run);
+    Set<String> commandLines = new HashSet<>();
+    while (!run.isDone()) {
+      ProcessHandle.allProcesses().forEach(process -> commandLines.add(readCommandLine(process)));
+      Thread.sleep(100);
+    }
+
+    assertThat(run.get()).doesNotContain(marker);
+    assertThat(directory.resolve("crashed")).exists();
+    assertThat(directory.resolve("hung")).exists();
+    assertThat(commandLines)
+        .anyMatch(line -> line.contains("unreliable_redis_client"))
+        .noneMatch(line -> line.contains(marker));
+    // The history is compressed, so only its export shows the stored error texts.
+    assertThat(
+            RedisRuns.runCommand(
+                directory, IsoproofProcess.createBuilder("export", "run", "--format=json"), 0))
+        .contains("login with [redacted] expired", "exited with code 137", "and was killed")
+        .doesNotContain(marker);
+    for (String log : List.of("w1.log", "coordinator.log", "n1.log", "n1.configuration.log")) {
+      assertThat(directory.resolve("run/logs", log)).content(ISO_8859_1).contains("[redacted]");
+    }
+    try (Stream<Path> files = Files.walk(directory.resolve("run"))) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain(marker));
+    }
+  }
+
+  /** Unlike {@code ProcessHandle.info}, this does not truncate the arguments. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline"), ISO_8859_1);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.isoproof.systemtests.plugins;
+
+import static io.isoproof.systemtests.plugins.RedisRuns.TUTORIAL;
+import static io.isoproof.systemtests.plugins.RedisRuns.createConformanceCommand;
+import static io.isoproof.systemtests.plugins.RedisRuns.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.systemtests.ExtendedTest;
+import io.isoproof.systemtests.IsoproofProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Follows docs/tutorial.md against a real Redis server, in a copy outside the repository. */
+class TutorialTest {
+  @TempDir private static Path tutorialCopy;
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void buildPluginJar() throws Exception {
+    runCommand(tutorialCopy, new ProcessBuilder("cp", "-r", TUTORIAL + "/.", "."), 0);
+    DurableFiles.deleteRecursively(tutorialCopy.resolve("java/target"));
+    runCommand(
+        tutorialCopy,
+        new ProcessBuilder(
+            IsoproofProcess.HOME + "/bin/mvn",
+            "--quiet",
+            "--file=" + tutorialCopy.resolve("java/pom.xml"),
+            "-Disoproof.api=" + IsoproofProcess.HOME.resolve("api/target/isoproof-api.jar"),
+            "package"),
+        0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java/redis.yaml", "python/redis.yaml"})
+  void passesConformanceAndIsValidUnderFaults(String testFileName) throws Exception {
+    Path testFile = tutorialCopy.resolve(testFileName);
+
+    assertThat(runCommand(directory, createConformanceCommand(testFile), 0))
+        .containsPattern("PASS +timeout +0 of [1-9]");
+    RedisRuns.assertValidRun(
+        directory,
+        testFile,
+        List.of("kind: crash", "kind: pause", "kind: partition, shape: clients"));
+  }
+
+  @Test
+  void conformanceNamesATimeoutThatIsReportedAsAFailure() throws Exception {
+    assertMistakeNamed(
+        "redis.BusyLoadingError",
+        "redis.BusyLoadingError, redis.TimeoutError",
+        "FAIL +timeout .*TimeoutError");
+  }
+
+  @Test
+  @ExtendedTest
+  void conformanceNamesTheRetriesOfTheDriver() throws Exception {
+    assertMistakeNamed(
+        "Retry(NoBackoff(), 0)", "Retry(NoBackoff(), 3), retry_on_timeout=True", "FAIL +retries");
+  }
+
+  @Test
+  @ExtendedTest
+  void findsLostWritesWithSnapshotPersistence() throws Exception {
+    ProcessBuilder builder =
+        RedisRuns.createRunCommand(tutorialCopy.resolve("java/redis.yaml"), List.of("kind: crash"));
+    builder.command().add("--set=database.options.persistence=snapshot");
+
+    assertThat(runCommand(directory, builder, 1)).contains("lost-write");
+  }
+
+  private void assertMistakeNamed(String correctCode, String wrongCode, String expectedPattern)
+      throws Exception {
+    Files.writeString(
+        directory.resolve("redis_client.py"),
+        Files.readString(TUTORIAL.resolve("python/redis_client.py"))
+            .replace(correctCode, wrongCode));
+    Path testFile = Files.copy(RedisRuns.PYTHON_TEST_FILE, directory.resolve("redis.yaml"));
+
+    assertThat(runCommand(directory, createConformanceCommand(testFile), 1))
+        .containsPattern(expectedPattern);
+  }
+}

@@ -1,0 +1,233 @@
+package io.isoproof.systemtests.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.systemtests.ExtendedTest;
+import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.IsoproofProcess.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares {@code tools/verify_proof.py} with {@code isoproof verify} on the checker's proofs. */
+class StandaloneVerifierTest {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+  private static final Path SCRIPT = IsoproofProcess.HOME.resolve("tools/verify_proof.py");
+  private static final Set<String> DISPLAY_FIELDS =
+      Set.of(
+          "id",
+          "wallStartMicros",
+          "latencyMicros",
+          "node",
+          "error",
+          "databaseTransactionId",
+          "digest");
+  private static final List<Set<String>> INTERCHANGEABLE_WORDS =
+      List.of(
+          Set.of("ok", "fail", "indeterminate"), Set.of("wr", "rw"), Set.of("process", "realtime"));
+
+  @TempDir private Path directory;
+
+  @Test
+  void agreesOnEveryAnomalyTypeAndEveryAlteration() throws Exception {
+    runProgram(
+        0,
+        IsoproofProcess.HOME.resolve("bin/benchmark"),
+        List.of(
+            "check",
+            "--scenario=every-anomaly",
+            "--transactions=300k",
+            "--repeats=0",
+            "--directory=histories"));
+    Path history =
+        DurableFiles.listDirectory(directory.resolve("histories")).getFirst().resolve("run");
+    IsoproofProcess.runCommand(
+        directory, "check", history, "-c", "strict-serializable", "--directory=output");
+
+    assertThat(verifyProofs())
+        .containsAll(Stream.of(AnomalyType.values()).map(AnomalyType::toString).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--threads=1", "--clock-skew=1ms"})
+  void agreesOnTheEvidenceOfAJepsenHistory(String option) throws Exception {
+    Files.writeString(
+        directory.resolve("history.edn"),
+        """
+        {:type :invoke, :process 0, :time 0, :value [[:append :x 1]]}
+        {:type :ok, :process 0, :time 1, :value [[:append :x 1]]}
+        {:type :invoke, :process 1, :time 1000002, :value [[:r :x nil]]}
+        {:type :ok, :process 1, :time 1000003, :value [[:r :x []]]}
+        {:type :invoke, :process 2, :time 1000004, :value [[:append "é" 1] [:append :z 1]]}
+        {:type :invoke, :process 3, :time 1000005, :value [[:r "é" nil] [:r :z nil]]}
+        {:type :info, :process 2, :time 1000006, :value [[:append "é" 1] [:append :z 1]]}
+        {:type :ok, :process 3, :time 1000007, :value [[:r "é" [1]] [:r :z []]]}
+        {:type :invoke, :process 4, :time 1000008, :value [[:append :w 1] [:append :w 2]]}
+        {:type :invoke, :process 5, :time 1000009, :value [[:r :w nil]]}
+        {:type :ok, :process 4, :time 1000010, :value [[:append :w 1] [:append :w 2]]}
+        {:type :ok, :process 5, :time 1000011, :value [[:r :w [2 1]]]}
+        """);
+    IsoproofProcess.runCommand(directory, "check", "history.edn", option, "--directory=output");
+
+    assertThat(verifyProofs())
+        .contains("G-single-item-realtime", "G-single-item", "incompatible-order");
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @CsvSource({
+    "lost-update, lost-update",
+    "read-skew, G-single-item",
+    "long-fork, G-nonadjacent-item",
+    "dirty-read, G1a",
+    "lost-write, lost-write"
+  })
+  void agreesOnTheProofsOfEachOtherBug(String bug, String expectedType) throws Exception {
+    IsoproofProcess.runCommand(directory, "run", "--bug", bug, "--directory=output");
+
+    assertThat(verifyProofs()).contains(expectedType);
+  }
+
+  @Test
+  void agreesOnTheProofsOfARunWithStaleReads() throws Exception {
+    IsoproofProcess.runCommand(
+        directory,
+        "run",
+        "--bug=stale-read",
+        "--duration=5s",
+        "--set=database.nodes=1",
+        "--set=faults=none",
+        "--directory=output");
+
+    assertThat(verifyProofs()).contains("G-single-item-realtime");
+  }
+
+  /** Verifies each proof in {@code output} and each of its alterations, and returns their types. */
+  private Set<String> verifyProofs() throws Exception {
+    List<Path> proofs = DurableFiles.listDirectory(directory.resolve("output/proofs"));
+    runProgram(0, SCRIPT, proofs);
+    Map<String, ObjectNode> proofByType = new TreeMap<>();
+    for (Path file : proofs) {
+      ObjectNode proof = (ObjectNode) MAPPER.readTree(file.toFile());
+      proofByType.putIfAbsent(proof.get("type").asText(), proof);
+    }
+    List<String> staleDigestFiles = new ArrayList<>();
+    List<String> validDigestFiles = new ArrayList<>();
+    for (ObjectNode proof : proofByType.values()) {
+      List<ObjectNode> alterations = new ArrayList<>();
+      visitAlterations(proof, () -> alterations.add(proof.deepCopy()));
+      for (ObjectNode altered : alterations) {
+        String name = proof.get("type").asText() + "." + validDigestFiles.size();
+        staleDigestFiles.add(writeProof(name + ".stale", altered));
+        validDigestFiles.add(writeProof(name, recomputeDigest(altered)));
+      }
+    }
+    assertThat(listRejectedFiles(runProgram(1, SCRIPT, staleDigestFiles)))
+        .isEqualTo(staleDigestFiles);
+    Result result = runProgram(1, SCRIPT, validDigestFiles);
+    Result expected =
+        IsoproofProcess.runCommand(
+            directory, Stream.concat(Stream.of("verify"), validDigestFiles.stream()).toArray());
+    assertThat(result.standardOutput()).doesNotContain("digest");
+    assertThat(listRejectedFiles(result)).hasSameElementsAs(listRejectedFiles(expected));
+    assertThat(listRejectedFiles(result))
+        .map(name -> name.substring(0, name.indexOf('.')))
+        .containsAll(proofByType.keySet());
+    System.out.printf(
+        "%d proofs; both verifiers reject %d of %d alterations%n",
+        proofs.size(), listRejectedFiles(result).size(), validDigestFiles.size());
+    return proofByType.keySet();
+  }
+
+  /** Runs {@code visitor} with each single value replaced and with each array element removed. */
+  private static void visitAlterations(JsonNode node, Runnable visitor) {
+    if (node instanceof ArrayNode array) {
+      for (int index = 0; index < array.size(); index++) {
+        JsonNode element = array.remove(index);
+        visitor.run();
+        array.insert(index, element);
+        visitAlterations(element, visitor);
+      }
+    }
+    for (Map.Entry<String, JsonNode> field : node.properties()) {
+      JsonNode value = field.getValue();
+      if (!DISPLAY_FIELDS.contains(field.getKey())) {
+        for (Object replacement : listReplacements(value)) {
+          field.setValue(MAPPER.valueToTree(replacement));
+          visitor.run();
+        }
+        field.setValue(value);
+        visitAlterations(value, visitor);
+      }
+    }
+  }
+
+  private static List<?> listReplacements(JsonNode value) {
+    return switch (value.getNodeType()) {
+      case NUMBER -> List.of(value.asLong() + 1, value.asLong() - 1, value.asLong() + 100_000_000);
+      case BOOLEAN -> List.of(!value.asBoolean());
+      case STRING ->
+          INTERCHANGEABLE_WORDS.stream()
+              .filter(words -> words.contains(value.asText()))
+              .findFirst()
+              .orElse(Set.of(value.asText() + "0"))
+              .stream()
+              .filter(word -> !word.equals(value.asText()))
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  private static ObjectNode recomputeDigest(ObjectNode proof) throws Exception {
+    proof.remove("digest");
+    byte[] canonicalForm = MAPPER.writeValueAsBytes(MAPPER.treeToValue(proof, Object.class));
+    return proof.put(
+        "digest",
+        HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(canonicalForm)));
+  }
+
+  private String writeProof(String name, JsonNode proof) throws IOException {
+    Files.writeString(directory.resolve(name), proof.toString());
+    return name;
+  }
+
+  private static List<String> listRejectedFiles(Result result) {
+    return (result.standardOutput() + result.standardError())
+        .lines()
+        .filter(line -> line.contains(": rejected"))
+        .map(line -> line.substring(0, line.indexOf(':')))
+        .toList();
+  }
+
+  private Result runProgram(int expectedExitCode, Path program, List<?> arguments)
+      throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(program.toString());
+    arguments.forEach(argument -> builder.command().add(argument.toString()));
+    try (IsoproofProcess process = IsoproofProcess.startProcess(directory, builder)) {
+      Result result = process.awaitResult();
+      assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
+      return result;
+    }
+  }
+}

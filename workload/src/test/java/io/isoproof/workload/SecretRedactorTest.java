@@ -1,0 +1,48 @@
+package io.isoproof.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SecretRedactorTest {
+  private final SecretRedactor redactor =
+      new SecretRedactor(List.of("p\"a\\s sé", "", "first line\nsecond-line\n", "second"));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "p\"a\\s sé",
+        "p\\\"a\\\\s s\\u00e9",
+        "p\"a\\\\s s\\xc3\\xa9",
+        "p%22a%5Cs+s%C3%A9",
+        "p\\\\\\\"a\\\\\\\\s s\\\\u00e9",
+        "first line",
+        "second-line"
+      })
+  void redactsEachEscapedFormAndEachLine(String form) {
+    assertThat(redactor.redactSecrets("login with <" + form + "> failed"))
+        .isEqualTo("login with <[redacted]> failed");
+  }
+
+  @Test
+  void redactsAFileThatIsStillOpenAndLeavesNoCopy(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("node.log"), "first, line\nkey: first line\n");
+
+    try (OutputStream log = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+      redactor.redactFile(file);
+      log.write('!');
+    }
+
+    assertThat(file).hasContent("first, line\nkey: [redacted]\n!");
+    assertThat(directory.toFile().list()).containsExactly("node.log");
+  }
+}
