@@ -33,7 +33,7 @@ final class HistoryInput {
   static JepsenHistory readJepsenHistory(Path path, JepsenOptions options) {
     try {
       return path.equals(STANDARD_INPUT)
-          ? JepsenHistory.readStream(System.in, options)
+          ? JepsenHistory.readStream(StandardInput.openStream(), options)
           : JepsenHistory.readFile(path, options);
     } catch (IOException | HistoryFormatException exception) {
       throw FileErrors.createBadInput(path, exception);
