@@ -9,30 +9,48 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "isoproof",
     description = "Tests whether a clustered database keeps its isolation level under faults.",
+    footer = {
+      "",
+      "Examples:",
+      "  isoproof run --duration 30s",
+      "  isoproof run --bug lost-update --fail-fast",
+      "  isoproof check --consistency-models snapshot-isolation history.edn",
+      "  isoproof COMMAND --help"
+    },
     mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT,
     exitCodeOnInvalidInput = ExitCode.BAD_INPUT)
 public final class Main {
-  private static final List<String> COMMAND_NAMES =
+  private static final List<Class<?>> COMMANDS =
       List.of(
-          "Run",
-          "Check",
-          "Verify",
-          "Report",
-          "Export",
-          "Import",
-          "Conformance",
-          "Agent",
-          "Recorder",
-          "Credentials",
-          "Doctor",
-          "Status",
-          "Stop",
-          "Heal",
-          "Fetch",
-          "Worker",
-          "Coordinator",
-          "Follow");
+          RunCommand.class,
+          CheckCommand.class,
+          VerifyCommand.class,
+          ReportCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
+          ConformanceCommand.class,
+          AgentCommand.class,
+          RecorderCommand.class,
+          CredentialsCommand.class,
+          DoctorCommand.class,
+          StatusCommand.class,
+          StopCommand.class,
+          HealCommand.class,
+          FetchCommand.class,
+          CompletionCommand.class,
+          WorkerCommand.class,
+          CoordinatorCommand.class,
+          FollowCommand.class);
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"isoproof " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
 
   private Main() {}
 
@@ -49,16 +67,13 @@ public final class Main {
   }
 
   /** Loads only the subcommand called {@code commandName}, if there is one, to start faster. */
-  private static CommandLine createCommandLine(String commandName) {
+  static CommandLine createCommandLine(String commandName) {
     CommandLine commandLine = new CommandLine(new Main());
-    List<String> matches = COMMAND_NAMES.stream().filter(commandName::equalsIgnoreCase).toList();
-    for (String name : matches.isEmpty() ? COMMAND_NAMES : matches) {
-      Class<?> command =
-          Class.forName(Main.class.getModule(), "io.isoproof.cli." + name + "Command");
-      if (command != null) {
-        commandLine.addSubcommand(command);
-      }
-    }
+    List<Class<?>> matches =
+        COMMANDS.stream()
+            .filter(command -> command.getAnnotation(Command.class).name().equals(commandName))
+            .toList();
+    (matches.isEmpty() ? COMMANDS : matches).forEach(commandLine::addSubcommand);
     commandLine.setCaseInsensitiveEnumValuesAllowed(true);
     commandLine.setExecutionExceptionHandler(
         (exception, command, _) -> reportException(exception, command));
