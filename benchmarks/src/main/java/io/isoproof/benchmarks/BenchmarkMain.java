@@ -5,6 +5,7 @@ import io.isoproof.benchmarks.check.LiveBenchmark;
 import io.isoproof.benchmarks.check.TimeoutBenchmark;
 import io.isoproof.benchmarks.history.CompressionBenchmark;
 import io.isoproof.benchmarks.history.HistoryReadBenchmark;
+import io.isoproof.benchmarks.overhead.ExternalProtocolBenchmark;
 import io.isoproof.benchmarks.overhead.RecordingCostBenchmark;
 import io.isoproof.benchmarks.recording.RecordingBenchmark;
 import io.isoproof.cli.ExitCode;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       LiveBenchmark.class,
       RecordingBenchmark.class,
       RecordingCostBenchmark.class,
+      ExternalProtocolBenchmark.class,
       TimeoutBenchmark.class,
       HistoryReadBenchmark.class,
       CompressionBenchmark.class,

@@ -54,6 +54,12 @@ final class ConformanceCommand implements Callable<Integer> {
       description = "Overrides a key of the test file, such as workload.timeout=500ms.")
   Map<String, String> overrides = new LinkedHashMap<>();
 
+  @Option(
+      names = "--node-directory",
+      hidden = true,
+      description = "Set for the child process in the private namespace.")
+  @Nullable Path nodeDirectory;
+
   @Override
   public Integer call() throws InterruptedException {
     return RunLauncher.translateErrors(
@@ -62,9 +68,25 @@ final class ConformanceCommand implements Callable<Integer> {
           TestFileParser parser = new TestFileParser();
           overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
           TestFile test = parser.parseTestFile(testFile);
-          List<String> prefix = createNamespacePrefix(test);
-          return prefix.isEmpty() ? runChecks(test) : repeatInNamespace(prefix);
+          return nodeDirectory == null
+              ? runInTemporaryDirectory(test)
+              : runChecks(test, nodeDirectory);
         });
+  }
+
+  /** The directory has mount points inside the namespace, so only this process can delete it. */
+  private int runInTemporaryDirectory(TestFile test) throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("isoproof-conformance-");
+    List<String> prefix = createNamespacePrefix(test);
+    int exitCode =
+        prefix.isEmpty() ? runChecks(test, directory) : repeatInNamespace(prefix, directory);
+    if (exitCode == ExitCode.VALID || !test.configuration().database().managesNodes()) {
+      DurableFiles.deleteRecursively(directory);
+    } else {
+      DurableFiles.deleteRecursively(directory.resolve("nodes"));
+      System.err.println("The nodes' logs are in " + directory.resolve("logs"));
+    }
+    return exitCode;
   }
 
   /**
@@ -74,7 +96,6 @@ final class ConformanceCommand implements Callable<Integer> {
     try {
       return test.configuration().database().managesNodes()
               && !test.localSettings().hostNetwork()
-              && !PrivateNamespace.isEntered()
               && Commands.findProgram("nft").isPresent()
           ? PrivateNamespace.createCommandPrefix()
           : List.of();
@@ -83,9 +104,12 @@ final class ConformanceCommand implements Callable<Integer> {
     }
   }
 
-  private int repeatInNamespace(List<String> prefix) throws IOException, InterruptedException {
+  private int repeatInNamespace(List<String> prefix, Path directory)
+      throws IOException, InterruptedException {
     List<String> arguments =
-        requireNonNull(specification).root().commandLine().getParseResult().originalArgs();
+        new ArrayList<>(
+            requireNonNull(specification).root().commandLine().getParseResult().originalArgs());
+    arguments.add(1, "--node-directory=" + directory);
     Process child =
         new ProcessBuilder(
                 Commands.concatenate(
@@ -96,14 +120,7 @@ final class ConformanceCommand implements Callable<Integer> {
     return child.waitFor();
   }
 
-  private static int runChecks(TestFile test) throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory("isoproof-conformance-");
-    boolean managesNodes = test.configuration().database().managesNodes();
-    if (managesNodes) {
-      System.err.println(
-          "Starting the nodes. Unless every check passes, their logs stay in "
-              + directory.resolve("logs"));
-    }
+  private static int runChecks(TestFile test, Path directory) throws InterruptedException {
     List<Status> statuses = new ArrayList<>();
     PrintStream output = System.out;
     new ConformanceRun(test)
@@ -116,9 +133,7 @@ final class ConformanceCommand implements Callable<Integer> {
             });
     int passedCount = Collections.frequency(statuses, Status.PASS);
     output.printf("%d of %d checks passed%n", passedCount, statuses.size());
-    if (passedCount == statuses.size() || !managesNodes) {
-      DurableFiles.deleteRecursively(directory);
-    }
+
     return switch (Collections.max(statuses)) {
       case PASS -> ExitCode.VALID;
       case UNKNOWN -> ExitCode.UNKNOWN;

@@ -82,8 +82,9 @@ class SecretsTest {
     assertThat(
             RedisRuns.runCommand(
                 directory, IsoproofProcess.createBuilder("export", "run", "--format=json"), 0))
-        .contains("login with [redacted] expired", "exited with code 137", "and was killed")
+        .contains("login with [redacted] expired", "exited with code 137")
         .doesNotContain(marker);
+    assertThat(directory.resolve("run/logs/w1.log")).content().contains("and was killed");
     for (String log : List.of("w1.log", "coordinator.log", "n1.log", "n1.configuration.log")) {
       assertThat(directory.resolve("run/logs", log)).content(ISO_8859_1).contains("[redacted]");
     }

@@ -47,6 +47,9 @@ class StandaloneVerifierTest {
       List.of(
           Set.of("ok", "fail", "indeterminate"), Set.of("wr", "rw"), Set.of("process", "realtime"));
 
+  /** Bounds the work for a transaction of the final sweep, which has up to 1,000 reads. */
+  private static final int MAX_ALTERED_ELEMENTS = 6;
+
   @TempDir private Path directory;
 
   @Test
@@ -163,7 +166,7 @@ class StandaloneVerifierTest {
   /** Runs {@code visitor} with each single value replaced and with each array element removed. */
   private static void visitAlterations(JsonNode node, Runnable visitor) {
     if (node instanceof ArrayNode array) {
-      for (int index = 0; index < array.size(); index++) {
+      for (int index = 0; index < Math.min(array.size(), MAX_ALTERED_ELEMENTS); index++) {
         JsonNode element = array.remove(index);
         visitor.run();
         array.insert(index, element);
