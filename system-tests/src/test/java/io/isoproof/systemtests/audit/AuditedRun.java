@@ -1,0 +1,135 @@
+package io.isoproof.systemtests.audit;
+
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.TestRun;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * A local run of the reference store under faults, with client journals and a {@link
+ * FaultObserver}. It runs until it is stopped. Owned by the test's thread.
+ */
+final class AuditedRun implements AutoCloseable {
+  static final int LOOKAHEAD = 2;
+
+  /** The sum of the test file's fault interval and fault duration. */
+  static final Duration FAULT_PERIOD = Duration.ofSeconds(4);
+
+  private static final int NODE_COUNT = 3;
+
+  private final Path journalDirectory;
+  private final TestRun run;
+  private final RunProcesses processes;
+  private final RecorderDisks disks;
+  private final FailureInjector injector;
+  private FaultObserver observer;
+
+  AuditedRun(Path directory, long seed, String... options) throws Exception {
+    this(directory, seed, 3, options);
+  }
+
+  /** Starts {@code isoproof run} with the further command-line {@code options}. */
+  AuditedRun(Path directory, long seed, int recorderCount, String... options) throws Exception {
+    journalDirectory = Files.createDirectory(directory.resolve("journals"));
+    Path services = Files.createDirectories(directory.resolve("plugin/META-INF/services"));
+    Files.writeString(
+        services.resolve(DatabasePlugin.class.getName()), JournalingPlugin.class.getName());
+    Path classes =
+        Path.of(JournalingPlugin.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    int rate = Integer.getInteger("isoproof.audit.rate", 1_000);
+    String testFile =
+        """
+      duration: 6h
+      seed: %d
+      recording: {recorders: %d}
+      consistency-models: strong-snapshot-isolation
+      database:
+        plugin: %s
+        plugin-jars: [plugin, "%s"]
+        nodes: %d
+        options: {%s: "%s"}
+      workload: {workers: 24, processes: 3, live-keys: 100, lookahead: %d, rate: %d}
+      faults:
+        interval: 2500ms
+        duration: 1500ms
+        random: [crash, pause, partition, {kind: partition, role: worker, target: one}]
+      """
+            .formatted(
+                seed,
+                recorderCount,
+                JournalingPlugin.NAME,
+                classes,
+                NODE_COUNT,
+                JournalingPlugin.DIRECTORY_OPTION,
+                journalDirectory,
+                LOOKAHEAD,
+                rate);
+    run = new TestRun(directory.resolve("run"), testFile, options);
+    processes = new RunProcesses(run);
+    disks = new RecorderDisks(run.getDirectory(), recorderCount);
+    injector = new FailureInjector(processes, disks, new Random(seed));
+  }
+
+  TestRun getRun() {
+    return run;
+  }
+
+  RecorderDisks getDisks() {
+    return disks;
+  }
+
+  FailureInjector getInjector() {
+    return injector;
+  }
+
+  /** Starts the observer as soon as the nodes exist, and waits for the first commits. */
+  void awaitWorkload() throws Exception {
+    run.awaitStatus("the nodes have started", _ -> processes.findNodes().size() == NODE_COUNT);
+    observer = new FaultObserver(processes, disks);
+    awaitRecovery();
+  }
+
+  /** Waits for a new sample with commits in which every recorder has caught up. */
+  void awaitRecovery() throws Exception {
+    // A sample may repeat the recorders' states from a poll with a timeout of 2 s.
+    long earliestMillis = System.currentTimeMillis() + 2_500;
+    run.awaitStatus(
+        "all recorders are active and transactions commit",
+        status ->
+            status.sample() != null
+                && status.sample().timeMillis() > earliestMillis
+                && status.sample().okCount() > 10
+                && status.sample().recorders().stream()
+                    .allMatch(MetricsSample.RecorderHealth::active));
+  }
+
+  /** Waits until the observer has seen a node down, a node stopped and a packet filter. */
+  void awaitEachEffectKind() throws Exception {
+    run.awaitStatus("each kind of effect was observed", _ -> observer.hasSeenEachKind());
+  }
+
+  List<FaultObservation> stopObserving() throws Exception {
+    return observer.stopObserving();
+  }
+
+  /** Waits for the end of the run, and collects the journals, the observations and the history. */
+  Evidence collectEvidence() throws Exception {
+    IsoproofProcess.waitUntil("the run has ended", () -> !run.getLauncher().isAlive());
+    return new Evidence(
+        run.getDirectory(),
+        disks.listNames(),
+        stopObserving(),
+        ClientJournal.readCalls(journalDirectory),
+        HistoryEntry.readEntries(run.getDirectory()));
+  }
+
+  @Override
+  public void close() throws Exception {
+    run.close();
+  }
+}

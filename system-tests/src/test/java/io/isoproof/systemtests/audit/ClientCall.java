@@ -1,0 +1,36 @@
+package io.isoproof.systemtests.audit;
+
+import java.util.List;
+
+/**
+ * One transaction as its client saw it. Times are {@link System#nanoTime} readings, which on Linux
+ * come from one clock for all processes of a machine.
+ *
+ * @param processId identifies one start of a worker process
+ * @param workerId identifies the worker in that process
+ * @param outcome {@code ok}, {@code fail} or {@code info}; null if the call never returned
+ */
+record ClientCall(
+    String processId,
+    long workerId,
+    long startNanos,
+    long endNanos,
+    String outcome,
+    List<Operation> operations) {
+  String formatId() {
+    return formatWorkerId() + "/" + startNanos;
+  }
+
+  String formatWorkerId() {
+    return processId + "/" + workerId;
+  }
+
+  boolean hasCommitted() {
+    return "ok".equals(outcome);
+  }
+
+  /** Returns the operations as a history must report them: with results only after a commit. */
+  List<Operation> listReportedOperations() {
+    return hasCommitted() ? operations : Operation.removeResults(operations);
+  }
+}

@@ -1,0 +1,140 @@
+package io.isoproof.systemtests.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Shows that each check of {@link HistoryAudit} accepts a true history and rejects a false one. */
+class HistoryAuditTest {
+  private final ClientCall first = createCall(1, 10, "ok", Operation.createAppend(7, 1));
+  private final ClientCall concurrent = createCall(2, 12, "info", Operation.createAppend(7, 2));
+  private final ClientCall second = createCall(1, 20, "ok", Operation.createRead(7, 1));
+  private final ClientCall afterTimeout = createCall(2, 30, "ok", Operation.createRead(7, 1, 2));
+  private final List<ClientCall> calls = List.of(first, concurrent, second, afterTimeout);
+  private final List<HistoryEntry> entries =
+      new ArrayList<>(
+          List.of(
+              createEntry(first, 1, 0, 2),
+              createEntry(concurrent, 2, 1, 3),
+              createEntry(second, 1, 4, 5),
+              createEntry(afterTimeout, 3, 6, 7)));
+
+  @Test
+  void acceptsATrueHistory() {
+    HistoryAudit audit = createAudit();
+    assertThat(
+            List.of(
+                audit.findLostInvocations(),
+                audit.findLostCompletions(0),
+                audit.findDroppedCompletions(),
+                audit.findWrongCompletions(),
+                audit.findFalseProcessOrder(),
+                audit.findLostProcessOrder(),
+                audit.findFalseRealTimeOrder()))
+        .allMatch(List::isEmpty);
+    assertThat(audit.listRealTimeSeparations())
+        .containsExactly(Duration.ofNanos(3), Duration.ofNanos(5));
+  }
+
+  @Test
+  void reportsAMissingInvocation() {
+    entries.remove(2);
+    assertThat(createAudit().findLostInvocations()).hasSize(1);
+  }
+
+  @Test
+  void reportsAMissingCompletionOnlyBeyondTheLookahead() {
+    entries.set(0, createUnpairedEntry(first, "info"));
+    assertThat(createAudit().findLostInvocations()).isEmpty();
+    assertThat(createAudit().findLostCompletions(1)).isEmpty();
+    assertThat(createAudit().findLostCompletions(0)).hasSize(1);
+  }
+
+  @Test
+  void reportsAnyMissingCompletionOfAProcessThatSwept() {
+    entries.set(2, createUnpairedEntry(second, "info"));
+    assertThat(createAudit().findDroppedCompletions()).isEmpty();
+    entries.set(
+        3,
+        new HistoryEntry(
+            "sweep", afterTimeout.formatId(), 3, "ok", true, afterTimeout.operations(), 6, 7));
+    assertThat(createAudit().findDroppedCompletions()).hasSize(1);
+  }
+
+  @Test
+  void reportsAnUnpairedInvocationThatIsNotIndeterminate() {
+    entries.set(0, createUnpairedEntry(first, "fail"));
+    assertThat(createAudit().findWrongCompletions()).hasSize(1);
+  }
+
+  @Test
+  void reportsAlteredDuplicatedAndInventedCompletions() {
+    entries.set(1, createEntry(createCall(2, 12, "fail", Operation.createAppend(7, 2)), 2, 1, 3));
+    entries.set(2, createEntry(createCall(1, 20, "ok", Operation.createRead(7)), 1, 4, 5));
+    entries.add(createEntry(first, 4, 8, 9));
+    entries.add(createEntry(createCall(1, 40, "ok", Operation.createRead(7)), 1, 10, 11));
+    assertThat(createAudit().findWrongCompletions()).hasSize(4);
+  }
+
+  @Test
+  void reportsReorderedTransactionsOfAProcess() {
+    Collections.swap(entries, 0, 2);
+    assertThat(createAudit().findFalseProcessOrder()).hasSize(1);
+  }
+
+  @Test
+  void reportsAProcessThatJoinsTwoWorkers() {
+    entries.set(3, createEntry(afterTimeout, 1, 6, 7));
+    assertThat(createAudit().findFalseProcessOrder()).hasSize(1);
+  }
+
+  @Test
+  void reportsAProcessThatContinuesAfterAnIndeterminateCall() {
+    entries.set(3, createEntry(afterTimeout, 2, 6, 7));
+    assertThat(createAudit().findFalseProcessOrder()).hasSize(1);
+  }
+
+  @Test
+  void reportsAWorkerThatIsSplitIntoProcesses() {
+    entries.set(2, createEntry(second, 4, 4, 5));
+    assertThat(createAudit().findLostProcessOrder()).hasSize(1);
+  }
+
+  @Test
+  void reportsAnOrderBetweenConcurrentCalls() {
+    entries.set(0, createEntry(first, 1, 0, 1));
+    entries.set(1, createEntry(concurrent, 2, 2, 3));
+    assertThat(createAudit().findFalseRealTimeOrder()).hasSize(1);
+  }
+
+  static ClientCall createCall(
+      long workerId, long startNanos, String outcome, Operation... operations) {
+    return new ClientCall("w1", workerId, startNanos, startNanos + 5, outcome, List.of(operations));
+  }
+
+  private HistoryAudit createAudit() {
+    return new HistoryAudit(calls, List.copyOf(entries));
+  }
+
+  private static HistoryEntry createEntry(
+      ClientCall call, long process, int invocationLine, int completionLine) {
+    return new HistoryEntry(
+        "0:" + invocationLine,
+        call.formatId(),
+        process,
+        call.outcome(),
+        false,
+        call.operations(),
+        invocationLine,
+        completionLine);
+  }
+
+  private static HistoryEntry createUnpairedEntry(ClientCall call, String outcome) {
+    return new HistoryEntry(
+        "unpaired", null, -1, outcome, false, Operation.removeResults(call.operations()), 0, 99);
+  }
+}

@@ -1,0 +1,71 @@
+package io.isoproof.systemtests.audit;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Transaction;
+import java.io.IOException;
+
+/** Journals what {@code delegate} is asked and what it answers. Owned by one worker's thread. */
+record JournalingClient(Client delegate, ClientJournal journal) implements Client {
+  @Override
+  public void executeTransaction(Transaction transaction) throws Exception {
+    long startNanos = System.nanoTime();
+    appendCall(transaction, startNanos, null);
+    try {
+      delegate.executeTransaction(transaction);
+    } catch (Exception e) {
+      boolean failed = classifyError(e, transaction) == ErrorOutcome.FAILED;
+      appendCall(transaction, startNanos, failed ? "fail" : "info");
+      throw e;
+    }
+    appendCall(transaction, startNanos, "ok");
+  }
+
+  @Override
+  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
+    return delegate.classifyError(error, transaction);
+  }
+
+  @Override
+  public String describeError(Exception error) {
+    return delegate.describeError(error);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return delegate.isConnected();
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private void appendCall(Transaction transaction, long startNanos, String outcome)
+      throws IOException {
+    ClientCall call =
+        new ClientCall(
+            journal.getProcessId(),
+            getWorkerId(),
+            startNanos,
+            outcome == null ? Long.MAX_VALUE : System.nanoTime(),
+            outcome,
+            transaction.getOperations().stream().map(JournalingClient::convertOperation).toList());
+    transaction.setDatabaseTransactionId(call.formatId());
+    journal.appendCall(call);
+  }
+
+  /** A worker is a virtual thread. Commit probes are separate sessions on one platform thread. */
+  private long getWorkerId() {
+    Thread thread = Thread.currentThread();
+    return thread.isVirtual() ? thread.threadId() : -System.identityHashCode(this);
+  }
+
+  private static Operation convertOperation(MicroOperation operation) {
+    return switch (operation) {
+      case MicroOperation.Append append -> Operation.createAppend(append.key(), append.value());
+      case MicroOperation.Read read -> Operation.createRead(read.key(), read.getResult());
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package io.isoproof.systemtests.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * A micro-operation, in the one form that journals, exports and proofs are compared in.
+ *
+ * @param values the appended value, or the list that was read, or null for a read without a result
+ */
+record Operation(boolean append, long key, List<Long> values) {
+  static Operation createAppend(long key, long value) {
+    return new Operation(true, key, List.of(value));
+  }
+
+  static Operation createRead(long key, long... values) {
+    return new Operation(
+        false, key, values == null ? null : LongStream.of(values).boxed().toList());
+  }
+
+  /** Parses the three fields of a micro-operation in an export or a proof. */
+  static Operation parseOperation(JsonNode kind, JsonNode key, JsonNode value) {
+    if (kind.asText().equals("append")) {
+      return createAppend(key.asLong(), value.asLong());
+    }
+    return new Operation(
+        false,
+        key.asLong(),
+        value.isNull() ? null : value.valueStream().map(JsonNode::asLong).toList());
+  }
+
+  /** Returns {@code operations} as they were invoked. */
+  static List<Operation> removeResults(List<Operation> operations) {
+    return operations.stream()
+        .map(operation -> operation.append ? operation : new Operation(false, operation.key, null))
+        .toList();
+  }
+}
