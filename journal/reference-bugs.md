@@ -1,0 +1,25 @@
+# Reference store: deliberate bugs
+
+## Problem
+
+Each bug must show its own anomaly in every 60 s run, must be able to fire once in millions of
+transactions, and must not put branches into the correct code.
+
+## Design
+
+A bug is a subclass of the transaction executor that overrides single steps. A plain probability check
+would spend most firings on transactions that the defect leaves unchanged, so a transaction only sets a
+trigger, and the next one that can be affected consumes it. With `lost-update` at a probability of
+3e-6, a run of 1,884,323 transactions (5.7 expected firings) gave 8 proofs, all `G-single-item`: the
+name `lost-update` needs both writers to have read the key.
+
+## What failed
+
+- **Long fork without staleness.** First, each of two sites saw its own commits during the few
+  milliseconds of their replication. That violates no real-time order, but a default run of 170,230
+  transactions showed only `G-nonadjacent-item-process`. Now sites see each other's commits 500 ms late,
+  and `G-nonadjacent-item` was proven after 12 s. The cost is about 40% aborts, and `-process` and
+  `-realtime` cycles beside it.
+- **An unexpected `lost-write` under `dirty-read`** looked like a durability bug of the store. The proof
+  showed an aborted transaction whose reply was lost in a failover. A dirty read saw one of its appends,
+  which makes it committed for any observer, and its other append was missing. The report is right.

@@ -1,0 +1,68 @@
+# Reference store: the commit path
+
+## Problem
+
+400 workers in a closed loop must reach 50,000 transactions a second on nine nodes, so a transaction
+has 8 ms. On separate VMs a round trip costs about 1.5 ms and an fsync about 1 ms. The floor is two
+round trips and one fsync, or 4 ms. Reads must be current without a lease, because clocks are faulted.
+
+## Decisions on paper
+
+- **One request a transaction.** Begin, read and commit as separate requests would cost up to six
+  round trips.
+- **Conflicts are detected on the leader**, against the writes still being replicated. The log then
+  holds only committed appends, and followers validate nothing.
+- **Reads wait for the next log entry**, not for a separate Raft read index. That costs no extra
+  message under load. An entry is void unless its term is the term of the state that was read.
+
+## Measurements
+
+`ReferenceStoreBenchmark#measureThroughput`, nine nodes and the clients on one dedicated 32-core VM,
+one run of 10 to 12 s for each row. Its host was busy. The last column is the total time for which the
+VM's CPUs waited for the host, and it explains the rate about as well as the setting does, so no row
+proves a gain by itself.
+
+| Commit | Setting | Transactions/s | Cores used by nodes | Wait for host, s |
+|---|---|---|---|---|
+| `c90f054` | 4 batches in flight, 1 ms apart | 38,111 | 6.0 | 47 |
+| | 2 in flight | 48,481 | 7.1 | 37 |
+| | 1 in flight | 60,419 | 6.1 | 6 |
+| | 4 in flight, 0.5 ms apart | 55,634 | 7.7 | 9 |
+| | 4 in flight, 2 ms apart | 67,957 | 6.5 | 3 |
+| | 4 in flight, C1 compiler only | 46,900 | 5.6 | 0 |
+| `944976f` | 8 in flight, 1 ms apart, 5 followers served at once (**chosen**) | 68,088 | 5.1 | 20 |
+| | All 8 followers served at once | 45,349 | 5.3 | 63 |
+| | 4 followers served at once | 54,298 | 4.4 | 40 |
+| | 4 followers, 1 in flight | 70,085 | 4.3 | 11 |
+| | 4 followers, 2 ms apart | 65,677 | 4.9 | 12 |
+| | 4 followers, logs on tmpfs | 61,343 | 4.5 | 26 |
+
+One batch in flight is as fast on loopback, but over a network it adds a wait of up to one Raft round
+trip, so the pipeline stays.
+
+## Transport
+
+The first version (`94eface`) used the gRPC transport of Ratis. On a shared machine it reached 50,000
+to 68,000 a second with 9 to 12 cores, and logged 2,395 warnings in a run of about 40 s with one crash and one
+pause. By its source, it keeps a timed-out connection, which after a partition waits for TCP
+retransmission backoff. The replacement is blocking sockets and a pipelined appender; Ratis still does
+elections, the log and commits.
+
+**Wrong guess:** that gRPC was the bottleneck. Plain sockets gave the same rate, at 7 to 10 cores.
+**Wrong guess:** that nine nodes syncing one disk were. tmpfs changed nothing measurable. No thread is
+more than about a fifth busy. A transaction crosses about 18 thread wake-ups, half of them inside Ratis, and
+those are the likely limit. The goal of 100,000 a second was reached with three nodes (114,000 over 2 s), not with nine.
+
+With two outstanding requests a follower, nine VMs gave 42,000 a second at a median of 8.5 ms. Ratis
+starts a follower's append only after the previous one is synced, so a larger window alone would just
+queue. `78c2804` widened the window to six and made followers merge queued requests into one fsync.
+
+## Ratis defaults that had to change
+
+| Default | Problem | Now |
+|---|---|---|
+| Shuts down after a 60 s process pause | Pause faults | Never |
+| A leader that lost its majority waits 10 s | It may be the only electable node | 1 s |
+| Election timeout of 150 to 300 ms | Shorter than stalls on a busy machine | 400 to 700 ms |
+| Logs the commit index in entries of its own | Twice the fsync calls | Off |
+| Refuses to start on a corrupt entry | A power loss tears the last entry | Reads up to it |
