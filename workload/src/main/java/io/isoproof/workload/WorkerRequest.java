@@ -16,8 +16,13 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(WorkerRequest.Exit.class)
 })
 public sealed interface WorkerRequest {
-  /** Starts the workload. Ignored after any other request. */
-  record Start() implements WorkerRequest {}
+  /**
+   * Starts the workload. Ignored after any other request.
+   *
+   * @param lagMillis how far this process's workers are behind the target rate, because the process
+   *     started late or replaces another. They catch up.
+   */
+  record Start(long lagMillis) implements WorkerRequest {}
 
   /** Stops the workload or the probe. The phase is IDLE once every completion is recorded. */
   record Stop() implements WorkerRequest {}

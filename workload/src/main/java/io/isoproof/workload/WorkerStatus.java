@@ -25,6 +25,10 @@ public record WorkerStatus(
     String transactionLatencies,
     String recordingLatencies,
     @Nullable String lastError) {
+  public long countTransactions() {
+    return okCount + failCount + indeterminateCount;
+  }
+
   /** What the process is doing. */
   public enum Phase {
     /** No task runs, and every completion is recorded. */

@@ -6,24 +6,26 @@ import io.isoproof.workload.Histograms;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 
 /** Acknowledges each batch without sending or storing it. Thread-safe. */
 final class DiscardingWriter implements StreamWriter {
   private final ExecutorService acknowledger = Executors.newSingleThreadExecutor();
   private final Listener listener;
+  private final AtomicLong invocationTotal;
   private long batchCount;
-  private long invocationTotal;
 
-  DiscardingWriter(Listener listener) {
+  /** Creates a writer that adds to {@code invocationTotal}, which all such writers share. */
+  DiscardingWriter(Listener listener, AtomicLong invocationTotal) {
+    this.invocationTotal = invocationTotal;
     this.listener = listener;
   }
 
   @Override
   public synchronized long append(byte[] batch, int invocationCount) {
     long sequence = batchCount++;
-    invocationTotal += invocationCount;
-    long total = invocationTotal;
+    long total = invocationTotal.addAndGet(invocationCount);
     acknowledger.execute(() -> listener.onAcknowledged(sequence + 1, total));
     return sequence;
   }

@@ -20,6 +20,9 @@ final class WorkerSlot {
   private final RunContext context;
   private final int index;
   private final String name;
+  private final int firstWorkerIndex;
+  private final int workerCount;
+  private final double targetRate;
   private final Throttle restartThrottle = new Throttle(RunContext.RESTART_INTERVAL);
   private final Throttle resendThrottle = new Throttle(Duration.ofSeconds(2));
   private @Nullable String agentName;
@@ -30,10 +33,18 @@ final class WorkerSlot {
   private int streamId = -1;
   private boolean awaitingLog;
 
+  /** The time at which the target rate would have reached this slot's transaction count. */
+  private double scheduleMillis;
+
   WorkerSlot(RunContext context, int index, String name) {
     this.context = context;
     this.index = index;
     this.name = name;
+    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    firstWorkerIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
+    int endWorkerIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
+    workerCount = endWorkerIndex - firstWorkerIndex;
+    targetRate = workload.rate() * workerCount / workload.workerCount();
   }
 
   int getIndex() {
@@ -89,13 +100,11 @@ final class WorkerSlot {
 
   private AgentRequest.StartWorker createStartRequest() {
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
-    int firstWorkerIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
-    int endWorkerIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
     return new AgentRequest.StartWorker(
         name,
         streamId,
         firstWorkerIndex,
-        endWorkerIndex - firstWorkerIndex,
+        workerCount,
         workload.workerCount(),
         workload.rate(),
         context.getConfiguration().seed(),
@@ -110,7 +119,21 @@ final class WorkerSlot {
             > status.okCount() + status.sweptKeyCount()) {
       progressMillis = statusMillis;
     }
+    if (targetRate > 0) {
+      long count =
+          newStatus.countTransactions() - (status == null ? 0 : status.countTransactions());
+      scheduleMillis = Math.min((double) statusMillis, scheduleMillis + 1_000 * count / targetRate);
+    }
     status = newStatus;
+  }
+
+  void resetLag() {
+    scheduleMillis = EventLoop.getClockMillis();
+  }
+
+  /** Starts the workload, including the transactions that earlier incarnations did not run. */
+  void sendStart() {
+    sendRequest(new WorkerRequest.Start(EventLoop.getClockMillis() - (long) scheduleMillis));
   }
 
   /** Returns when the process last committed a transaction or swept a key. */

@@ -82,9 +82,8 @@ final class WorkerSupervisor {
 
   void startWorkload() {
     mode = Mode.INVOKING;
-    processes.stream()
-        .filter(WorkerSlot::isIdle)
-        .forEach(process -> process.sendRequest(new WorkerRequest.Start()));
+    processes.forEach(WorkerSlot::resetLag);
+    processes.stream().filter(WorkerSlot::isIdle).forEach(WorkerSlot::sendStart);
   }
 
   void stopWorkload() {
@@ -168,7 +167,7 @@ final class WorkerSupervisor {
 
   private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
     if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
-      process.sendRequest(new WorkerRequest.Start());
+      process.sendStart();
     } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {
       process.sendRequest(new WorkerRequest.Stop());
     }

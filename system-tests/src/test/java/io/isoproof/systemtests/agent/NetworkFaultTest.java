@@ -112,7 +112,7 @@ class NetworkFaultTest {
           new AgentRequest.StartWorker(
               "w1", 0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE));
       agent.applyFault(1, new Fault.RecorderPartition(List.of("w1")));
-      agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start()));
+      agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start(0)));
       waitUntil("the worker reports", () -> listWorkerStatuses(agent).size() >= 2);
       assertThat(listWorkerStatuses(agent)).allMatch(status -> status.recordedCount() == 0);
       agent.healFault(1);

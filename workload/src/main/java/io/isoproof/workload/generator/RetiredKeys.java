@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /** Yields each key of one worker's slots once, soon after it retires. Owned by that worker. */
 public final class RetiredKeys {
-  private static final int MAX_KEY_COUNT = 16;
+  private static final int MAX_KEY_COUNT = 128;
 
   private final KeySpace keySpace;
   private final long delay;

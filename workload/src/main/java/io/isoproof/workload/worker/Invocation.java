@@ -4,11 +4,25 @@ import io.isoproof.api.MicroOperation;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 
-/**
- * A transaction that is in the operation log and has not run yet.
- *
- * @param number its number in the stream
- * @param recorded opens when a majority of recorders has acknowledged its batch
- */
-record Invocation(
-    long number, List<MicroOperation> operations, boolean sweep, CountDownLatch recorded) {}
+/** A transaction that is in the operation log and has not run yet. Thread-safe. */
+final class Invocation {
+  private static final long NO_NUMBER = -1;
+
+  final List<MicroOperation> operations;
+  final boolean sweep;
+
+  /** Opens when a majority of recorders has acknowledged the invocation's batch. */
+  final CountDownLatch recorded = new CountDownLatch(1);
+
+  /** The number in the stream, which the log assigns when it sends the invocation. */
+  volatile long number = NO_NUMBER;
+
+  Invocation(List<MicroOperation> operations, boolean sweep) {
+    this.operations = operations;
+    this.sweep = sweep;
+  }
+
+  boolean isSent() {
+    return number != NO_NUMBER;
+  }
+}

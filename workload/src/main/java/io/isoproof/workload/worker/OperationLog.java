@@ -12,8 +12,12 @@ import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -22,12 +26,16 @@ import java.util.function.Function;
  *
  * <p>A batch is sent when a worker waits for it, or else at the next {@link #flushOperations}.
  * Workers with enough lookahead never wait, so the timer alone sets the message rate.
+ *
+ * <p>Workers add events to a lock-free queue, and the thread that sends a batch encodes them under
+ * this object's monitor. One database reply resumes many workers at once, so a monitor on their
+ * path would form a lock convoy (journal/worker-threads.md).
  */
 final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private static final int MAX_UNACKNOWLEDGED_BATCH_COUNT = 4;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private record SentBatch(long sequence, CountDownLatch recorded, long completionCount) {}
+  private record SentBatch(long sequence, List<CountDownLatch> latches, long completionCount) {}
 
   private final int streamId;
   private final Consumer<Throwable> failureHandler;
@@ -36,8 +44,12 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private final Request request = new Request();
   private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
   private final StreamWriter writer;
-  private CountDownLatch openBatchRecorded = new CountDownLatch(1);
-  private boolean openBatchAwaited;
+
+  /** Each element adds one event to the open batch. */
+  private final Queue<Runnable> pendingEvents = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean flushRequested = new AtomicBoolean();
+  private List<CountDownLatch> openBatchLatches = new ArrayList<>();
   private long completionCount;
   private volatile long recordedCompletionCount;
   private volatile long invocationTotal;
@@ -69,53 +81,51 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     return writer.takeStatistics();
   }
 
-  synchronized Invocation addInvocation(List<MicroOperation> operations, boolean sweep) {
-    fillRequest(operations, sweep, false);
-    return new Invocation(encoder.addInvocation(request), operations, sweep, openBatchRecorded);
+  Invocation addInvocation(List<MicroOperation> operations, boolean sweep) {
+    Invocation invocation = new Invocation(operations, sweep);
+    pendingEvents.add(() -> encodeInvocation(invocation));
+    return invocation;
   }
 
-  synchronized void addCompletion(Invocation invocation, Completion completion) {
-    fillRequest(invocation.operations(), invocation.sweep(), completion.outcome() == Outcome.OK);
-    encoder.addCompletion(completion, request);
-    completionCount++;
-    if (encoder.getByteCount() >= MAX_BATCH_BYTES) {
-      sendBatch();
-    }
+  void addCompletion(Invocation invocation, Completion completion) {
+    pendingEvents.add(() -> encodeCompletion(invocation, completion));
   }
 
-  synchronized void addCancellation(Invocation invocation) {
-    encoder.addCancellation(invocation.number());
+  void addCancellation(Invocation invocation) {
+    pendingEvents.add(() -> encoder.addCancellation(invocation.number));
   }
 
   /** Blocks until a majority of recorders has {@code invocation}. */
   void awaitRecorded(Invocation invocation) throws InterruptedException {
-    if (invocation.recorded().getCount() > 0) {
-      requestBatch(invocation.recorded());
-      invocation.recorded().await();
+    if (!invocation.isSent()) {
+      // Lets the other runnable workers add their invocations to the same batch.
+      yieldCarrier();
+      if (!invocation.isSent()) {
+        requestFlush();
+      }
     }
+    invocation.recorded.await();
   }
 
   /** Blocks until every event so far is recorded and the invocation total is current. */
   void awaitAllRecorded() throws InterruptedException {
-    CountDownLatch recorded;
-    synchronized (this) {
-      recorded = openBatchRecorded;
-      requestBatch(recorded);
-    }
+    CountDownLatch recorded = new CountDownLatch(1);
+    pendingEvents.add(() -> openBatchLatches.add(recorded));
+    requestFlush();
     recorded.await();
   }
 
-  /** Sends the open batch if it has an operation. */
-  synchronized void flushOperations() {
-    if (encoder.hasOperations()) {
-      requestBatch(openBatchRecorded);
+  /** Sends a batch if there is a pending event. */
+  void flushOperations() {
+    if (!pendingEvents.isEmpty()) {
+      requestFlush();
     }
   }
 
-  /** Sends the open batch even if it has only clock samples. */
+  /** Sends a batch even if it has only clock samples. */
   synchronized void flushClockSamples() {
     if (encoder.getByteCount() > 0) {
-      requestBatch(openBatchRecorded);
+      requestFlush();
     }
   }
 
@@ -127,11 +137,9 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     while (!sentBatches.isEmpty() && sentBatches.getFirst().sequence() < batchCount) {
       SentBatch batch = sentBatches.removeFirst();
       recordedCompletionCount = batch.completionCount();
-      batch.recorded().countDown();
+      batch.latches().forEach(CountDownLatch::countDown);
     }
-    if (openBatchAwaited) {
-      requestBatch(openBatchRecorded);
-    }
+    flushIfRequested();
   }
 
   @Override
@@ -156,22 +164,48 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     writer.close();
   }
 
-  /** Sends the batch that {@code recorded} belongs to, now or after the next acknowledgement. */
-  private synchronized void requestBatch(CountDownLatch recorded) {
-    if (recorded.equals(openBatchRecorded)) {
-      openBatchAwaited = true;
-      if (sentBatches.size() < MAX_UNACKNOWLEDGED_BATCH_COUNT) {
-        sendBatch();
+  @SuppressWarnings("ThreadPriorityCheck") // Only the batch size depends on the scheduler.
+  private static void yieldCarrier() {
+    Thread.yield();
+  }
+
+  /** Sends the pending events, now or after the next acknowledgement. */
+  private void requestFlush() {
+    if (flushRequested.compareAndSet(false, true)) {
+      flushIfRequested();
+    }
+  }
+
+  private synchronized void flushIfRequested() {
+    // The flag is cleared before the queue is drained, so no event of a requester stays behind.
+    if (sentBatches.size() < MAX_UNACKNOWLEDGED_BATCH_COUNT && flushRequested.getAndSet(false)) {
+      for (Runnable event = pendingEvents.poll(); event != null; event = pendingEvents.poll()) {
+        if (encoder.getByteCount() >= MAX_BATCH_BYTES) {
+          sendBatch();
+        }
+        event.run();
       }
+      sendBatch();
     }
   }
 
   private void sendBatch() {
     int invocationCount = encoder.getInvocationCount();
     long sequence = writer.append(encoder.finishBatch(), invocationCount);
-    sentBatches.add(new SentBatch(sequence, openBatchRecorded, completionCount));
-    openBatchRecorded = new CountDownLatch(1);
-    openBatchAwaited = false;
+    sentBatches.add(new SentBatch(sequence, openBatchLatches, completionCount));
+    openBatchLatches = new ArrayList<>();
+  }
+
+  private void encodeInvocation(Invocation invocation) {
+    fillRequest(invocation.operations, invocation.sweep, false);
+    invocation.number = encoder.addInvocation(request);
+    openBatchLatches.add(invocation.recorded);
+  }
+
+  private void encodeCompletion(Invocation invocation, Completion completion) {
+    fillRequest(invocation.operations, invocation.sweep, completion.outcome() == Outcome.OK);
+    encoder.addCompletion(completion, request);
+    completionCount++;
   }
 
   private void fillRequest(List<MicroOperation> operations, boolean sweep, boolean withResults) {

@@ -7,17 +7,26 @@ import java.util.random.RandomGenerator;
  * catches up at twice the target rate at most. Owned by that worker.
  */
 final class Pacer {
+  private static final long MAX_TICK_NANOS = 1_000_000;
+  private static final int MIN_TICKS_PER_INTERVAL = 8;
+
+  private final long tickNanos;
   private final double meanIntervalNanos;
   private final RandomGenerator random;
   private long scheduledNanos;
   private long previousStartNanos;
 
-  /** Creates a pacer for {@code rate} transactions a second; 0 means no limit. */
-  Pacer(double rate, RandomGenerator random, long nowNanos) {
+  /**
+   * Creates a pacer for {@code rate} transactions a second; 0 means no limit.
+   *
+   * @param originNanos the start of the schedule, which may be in the past
+   */
+  Pacer(double rate, RandomGenerator random, long originNanos) {
     this.random = random;
     meanIntervalNanos = rate > 0 ? 1e9 / rate : 0;
-    scheduledNanos = nowNanos;
-    previousStartNanos = nowNanos;
+    tickNanos = Math.clamp((long) meanIntervalNanos / MIN_TICKS_PER_INTERVAL, 1, MAX_TICK_NANOS);
+    scheduledNanos = originNanos;
+    previousStartNanos = originNanos;
   }
 
   /** Returns the time at which the next transaction starts: {@code nowNanos} or later. */
@@ -26,6 +35,9 @@ final class Pacer {
     scheduledNanos += intervalNanos;
     previousStartNanos =
         Math.max(nowNanos, Math.max(scheduledNanos, previousStartNanos + intervalNanos / 2));
-    return previousStartNanos;
+    // Workers that wait for the same tick share one wake-up of the timer and of a carrier thread.
+    return previousStartNanos == nowNanos
+        ? nowNanos
+        : Math.ceilDiv(previousStartNanos, tickNanos) * tickNanos;
   }
 }

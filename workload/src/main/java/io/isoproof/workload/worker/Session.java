@@ -81,7 +81,7 @@ final class Session implements AutoCloseable {
     context.log.addCompletion(invocation, completion);
     context.metrics.countTransaction(outcome, completion.timing().latencyMicros());
     if (outcome == Outcome.OK) {
-      context.recentAppends.addAppends(invocation.operations());
+      context.recentAppends.addAppends(invocation.operations);
       consecutiveFailureCount = 0;
       return outcome;
     }
@@ -103,7 +103,7 @@ final class Session implements AutoCloseable {
   }
 
   private Completion executeInvocation(Client openClient, Invocation invocation) {
-    Transaction transaction = new Transaction(invocation.operations(), node);
+    Transaction transaction = new Transaction(invocation.operations, node);
     Outcome outcome;
     String error = null;
     long startMicros = OperationLog.toMicros(context.clock.readNanos());
@@ -127,7 +127,7 @@ final class Session implements AutoCloseable {
       error = reportError("the plugin returned without calling setResult on a read");
     }
     return new Completion(
-        invocation.number(),
+        invocation.number,
         outcome,
         processId,
         Timing.ofEpochMicros(context.configuration.streamId(), startMicros, endMicros),

@@ -5,6 +5,7 @@ import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.generator.RetiredKeys;
 import io.isoproof.workload.generator.TransactionGenerator;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -15,6 +16,9 @@ import java.util.random.RandomGenerator;
 final class Worker {
   private static final long MAX_PARK_NANOS = 250_000_000;
 
+  /** Keys can retire faster than transactions run, and their reads must not displace appends. */
+  private static final int MIN_RETIREMENT_READ_PERIOD = 8;
+
   private final WorkerContext context;
   private final Session session;
   private final BooleanSupplier isCancelled;
@@ -23,8 +27,10 @@ final class Worker {
   private final RetiredKeys retiredKeys;
   private final int lookahead;
   private final ArrayDeque<Invocation> invocations = new ArrayDeque<>();
+  private long countSinceRetirementRead;
 
-  private Worker(WorkerContext context, Session session, BooleanSupplier isCancelled) {
+  private Worker(
+      WorkerContext context, Session session, long originNanos, BooleanSupplier isCancelled) {
     this.context = context;
     this.session = session;
     this.isCancelled = isCancelled;
@@ -32,7 +38,7 @@ final class Worker {
     int totalWorkerCount = configuration.totalWorkerCount();
     lookahead = configuration.workload().lookahead();
     random = context.createRandom(session.getProcessId());
-    pacer = new Pacer(configuration.totalRate() / totalWorkerCount, random, System.nanoTime());
+    pacer = new Pacer(configuration.totalRate() / totalWorkerCount, random, originNanos);
     long openInvocationCount = (long) totalWorkerCount * (lookahead + 1);
     retiredKeys =
         new RetiredKeys(
@@ -43,15 +49,19 @@ final class Worker {
             context.log.getInvocationTotal());
   }
 
-  /** Runs all the process's workers until {@code isCancelled}. */
-  static void runWorkers(WorkerContext context, BooleanSupplier isCancelled)
+  /**
+   * Runs all the process's workers until {@code isCancelled}. They start {@code lag} behind their
+   * schedule.
+   */
+  static void runWorkers(WorkerContext context, Duration lag, BooleanSupplier isCancelled)
       throws InterruptedException {
+    long originNanos = System.nanoTime() - lag.toNanos();
     // A replacement process must learn the invocation total before it chooses keys.
     context.log.awaitAllRecorded();
     SessionThreads.runSessions(
         context,
         context.configuration.workerCount(),
-        session -> new Worker(context, session, isCancelled).runTransactions());
+        session -> new Worker(context, session, originNanos, isCancelled).runTransactions());
   }
 
   private void runTransactions() throws InterruptedException {
@@ -73,10 +83,14 @@ final class Worker {
 
   private List<MicroOperation> generateOperations() {
     long invocationTotal = context.log.getInvocationTotal();
-    LongList keys = retiredKeys.pollKeys(invocationTotal);
-    return keys.isEmpty()
-        ? context.generator.generateOperations(random, invocationTotal)
-        : TransactionGenerator.createReads(keys);
+    if (++countSinceRetirementRead >= MIN_RETIREMENT_READ_PERIOD) {
+      LongList keys = retiredKeys.pollKeys(invocationTotal);
+      if (!keys.isEmpty()) {
+        countSinceRetirementRead = 0;
+        return TransactionGenerator.createReads(keys);
+      }
+    }
+    return context.generator.generateOperations(random, invocationTotal);
   }
 
   /** Returns false if the worker is cancelled before {@code deadlineNanos}. */

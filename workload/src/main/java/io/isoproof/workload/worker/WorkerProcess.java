@@ -120,10 +120,11 @@ public final class WorkerProcess implements AutoCloseable {
     return switch (task.getRequest()) {
       case WorkerRequest.Sweep sweep -> Sweeper.sweepShare(context, sweep, task::isCancelled);
       case WorkerRequest.Probe _ -> CommitProbe.commitAppend(context, task::isCancelled);
-      default -> {
-        Worker.runWorkers(context, task::isCancelled);
+      case WorkerRequest.Start start -> {
+        Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), task::isCancelled);
         yield true;
       }
+      default -> throw new IllegalArgumentException(task.getRequest() + " is not a task");
     };
   }
 

@@ -17,6 +17,14 @@ class PacerTest {
   }
 
   @Test
+  void startsOnMillisecondTicksWithoutLosingRate() {
+    Pacer pacer = new Pacer(125, new SplittableRandom(1), 17);
+
+    assertThat(pacer.scheduleNextStart(17) % 1_000_000).isZero();
+    assertThat(countStarts(pacer, 17, 100 * SECOND)).isBetween(12_400, 12_600);
+  }
+
+  @Test
   void rateZeroNeverWaits() {
     assertThat(new Pacer(0, new SplittableRandom(1), 0).scheduleNextStart(5)).isEqualTo(5);
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,6 +97,17 @@ class WorkerProcessTest {
   }
 
   @Test
+  void keepsAppendingWhenKeysRetireFasterThanTransactionsRun() throws Exception {
+    AtomicLong readOnlyCount = new AtomicLong();
+    plugin.interceptor = transaction -> readOnlyCount.addAndGet(transaction.isReadOnly() ? 1 : 0);
+    startWorkload(
+        new WorkloadOptions(40, 40, 0, 200, KeyDistribution.UNIFORM, 0, 4, 0, 200), 2_000);
+    exitProcess();
+
+    assertThat(readOnlyCount.get()).isBetween(1L, plugin.transactionCount.get() / 8);
+  }
+
+  @Test
   void sweepRereadsWhatAStaleNodeLacks() throws Exception {
     plugin.staleNodeIndex = 0;
     startWorkload(2, 3_000);
@@ -129,13 +141,18 @@ class WorkerProcessTest {
   }
 
   private void startWorkload(int lookahead, int transactionCount) throws InterruptedException {
+    startWorkload(
+        new WorkloadOptions(1, 4, 0.1, 200, KeyDistribution.UNIFORM, 0, 4, lookahead, 200),
+        transactionCount);
+  }
+
+  private void startWorkload(WorkloadOptions options, int transactionCount)
+      throws InterruptedException {
     Cluster cluster =
         new Cluster(
             "run",
             List.of(new Node(0, "n1", "127.0.0.1", 1), new Node(1, "n2", "127.0.0.1", 2)),
             Map.of("password", "s3cret"));
-    WorkloadOptions options =
-        new WorkloadOptions(1, 4, 0.1, 200, KeyDistribution.UNIFORM, 0, 4, lookahead, 200);
     WorkerConfiguration configuration =
         new WorkerConfiguration(
             "fake",
@@ -159,7 +176,7 @@ class WorkerProcessTest {
               return writer;
             },
             status -> completedTaskIds = status.completedTaskIds());
-    process.submitRequest(new WorkerRequest.Start());
+    process.submitRequest(new WorkerRequest.Start(0));
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
   }
 
