@@ -13,7 +13,7 @@ A `lost-write` is a committed append that no read from the sweep on contains. Pl
 | The checker lists the keys that lack something, and the coordinator orders a second sweep | A new protocol step, and the sweep then depends on a live checker that has caught up | Rejected on paper |
 | Commit a marker append, and read its key in every sweep transaction | One more key in a thousand | Chosen |
 
-In a database whose snapshots are prefixes of one commit order, a snapshot with the marker has every append that was acknowledged before it. A result without the marker is reread on the next node, for five transaction timeouts. For databases with independent shards, each process also expects its latest 64 appends for each worker.
+In a database whose snapshots are prefixes of one commit order, a snapshot with the marker has every append that was acknowledged before it. A result without the marker is reread on the next node, for five transaction timeouts. For databases with independent shards, each process also expects its latest appends: 64 for each worker, and 25,600 in the whole run. The run-wide limit was missing at first. With 10,000 workers, up to 640,000 remembered appends then outnumbered the 250,000 live keys, and the sweep of a three-minute run took 74 s on a one-core leader.
 
 `WorkerProcessTest.sweepRereadsWhatAStaleNodeLacks` runs this against a node that always returns empty lists.
 

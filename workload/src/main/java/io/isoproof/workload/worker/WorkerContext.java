@@ -14,7 +14,10 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What the workers of one process share. Every member is thread-safe. */
 final class WorkerContext {
-  private static final int RECENT_APPENDS_PER_WORKER = 64;
+  /** The sweep reads the keys of these appends in addition to its shares. */
+  private static final long RUN_WIDE_RECENT_APPEND_COUNT = 25_600;
+
+  private static final int MAX_RECENT_APPENDS_PER_WORKER = 64;
 
   final WorkerConfiguration configuration;
   final Duration timeout;
@@ -43,7 +46,13 @@ final class WorkerContext {
     keySpace = new KeySpace(configuration.workload(), configuration.totalWorkerCount());
     generator =
         new TransactionGenerator(configuration.workload(), keySpace, configuration.streamId());
-    recentAppends = new RecentAppends(RECENT_APPENDS_PER_WORKER * configuration.workerCount());
+    recentAppends =
+        new RecentAppends(
+            Math.clamp(
+                    RUN_WIDE_RECENT_APPEND_COUNT / configuration.totalWorkerCount(),
+                    1,
+                    MAX_RECENT_APPENDS_PER_WORKER)
+                * configuration.workerCount());
     watchdog = new Watchdog(timeout.multipliedBy(2));
     processCounts = new AtomicLongArray(configuration.workerCount());
   }

@@ -24,16 +24,19 @@ public final class WorkerProcess implements AutoCloseable {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
-  private static final long MAX_FLUSH_INTERVAL_MICROS = 250_000;
+  private static final long MAX_FLUSH_INTERVAL_MICROS = 500_000;
 
   /** A deeper lookahead hides a longer wait, and so allows fewer and larger batches. */
   private static final long FLUSH_INTERVAL_MICROS_PER_LOOKAHEAD = 1_000;
 
-  /** Keeps the run near 4,000 timer-driven batches a second, however many processes it has. */
-  private static final long FLUSH_INTERVAL_MICROS_PER_PROCESS = 250;
+  /** Keeps the run near 2,200 timer-driven batches a second, however many processes it has. */
+  private static final long FLUSH_INTERVAL_MICROS_PER_PROCESS = 450;
 
-  /** Covers an idle writer's next clock probe, which bounds the end of the last transaction. */
-  private static final Duration CLOCK_PROBE_DELAY = Duration.ofMillis(150);
+  /** Batches with only clock samples are at least this many flush intervals apart. */
+  private static final int CLOCK_FLUSH_FACTOR = 8;
+
+  /** Exceeds the interval between clock samples, and the delay of a slow recorder's reply. */
+  private static final Duration CLOCK_SAMPLE_DELAY = Duration.ofMillis(75);
 
   /** How long an exit waits for a majority of recorders, beyond the running transactions. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
@@ -66,8 +69,11 @@ public final class WorkerProcess implements AutoCloseable {
                 / configuration.workerCount(),
             FLUSH_INTERVAL_MICROS_PER_LOOKAHEAD * Math.max(1, configuration.workload().lookahead()),
             MAX_FLUSH_INTERVAL_MICROS);
-    schedulePeriodically(log::flushOperations, Duration.ofNanos(flushIntervalMicros * 1_000));
-    schedulePeriodically(log::flushClockSamples, MAINTENANCE_INTERVAL);
+    Duration flushInterval = Duration.ofNanos(flushIntervalMicros * 1_000);
+    schedulePeriodically(log::flushOperations, flushInterval);
+    schedulePeriodically(
+        log::flushClockSamples,
+        MAINTENANCE_INTERVAL.plus(flushInterval.multipliedBy(CLOCK_FLUSH_FACTOR)));
     schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
     schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
     Thread.ofPlatform()
@@ -105,14 +111,21 @@ public final class WorkerProcess implements AutoCloseable {
     try {
       for (TaskQueue.Task task = tasks.awaitTask(); task != null; task = tasks.awaitTask()) {
         boolean completed = runTask(task);
-        Thread.sleep(CLOCK_PROBE_DELAY);
-        context.log.awaitAllRecorded();
+        recordFinalClockSamples();
         tasks.finishTask(completed);
         reportStatus();
       }
       termination.complete(true);
     } catch (InterruptedException e) {
       termination.completeExceptionally(e);
+    }
+  }
+
+  /** The first round trip bounds the end of the last transaction, and the second records it. */
+  private void recordFinalClockSamples() throws InterruptedException {
+    for (int roundTrip = 0; roundTrip < 2; roundTrip++) {
+      Thread.sleep(CLOCK_SAMPLE_DELAY);
+      context.log.awaitAllRecorded();
     }
   }
 
