@@ -1,5 +1,5 @@
 # yaml-language-server: $schema=../docs/test-file.schema.json
-# A full night on one 32-core machine: 360 million transactions, and about 30 GB of free disk.
+# A full night on one 32-core machine: over 360 million transactions, and 33 GB of free disk.
 # For a short version: bin/isoproof run examples/nightly.yaml --duration 5m
 duration: 2h
 consistency-models: [snapshot-isolation]
@@ -10,7 +10,7 @@ database:
 
 workload:
   workers: 400
-  rate: 50000
+  rate: 51000 # 2% above the goal, because a fault just before the end cannot be made up
 
 faults:
   interval: 20s

@@ -31,4 +31,16 @@ public record WorkerConfiguration(
     double totalRate,
     long seed,
     WorkloadOptions workload,
-    ClockFault clockFault) {}
+    ClockFault clockFault) {
+  /**
+   * A worker JVM's default options. Waking an idle carrier thread costs more than a transaction, so
+   * there are few; four still leave a database driver room (journal/worker-threads.md).
+   */
+  public static final List<String> JAVA_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms96m",
+          "-Xmn64m",
+          "-Djdk.virtualThreadScheduler.parallelism="
+              + Math.min(4, Runtime.getRuntime().availableProcessors()));
+}

@@ -35,6 +35,8 @@ final class LaunchPlanner {
   /** A recorder and the checker share a machine, so both heaps are bounded. */
   private static final Map<Role, List<String>> DEFAULT_JAVA_OPTIONS =
       Map.of(
+          Role.WORKER,
+          WorkerConfiguration.JAVA_OPTIONS,
           Role.RECORDER,
           RecorderConfiguration.JAVA_OPTIONS,
           Role.CHECKER,
