@@ -6,8 +6,9 @@ package io.isoproof.recorder;
  * @param incarnation increases with each start; 0 until enough peers have answered
  * @param epoch the highest coordinator epoch that the recorder knows
  * @param missingBatchCount batches that peers are known to hold and this recorder does not
- * @param lowSpace true when the run should stop and seal; soon afterwards the recorder accepts only
- *     control records
+ * @param invocationTotal covers every stored batch and every count that a writer or peer reported
+ * @param lowSpace true when the run should stop and seal
+ * @param full true when the recorder accepts only control records
  */
 public record RecorderStatus(
     int index,
@@ -21,7 +22,8 @@ public record RecorderStatus(
     long invocationTotal,
     long usedBytes,
     long freeBytes,
-    boolean lowSpace) {
+    boolean lowSpace,
+    boolean full) {
 
   /** Whether the recorder takes part in majorities. */
   public enum State {
@@ -36,6 +38,7 @@ public record RecorderStatus(
   }
 
   public static RecorderStatus createUnreachable(int index) {
-    return new RecorderStatus(index, State.UNREACHABLE, 0, 0, false, 0, 0, 0, 0, 0, 0, false);
+    return new RecorderStatus(
+        index, State.UNREACHABLE, 0, 0, false, 0, 0, 0, 0, 0, 0, false, false);
   }
 }

@@ -13,7 +13,8 @@ public interface StreamWriter extends AutoCloseable {
     /**
      * The batches with a sequence number below {@code batchCount} are recorded.
      *
-     * @param invocationTotal the highest count of the run's invocations that a recorder reported
+     * @param invocationTotal the highest count of the run's recorded invocations that a recorder
+     *     reported
      */
     void onAcknowledged(long batchCount, long invocationTotal);
 

@@ -30,6 +30,14 @@ public record Batch(int stream, long sequence, byte[] payload) {
     return reader.readCount("invocation count");
   }
 
+  /** Returns the number that follows the last invocation's, or 0 if the batch has none. */
+  public long getInvocationEnd() {
+    ByteReader reader = new ByteReader(payload, 0, payload.length);
+    BatchDecoder.readHeader(reader);
+    int invocationCount = reader.readCount("invocation count");
+    return invocationCount == 0 ? 0 : BatchDecoder.readInvocationNumber(reader) + invocationCount;
+  }
+
   /**
    * Returns how much this batch counts toward the size at which a log is closed. Sweep reads share
    * no prefixes, so they count with the size that they have in a decoded block.

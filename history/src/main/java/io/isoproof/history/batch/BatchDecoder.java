@@ -83,7 +83,7 @@ public final class BatchDecoder {
         : Timing.ofEpochMicros(stream, startStamp, endStamp);
   }
 
-  private static long readInvocationNumber(ByteReader reader) {
+  static long readInvocationNumber(ByteReader reader) {
     return reader.readBoundedLong("invocation number", Batch.MAX_SEQUENCE);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.batch.Batch;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.codec.ColumnReader;
@@ -13,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class Segment {
   private final SegmentBytes bytes;
   private final int length;
   private final SegmentSummary summary;
+  private final long[] invocationEnds;
   private final Map<Section, Extent> extents = new EnumMap<>(Section.class);
 
   private record Extent(int offset, int length) {}
@@ -65,6 +68,10 @@ public final class Segment {
       extents.put(section, new Extent(offset, sectionLength));
       offset += sectionLength;
     }
+    invocationEnds = new long[summary.ranges().size()];
+    for (int index = 0; index < invocationEnds.length && reader.getRemaining() > 0; index++) {
+      invocationEnds[index] = reader.readBoundedLong("invocation end", 2 * Batch.MAX_SEQUENCE);
+    }
   }
 
   public static Segment ofArray(byte[] contents) {
@@ -86,7 +93,8 @@ public final class Segment {
   }
 
   /** Returns the contents of a segment file with the given checksummed sections. */
-  static byte[] assembleFile(SegmentSummary summary, Map<Section, byte[]> sections) {
+  static byte[] assembleFile(
+      SegmentSummary summary, long[] invocationEnds, Map<Section, byte[]> sections) {
     ByteWriter header = new ByteWriter();
     header.writeByte(VERSION);
     summary.writeTo(header);
@@ -95,6 +103,7 @@ public final class Segment {
       header.writeUnsigned(section.length);
       sectionBytes += section.length;
     }
+    Arrays.stream(invocationEnds).forEach(header::writeUnsigned);
     int minLength = summary.payloadBytes() / MAX_EXPANSION_RATIO;
     header.writeBytes(new byte[Math.max(0, minLength - sectionBytes)]);
     byte[] headerBytes = header.toChecksummedArray();
@@ -107,6 +116,11 @@ public final class Segment {
 
   public SegmentSummary getSummary() {
     return summary;
+  }
+
+  /** Returns the highest {@link Batch#getInvocationEnd} among the batches of one stream. */
+  public long getInvocationEnd(int streamIndex) {
+    return invocationEnds[streamIndex];
   }
 
   /** Returns the length of each section by name, in file order. */

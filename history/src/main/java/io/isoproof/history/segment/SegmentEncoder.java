@@ -82,7 +82,16 @@ final class SegmentEncoder implements BatchVisitor {
             clocks.findFirstSample(),
             clocks.getLastSamples(),
             handovers);
-    return Segment.assembleFile(summary, sections);
+    return Segment.assembleFile(summary, findInvocationEnds(summary), sections);
+  }
+
+  private long[] findInvocationEnds(SegmentSummary summary) {
+    long[] ends = new long[ranges.size()];
+    for (Batch batch : batches) {
+      int index = summary.findStreamIndex(batch.stream());
+      ends[index] = Math.max(ends[index], batch.getInvocationEnd());
+    }
+    return ends;
   }
 
   @Override

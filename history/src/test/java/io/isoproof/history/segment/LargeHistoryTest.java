@@ -53,7 +53,7 @@ class LargeHistoryTest {
               ROW_COUNT, 4 * ROW_COUNT, ranges, LongList.of(0), null, List.of(), List.of());
       Files.write(
           copy.resolve(RunLayout.getSegmentName(sequence)),
-          Segment.assembleFile(summary, sections));
+          Segment.assembleFile(summary, new long[1], sections));
     }
     Seal seal = new Seal(1, Map.of(0, (long) SEGMENT_COUNT));
     Files.write(copy.resolve(RunLayout.SEAL_FILE), seal.toBytes());

@@ -9,7 +9,7 @@ public sealed interface Message {
    * Writer to recorder: consecutive batches. Without batches it is a probe.
    *
    * @param attempt counts the writer's retransmissions to this recorder; echoed
-   * @param invocationCount the number of invocations that the writer has appended so far
+   * @param invocationCount the number of invocations in the stream's recorded batches
    * @param sendStamp the writer's clock; echoed
    */
   record Append(

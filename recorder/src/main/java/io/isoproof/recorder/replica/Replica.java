@@ -6,6 +6,7 @@ import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.GroupState;
+import io.isoproof.recorder.protocol.InvocationCounter;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
@@ -122,10 +123,22 @@ public final class Replica implements StateMachine {
         lengths.size(),
         lengths.getTotal(),
         catchUp.countMissing(),
-        invocations.getTotal(),
+        countKnownInvocations(),
         usage.usedBytes(),
         usage.freeBytes(),
-        usage.lowSpace());
+        usage.lowSpace(),
+        usage.full());
+  }
+
+  /**
+   * Writers are told a total of recorded invocations only. This total covers all stored ones, so no
+   * failure makes it smaller than one that a writer was told.
+   */
+  private long countKnownInvocations() {
+    InvocationCounter known = new InvocationCounter();
+    known.updateAll(invocations.getCounts());
+    known.updateAll(storage.getInvocationCounts());
+    return known.getTotal();
   }
 
   /** During a first start, outdated summaries can briefly look like a lost majority. */

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  */
 public interface Storage {
   /** Disk use; see {@link io.isoproof.recorder.RecorderStatus}. */
-  record Usage(long usedBytes, long freeBytes, boolean lowSpace) {}
+  record Usage(long usedBytes, long freeBytes, boolean lowSpace, boolean full) {}
 
   Usage getUsage();
 
@@ -26,6 +26,9 @@ public interface Storage {
   long getLength(int stream);
 
   StreamCounts getLengths();
+
+  /** Returns each stream's number of invocations up to its last stored batch, recorded or not. */
+  StreamCounts getInvocationCounts();
 
   /** Returns whether to accept batches of {@code stream} from its writer. */
   boolean hasSpaceFor(int stream);

@@ -6,6 +6,7 @@ import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentBytes;
 import io.isoproof.history.storage.LogFormat;
 import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.protocol.InvocationCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +23,10 @@ final class DirectoryLoader {
 
   private final Disk disk;
   private final FileCatalog catalog;
+  private final InvocationCounter invocations;
 
-  DirectoryLoader(Disk disk, FileCatalog catalog) {
+  DirectoryLoader(Disk disk, FileCatalog catalog, InvocationCounter invocations) {
+    this.invocations = invocations;
     this.disk = disk;
     this.catalog = catalog;
   }
@@ -56,8 +59,9 @@ final class DirectoryLoader {
             System.arraycopy(
                 disk.readPrefix(name, offset + length).orElseThrow(), offset, target, 0, length);
     try {
-      catalog.put(
-          new DataFile(number, true, StreamRanges.of(new Segment(header, byteCount)), byteCount));
+      Segment segment = new Segment(header, byteCount);
+      invocations.addSegment(segment);
+      catalog.put(new DataFile(number, true, StreamRanges.of(segment), byteCount));
     } catch (HistoryFormatException e) {
       LOGGER.warn("{} is damaged: {}", name, e.getMessage());
       catalog.quarantineFile(name);
@@ -67,6 +71,7 @@ final class DirectoryLoader {
   private void loadLog(long number, byte[] bytes) {
     String name = RunLayout.getLogName(number);
     LogFormat.Scan scan = LogFormat.scanLog(bytes);
+    scan.batches().forEach(invocations::addBatch);
     List<List<Batch>> runs = splitAtGaps(scan.batches());
     if (scan.condition() == LogFormat.Condition.CORRUPT || runs.size() > 1) {
       LOGGER.warn("{} is damaged; its first {} bytes are valid", name, scan.validLength());

@@ -1,9 +1,11 @@
 package io.isoproof.recorder.storage;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.history.storage.Seal;
+import io.isoproof.recorder.protocol.InvocationCounter;
 import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.SealedLengths;
@@ -32,6 +34,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final FetchReader fetchReader;
   private final Scrubber scrubber;
   private final StreamIndex index = new StreamIndex();
+  private final InvocationCounter invocations = new InvocationCounter();
   private int listedFileCount;
 
   /**
@@ -55,7 +58,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   private void loadDirectory() {
-    new DirectoryLoader(disk, catalog).loadFiles();
+    new DirectoryLoader(disk, catalog, invocations).loadFiles();
     catalog.getFiles().forEach(file -> index.addRanges(file.ranges()));
     if (!getState().complete() || countMissing(membershipFile.readLengths()) > 0) {
       stateFile.markDamaged();
@@ -92,6 +95,11 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   @Override
+  public StreamCounts getInvocationCounts() {
+    return invocations.getCounts();
+  }
+
+  @Override
   public boolean hasSpaceFor(int stream) {
     return StreamIds.isControl(stream) || space.hasSpaceForWorkers();
   }
@@ -103,7 +111,8 @@ public final class RecorderStore implements Storage, AutoCloseable {
 
   @Override
   public Usage getUsage() {
-    return new Usage(getUsedBytes(), space.getFreeBytes(), space.isLow());
+    return new Usage(
+        getUsedBytes(), space.getFreeBytes(), space.isLow(), !space.hasSpaceForWorkers());
   }
 
   @Override
@@ -111,6 +120,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
     if (batch.sequence() == index.getLength(batch.stream())) {
       (StreamIds.isControl(batch.stream()) ? controlLog : workerLog).append(batch);
       index.addRange(batch.stream(), batch.sequence(), batch.sequence() + 1);
+      invocations.addBatch(batch);
     }
   }
 
@@ -197,6 +207,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
     DataFile file = new DataFile(catalog.allocateNumber(), true, ranges, segment.length);
     disk.writeFile(file.getName(), segment);
     catalog.put(file);
+    invocations.addSegment(Segment.ofArray(segment));
     index.addRanges(ranges);
   }
 

@@ -10,15 +10,15 @@ final class BatchQueue {
   private static final int OVERHEAD_BYTES = 48;
 
   @SuppressWarnings("ArrayRecordComponent") // Payloads are neither modified nor compared.
-  private record Entry(byte[] payload, long startOffset) {}
+  private record Entry(byte[] payload, int invocationCount, long startOffset) {}
 
   private final Map<Long, Entry> entries = new HashMap<>();
   private long firstSequence;
   private long endSequence;
   private long endOffset;
 
-  void add(byte[] payload) {
-    entries.put(endSequence++, new Entry(payload, endOffset));
+  void add(byte[] payload, int invocationCount) {
+    entries.put(endSequence++, new Entry(payload, invocationCount, endOffset));
     endOffset += payload.length + OVERHEAD_BYTES;
   }
 
@@ -33,6 +33,10 @@ final class BatchQueue {
   /** Returns the sequence number that the next batch will get. */
   long getEndSequence() {
     return endSequence;
+  }
+
+  int getInvocationCount(long sequence) {
+    return getEntry(sequence).invocationCount();
   }
 
   byte[] getPayload(long sequence) {

@@ -38,7 +38,7 @@ public final class QuorumWriter implements StateMachine {
   private final long[] sortedLengths;
   private CrashVector vector;
   private long recordedLength;
-  private long invocationCount;
+  private long recordedInvocationCount;
   private long invocationTotal;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private boolean failed;
@@ -61,9 +61,8 @@ public final class QuorumWriter implements StateMachine {
   }
 
   /** Queues a batch for the next {@link #flush} and returns its sequence number. */
-  public long append(byte[] payload, int batchInvocationCount) {
-    batches.add(payload);
-    invocationCount += batchInvocationCount;
+  public long append(byte[] payload, int invocationCount) {
+    batches.add(payload, invocationCount);
     return batches.getEndSequence() - 1;
   }
 
@@ -134,7 +133,7 @@ public final class QuorumWriter implements StateMachine {
             recorder.nextSequence,
             payloads,
             recorder.attempt,
-            invocationCount,
+            recordedInvocationCount,
             environment.readStamp()));
     recorder.nextSequence += payloads.size();
     recorder.sendNanos = environment.readTimerNanos();
@@ -176,7 +175,9 @@ public final class QuorumWriter implements StateMachine {
     long majorityLength =
         sortedLengths[recorders.size() - Quorums.getMajoritySize(recorders.size())];
     if (majorityLength > recordedLength) {
-      recordedLength = majorityLength;
+      while (recordedLength < majorityLength) {
+        recordedInvocationCount += batches.getInvocationCount(recordedLength++);
+      }
       listener.onAcknowledged(recordedLength, invocationTotal);
     }
     while (batches.getFirstSequence() < sortedLengths[0]

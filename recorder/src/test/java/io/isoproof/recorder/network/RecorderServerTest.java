@@ -3,6 +3,7 @@ package io.isoproof.recorder.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -141,8 +142,27 @@ final class RecorderServerTest {
     appendBatches(0, 30);
     awaitStatuses(status -> status.invocationTotal() == 30);
 
-    assertThat(appendBatches(1, 12).awaitAcknowledged(TIMEOUT)).isTrue();
+    StreamWriter writer = appendBatches(1, 12);
+    while (events.invocationTotal < 42) {
+      writer.append(new BatchEncoder().finishBatch(), 0);
+      assertThat(writer.awaitAcknowledged(TIMEOUT)).isTrue();
+    }
     assertThat(events.invocationTotal).isEqualTo(42);
+  }
+
+  @Test
+  void invocationTotalOfADeadWriterSurvivesARestartOfAllRecorders() throws Exception {
+    startAllServers();
+    StreamWriter writer = appendBatches(0, 30);
+    assertThat(writer.awaitAcknowledged(TIMEOUT)).isTrue();
+    writer.close();
+
+    servers.values().forEach(RecorderServer::close);
+    startAllServers();
+
+    assertThat(control.getStatuses(TIMEOUT).get())
+        .extracting(RecorderStatus::invocationTotal)
+        .containsOnly(30L);
   }
 
   @Test

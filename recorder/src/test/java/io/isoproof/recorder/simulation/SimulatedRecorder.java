@@ -1,5 +1,7 @@
 package io.isoproof.recorder.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isoproof.history.storage.Membership;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.DamagedFileException;
@@ -48,6 +50,13 @@ final class SimulatedRecorder {
     return isActive()
         && replica.getStatus().sealed()
         && store.getState().group().seal().epoch() >= epoch;
+  }
+
+  /** Each worker batch holds one invocation. */
+  private void checkInvocationTotalCoversDisk() {
+    long batchCount =
+        store.getLengths().toMap().tailMap(0).values().stream().mapToLong(Long::longValue).sum();
+    assertThat(replica.getStatus().invocationTotal()).isGreaterThanOrEqualTo(batchCount);
   }
 
   long getLength(int stream) {
@@ -139,6 +148,7 @@ final class SimulatedRecorder {
   }
 
   private void scrubRepeatedly() {
+    checkInvocationTotalCoversDisk();
     store.verifyNextFile();
     process.scheduleWithin(500, this::scrubRepeatedly);
   }

@@ -87,6 +87,7 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
   public void onAcknowledged(long batchCount, long invocationTotal) {
     acknowledgedCount = batchCount;
     clientRecord.addAcknowledged(stream, batchCount);
+    assertThat(invocationTotal).isLessThanOrEqualTo(clientRecord.countAcknowledged());
   }
 
   /** All stamp clocks show the simulated time, so the four readings must be in order. */
