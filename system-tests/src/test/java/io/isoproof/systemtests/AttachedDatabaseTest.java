@@ -2,6 +2,8 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
 import io.isoproof.api.Client;
 import io.isoproof.api.Database;
 import io.isoproof.api.MicroOperation;
@@ -14,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +43,33 @@ class AttachedDatabaseTest {
       assertThat(read.getResult()).containsExactly(Long.MIN_VALUE);
       assertThat(server.listTables()).containsExactly("isoproof_other");
     }
+  }
+
+  @Test
+  void mongoDbTearDownAbortsOnlyItsOwnOpenTransactions() throws Exception {
+    try (var server = new StandaloneDatabase("mongodb", directory.resolve("server"));
+        Database ownData = server.openDatabase("own");
+        Database otherData = server.openDatabase("other");
+        MongoClient ownClient = server.openMongoDbClient("isoproof_own");
+        MongoClient otherClient = server.openMongoDbClient("isoproof_other")) {
+      server.awaitReadiness();
+      ownData.setUp();
+      otherData.setUp();
+      try (ClientSession _ = startInsert(ownClient, "isoproof_own");
+          ClientSession otherSession = startInsert(otherClient, "isoproof_other")) {
+        ownData.tearDown();
+        otherSession.commitTransaction();
+
+        assertThat(server.listTables()).containsExactly("isoproof_other");
+      }
+    }
+  }
+
+  private static ClientSession startInsert(MongoClient client, String collectionName) {
+    ClientSession session = client.startSession();
+    session.startTransaction();
+    client.getDatabase("isoproof").getCollection(collectionName).insertOne(session, new Document());
+    return session;
   }
 
   @ExtendedTest

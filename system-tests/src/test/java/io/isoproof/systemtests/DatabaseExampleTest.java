@@ -60,6 +60,19 @@ class DatabaseExampleTest {
     verifyExample(example, Stream.ofNullable(anomaly).toList());
   }
 
+  @ExtendedTest
+  @ParameterizedTest
+  @CsvSource({"mongodb, mongodb-8.0", "postgresql, postgresql-18", "galera, mariadb-10.11"})
+  void pluginPassesTheConformanceChecks(String example, String installation) throws Exception {
+    InstalledDatabases.assumeInstalled(installation);
+
+    var result =
+        IsoproofProcess.runCommand(
+            directory, "conformance", resolveExample(example), "--set=database.nodes=3");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+  }
+
   @Test
   void missingProgramNamesTheInstallCommand() throws Exception {
     try (TestRun run = startExample("postgresql", "--set=database.options.version=999")) {
@@ -68,8 +81,12 @@ class DatabaseExampleTest {
     }
   }
 
+  private static Path resolveExample(String name) {
+    return IsoproofProcess.HOME.resolve("examples/" + name + ".yaml");
+  }
+
   private TestRun startExample(String name, String... options) throws IOException {
-    String text = Files.readString(IsoproofProcess.HOME.resolve("examples/" + name + ".yaml"));
+    String text = Files.readString(resolveExample(name));
     return new TestRun(directory.resolve("run"), text, options);
   }
 

@@ -120,12 +120,7 @@ final class StandaloneDatabase implements AutoCloseable {
   List<String> listTables() throws SQLException {
     List<String> names = new ArrayList<>();
     if (isMongoDb()) {
-      String url =
-          "mongodb://isoproof:%s@%s"
-              .formatted(
-                  URLEncoder.encode(PASSWORD, StandardCharsets.UTF_8).replace("+", "%20"),
-                  node.formatAddress());
-      try (MongoClient client = MongoClients.create(url)) {
+      try (MongoClient client = openMongoDbClient("test")) {
         return client.getDatabase("isoproof").listCollectionNames().into(names);
       }
     }
@@ -138,6 +133,15 @@ final class StandaloneDatabase implements AutoCloseable {
       }
     }
     return names;
+  }
+
+  MongoClient openMongoDbClient(String applicationName) {
+    String url =
+        "mongodb://isoproof:%s@%s"
+            .formatted(
+                URLEncoder.encode(PASSWORD, StandardCharsets.UTF_8).replace("+", "%20"),
+                node.formatAddress());
+    return MongoClients.create(url + "/?appName=" + applicationName);
   }
 
   private Cluster createCluster(String runId) {

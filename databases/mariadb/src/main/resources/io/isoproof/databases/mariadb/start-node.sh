@@ -25,10 +25,11 @@ if [[ -f data/grastate.dat ]]; then
   if grep -qx 'safe_to_bootstrap: 1' data/grastate.dat; then
     set -- "$@" --wsrep-new-cluster # This node was the last member of the primary component.
   fi
-  if grep -qE '^seqno: +-1' data/grastate.dat; then
-    # After a crash only InnoDB knows the position. Without it, the node copies a peer's whole state.
-    position=$("$@" --wsrep-recover 2>&1 | sed -n 's/.*WSREP: Recovered position: *//p') || true
-    set -- "$@" ${position:+"--wsrep-start-position=$position"}
+  # After a crash only InnoDB knows the position. A node that did not recover it would accept a
+  # staler peer's state. The null UUID marks an unfinished state transfer, with nothing to recover.
+  if grep -qE '^seqno: +-1' data/grastate.dat && ! grep -qE '^uuid: +[-0]+$' data/grastate.dat; then
+    "$@" --wsrep-recover 2>&1 | tee recovery.log
+    set -- "$@" "--wsrep-start-position=$(sed -n 's/.*WSREP: Recovered position: *//p' recovery.log)"
   fi
 fi
 exec "$@"

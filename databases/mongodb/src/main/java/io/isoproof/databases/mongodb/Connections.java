@@ -70,6 +70,7 @@ final class Connections implements AutoCloseable {
     MongoClientSettings.Builder settings =
         MongoClientSettings.builder()
             .applyConnectionString(new ConnectionString(url))
+            .applicationName(CommonOptions.getTableName(cluster))
             .retryReads(false)
             .retryWrites(false)
             .timeout(timeoutMillis, TimeUnit.MILLISECONDS)

@@ -12,6 +12,7 @@ import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bson.Document;
@@ -96,7 +97,31 @@ final class MongoDbDatabase implements Database {
 
   @Override
   public void tearDown() {
+    abortOpenTransactions();
     getDatabase().getCollection(collectionName).drop();
+  }
+
+  /**
+   * Aborts this run's abandoned transactions, found by their application name. They outlive their
+   * connections, and would block the drop until they expire, by default after a minute.
+   */
+  private void abortOpenTransactions() {
+    MongoDatabase admin = getAdministrationClient().getDatabase("admin");
+    List<Document> sessionIds =
+        admin
+            .aggregate(
+                List.of(
+                    new Document("$currentOp", new Document("idleSessions", true)),
+                    new Document(
+                        "$match",
+                        new Document("appName", collectionName)
+                            .append("transaction", new Document("$exists", true)))))
+            .map(operation -> new Document("id", operation.get("lsid", Document.class).get("id")))
+            .into(new ArrayList<>());
+    // An empty list would kill all sessions of the user.
+    if (!sessionIds.isEmpty()) {
+      admin.runCommand(new Document("killSessions", sessionIds));
+    }
   }
 
   @Override

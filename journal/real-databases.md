@@ -1,0 +1,33 @@
+# Reproducing the known bugs of real databases
+
+An invalid verdict on a real database can be the plugin's fault, so each finding has a control: the same workload with one variable changed. All runs were on one shared 32-core machine.
+
+| Finding | Transactions | Control | Transactions, all valid |
+|---|---|---|---|
+| PostgreSQL 12.3, `G2-item` | 239,913 and 456,730 | Version 18 | 200,742 |
+| PostgreSQL replicas, long fork (3 and 5 examples reported) | 419,618 and 621,514 | `read-from: primary` | 1,953,401 |
+| MongoDB 4.2.6 sharded, `G1a` | 28,701 and 53,944 | Version 8.0, 27 faults | 64,098 |
+| MariaDB, `lost-update` | 82,915 | `innodb_snapshot_isolation` on | 61,586 |
+| Galera, `lost-update` | 63,642 | `innodb_snapshot_isolation` on, 14 faults | 144,238 |
+| Galera with `innodb_flush_log_at_trx_commit=0` and crashes of all nodes, `lost-write` | 130,531 | The default of 1, with one crash of all nodes among 3 faults | 49,507 |
+
+Galera's lost updates are therefore InnoDB's, not replication's: one proof has both transactions on the same node. With the option on, Galera still shows stale reads (`G-single-item-realtime`), which snapshot isolation permits.
+
+## MongoDB 4.2.6 needs resent commits
+
+Shards and failovers alone were not enough: 39,887 transactions and 10 faults were valid, and not one was indeterminate. With a 15 s timeout, every commit got a definite reply, so the client never had to ask again.
+
+With `commit-attempts: 15`, the client gives each commit 1 s and then resends it. `G1a` appeared within 35 s. In all five proofs of that run, the transaction had both reads and appends, the commit ended with `NoSuchTransaction`, and a later transaction read the append.
+
+Treating every commit error as indeterminate would have been simpler, and would hide this bug. So the plugin believes a server reply that claims an abort. It does not believe the label alone, because the driver also puts `TransientTransactionError` on network errors.
+
+## Contention
+
+With the default 800 live keys, MariaDB showed `G-single-item` but no `lost-update` in 4,587 transactions. A lost update needs two transactions that both read and then append to one key. With 32 keys and 16 workers, 15,991 transactions had it, so the examples use those.
+
+## What failed
+
+- **Concurrent `pg_basebackup --create-slot`** failed with "requested WAL segment has already been removed". Each replica now creates a slot that reserves WAL before its backup begins.
+- **Dropping the MongoDB collection timed out** in one conformance run. A transaction outlives its connection, and holds a lock on the collection until it expires. Lowering the server's limit would not help an attached cluster, so tear-down kills the sessions that carry the run's application name.
+- **mongos does not listen until its config servers are initiated**, while set-up waits for all nodes. A router therefore counts as ready until then.
+- **Galera stayed down** in two runs. In one, all nodes stopped cleanly in the same second and none was marked `safe_to_bootstrap`; their positions were 13,532, 13,532 and 13,531. In the other, two nodes crashed just after the third had been cut off. On restart they refused the third's older history (4,210 against 6,011) and aborted. Always bootstrapping the first node would have restored service, but in the second run it would have discarded 1,801 write sets and blamed the database. The plugin leaves the cluster down.
