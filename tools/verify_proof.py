@@ -135,6 +135,7 @@ class Verifier:
         members = [self.get_entry("transaction", edge.source) for edge in edges]
         reads = [read for member in members if member.outcome == "ok" for read in get_reads(member.operations)]
         reads += [self.get_read(**vars(edge.witness)) for edge in edges if edge.kind == "ww"]
+        reads += [self.get_read(**vars(read)) for read in getattr(self.proof.claim, "conflictingReads", [])]
         discarded_keys = {read.key for read in reads if has_duplicates(read.elements)}
         discarded_keys |= {first.key for first, second in combinations(reads, 2)
                            if first.key == second.key and not are_compatible(first.elements, second.elements)}

@@ -8,10 +8,13 @@ import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Chooses a bounded number of examples of each type and proves them. The pipeline's thread owns it.
@@ -57,11 +60,11 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
-    return proveAll(findings, cycles).listProofs();
+    return proveAll(findings, cycles);
   }
 
   /** Returns the proofs for a finished history. */
-  ProofSet collectFinalProofs(boolean hasGaps) {
+  Map<AnomalyType, List<Proof>> collectFinalProofs(boolean hasGaps) {
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {
@@ -75,11 +78,19 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
-    return proveAll(findings, cycles);
+    Map<AnomalyType, List<Proof>> proofs =
+        proveAll(findings, cycles).stream()
+            .sorted(Comparator.comparingInt(proof -> proof.transactions().size()))
+            .collect(Collectors.groupingBy(Proof::type));
+    proofs.replaceAll((type, group) -> group.stream().limit(policy.getExampleCount(type)).toList());
+    return proofs;
   }
 
-  private ProofSet proveAll(List<Finding> findings, List<CycleCandidate> cycles) {
-    return new ProofSet(factory.proveFindings(findings), cycles, factory.proveCycles(cycles));
+  private List<Proof> proveAll(List<Finding> findings, List<CycleCandidate> cycles) {
+    return Stream.concat(
+            factory.proveFindings(findings).stream(), factory.proveCycles(cycles).stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the first finding in each of several equal ranges of ranks. */

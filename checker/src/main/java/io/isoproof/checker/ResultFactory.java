@@ -21,23 +21,20 @@ final class ResultFactory {
   static CheckResult createResult(
       CheckOptions options,
       AnomalyPolicy policy,
-      ProofSet allProofs,
+      Map<AnomalyType, List<Proof>> allProofs,
       List<Gap> gaps,
       CheckStatistics statistics) {
     Map<AnomalyType, List<Proof>> forbidden = new EnumMap<>(AnomalyType.class);
     Map<AnomalyType, List<Proof>> permitted = new EnumMap<>(AnomalyType.class);
-    allProofs
-        .groupByType(policy)
-        .forEach(
-            (type, proofs) ->
-                (policy.forbiddenTypes().contains(type) ? forbidden : permitted).put(type, proofs));
+    allProofs.forEach(
+        (type, proofs) ->
+            (policy.forbiddenTypes().contains(type) ? forbidden : permitted).put(type, proofs));
     boolean isUnknown = !gaps.isEmpty() || statistics.okCount() == 0;
     Map<ConsistencyModel, Verdict> modelVerdicts = new EnumMap<>(ConsistencyModel.class);
     for (ConsistencyModel model :
         options.allModels() ? List.of(ConsistencyModel.values()) : options.models()) {
       modelVerdicts.put(
-          model,
-          decideVerdict(isUnknown, allProofs.getViolatedTypes().stream().anyMatch(model::forbids)));
+          model, decideVerdict(isUnknown, allProofs.keySet().stream().anyMatch(model::forbids)));
     }
     return new CheckResult(
         decideVerdict(isUnknown, !forbidden.isEmpty()),
@@ -45,7 +42,7 @@ final class ResultFactory {
         options.models(),
         Collections.unmodifiableMap(forbidden),
         Collections.unmodifiableMap(permitted),
-        ViolatedModels.of(allProofs.getViolatedTypes()),
+        ViolatedModels.of(allProofs.keySet()),
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
         statistics);

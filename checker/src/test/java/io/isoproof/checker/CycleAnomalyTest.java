@@ -18,6 +18,7 @@ import io.isoproof.proof.Claim;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.Proof;
+import io.isoproof.proof.ReadReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -117,6 +118,21 @@ class CycleAnomalyTest {
   void retractionKeepsSameEdgeFromAnotherKey() {
     assertThat(findAnomalies("ax1 az1 ay2", "ax2 az2 ay1", "rx12 ry12 rz12", "rx21"))
         .containsExactly(INCOMPATIBLE_ORDER, G0);
+  }
+
+  @Test
+  void citesConflictingReadsOfKeyThatWouldGiveShorterCycle() {
+    CheckResult result =
+        Checker.check(
+            Histories.parseHistory(
+                "@3-4 ay4 ry64 az1", "@1-2 ax2", "ay6 az2 ax7", "rx72 rz12", "ry46"),
+            Histories.ALL_MODELS);
+
+    assertThat(result.proofs()).containsOnlyKeys(INCOMPATIBLE_ORDER, AnomalyType.G0_REALTIME);
+    assertThat(
+            ((Claim.Cycle) result.proofs().get(AnomalyType.G0_REALTIME).getFirst().claim())
+                .conflictingReads())
+        .containsExactly(new ReadReference(0, 1), new ReadReference(4, 0));
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.isoproof.proof;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
 
 /**
@@ -44,10 +46,22 @@ public sealed interface Claim {
   /**
    * A minimal simple cycle: each edge ends where the next begins, and the last where the first
    * begins.
+   *
+   * @param conflictingReads reads that show that a key has no single order, so that it gives no
+   *     shorter cycle
    */
-  record Cycle(List<Edge> edges) implements Claim {
+  @JsonDeserialize(builder = CycleBuilder.class)
+  record Cycle(
+      List<Edge> edges,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReadReference> conflictingReads)
+      implements Claim {
     public Cycle {
       edges = List.copyOf(edges);
+      conflictingReads = List.copyOf(conflictingReads);
+    }
+
+    public Cycle(List<Edge> edges) {
+      this(edges, List.of());
     }
 
     private CycleClass classifyEdges() {

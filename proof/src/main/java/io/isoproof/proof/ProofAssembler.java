@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Turns a claim into a proof by copying transactions and clock evidence from a history. It caches
@@ -60,10 +61,13 @@ public final class ProofAssembler {
 
   private static List<Long> listOtherRanks(Claim claim) {
     return switch (claim) {
-      case Claim.Cycle(var edges) ->
-          edges.stream()
-              .filter(Edge.WriteWrite.class::isInstance)
-              .map(edge -> ((Edge.WriteWrite) edge).witness().transaction())
+      case Claim.Cycle(var edges, var conflictingReads) ->
+          Stream.concat(
+                  edges.stream()
+                      .filter(Edge.WriteWrite.class::isInstance)
+                      .map(edge -> ((Edge.WriteWrite) edge).witness()),
+                  conflictingReads.stream())
+              .map(ReadReference::transaction)
               .toList();
       case Claim.AbortedRead(var read, long writer, _) -> List.of(writer, read.transaction());
       case Claim.IntermediateRead(var read, long writer, _, _) ->

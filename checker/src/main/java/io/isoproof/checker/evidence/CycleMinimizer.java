@@ -15,27 +15,19 @@ final class CycleMinimizer {
   }
 
   Claim.Cycle minimizeWalk(List<LoadedTransaction> walk, AnomalyType type) {
-    relation.restrictTo(walk);
+
     WalkShortener shortener = new WalkShortener(relation, type);
     return minimizeAmong(shortener.shortenWalk(walk).stream().distinct().toList(), type);
   }
 
-  /** Takes a shortest cycle of the narrowest type, until it has all of the transactions. */
+  /** Takes a shortest cycle of the narrowest type. */
   private Claim.Cycle minimizeAmong(List<LoadedTransaction> transactions, AnomalyType widestType) {
-    relation.restrictTo(transactions);
+
     InducedSubgraph subgraph = new InducedSubgraph(transactions, relation);
     for (AnomalyType type : CycleTypes.listIncludedTypes(widestType)) {
       LongList cycle = subgraph.findShortestCycle(type);
-      if (cycle.size() == transactions.size()) {
-        relation.includeUnorderedKeys();
-        LongList shortest = new InducedSubgraph(transactions, relation).findShortestCycle(type);
-        if (shortest.size() == cycle.size()) {
-          return subgraph.createClaim(type, cycle);
-        }
-        cycle = shortest;
-      }
       if (!cycle.isEmpty()) {
-        return minimizeAmong(subgraph.listTransactions(cycle), type);
+        return subgraph.createClaim(type, cycle);
       }
     }
 

@@ -10,12 +10,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -32,9 +30,7 @@ final class DependencyRelation {
   private final TransactionCache history;
   private final Timeline timeline;
   private final LongFunction<KeyView> keyLoader;
-  private final Map<Long, List<LoadedTransaction>> transactionsByKey = new HashMap<>();
   private final Map<Long, Optional<VersionOrder>> orders = new HashMap<>();
-  private boolean includesUnorderedKeys;
 
   /**
    * One reason why a transaction precedes another.
@@ -50,15 +46,13 @@ final class DependencyRelation {
     }
   }
 
-  /** The index of each element in the longest read, and a reader for each length. */
-  private record VersionOrder(IntToLongFunction witnessByLength, Long2IntMap indexes) {
-    static Optional<VersionOrder> fromRead(IntToLongFunction witnessByLength, LongList values) {
-      Long2IntMap indexes = new Long2IntOpenHashMap(values.size());
+  /** The index of each element in the longest read. */
+  private record VersionOrder(KeyView key, Long2IntMap indexes) {
+    static VersionOrder fromKey(KeyView key) {
+      Long2IntMap indexes = new Long2IntOpenHashMap();
       indexes.defaultReturnValue(UNREAD);
-      values.forEach((long value) -> indexes.put(value, indexes.size()));
-      return indexes.size() == values.size()
-          ? Optional.of(new VersionOrder(witnessByLength, indexes))
-          : Optional.empty();
+      key.getVersionOrder().forEach((long value) -> indexes.put(value, indexes.size()));
+      return new VersionOrder(key, indexes);
     }
 
     long findFirst(LongList appends) {
@@ -80,29 +74,6 @@ final class DependencyRelation {
     this.history = history;
     this.timeline = timeline;
     this.keyLoader = keyLoader;
-  }
-
-  /** Sets the transactions. A later call passes a subset, and keeps every dependency within it. */
-  void restrictTo(List<LoadedTransaction> transactions) {
-    orders.values().removeIf(Optional::isEmpty);
-    transactionsByKey.clear();
-    for (LoadedTransaction transaction : transactions) {
-      transaction
-          .getKeys()
-          .forEach(
-              key ->
-                  transactionsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(transaction));
-    }
-  }
-
-  /**
-   * From now on, a key with incompatible reads has the order that these transactions' own reads
-   * give, if they give one. A verifier judges minimality that way, because it cannot know the reads
-   * outside a proof.
-   */
-  void includeUnorderedKeys() {
-    includesUnorderedKeys = true;
-    orders.values().removeIf(Optional::isEmpty);
   }
 
   /** Returns the reasons why {@code from} precedes {@code to}, which must be different. */
@@ -131,25 +102,7 @@ final class DependencyRelation {
 
   private Optional<VersionOrder> loadOrder(long key) {
     KeyView view = keyLoader.apply(key);
-    if (view.isOrdered()) {
-      return VersionOrder.fromRead(view::findWitness, view.getVersionOrder());
-    }
-    if (!includesUnorderedKeys) {
-      return Optional.empty();
-    }
-    List<ObservedRead> reads =
-        transactionsByKey.getOrDefault(key, List.of()).stream()
-            .flatMap(transaction -> transaction.getReads(key).stream())
-            .toList();
-    return reads.stream()
-        .max(Comparator.comparingInt(read -> read.values().size()))
-        .filter(
-            longest ->
-                reads.stream()
-                    .allMatch(read -> LoadedTransaction.isPrefix(read.values(), longest.values())))
-        .flatMap(
-            longest ->
-                VersionOrder.fromRead(_ -> longest.reference().transaction(), longest.values()));
+    return view.isOrdered() ? Optional.of(VersionOrder.fromKey(view)) : Optional.empty();
   }
 
   private void addDataDependencies(
@@ -186,7 +139,7 @@ final class DependencyRelation {
                 history.formatElement(earlier),
                 history.formatElement(later),
                 history
-                    .loadTransaction(order.witnessByLength().applyAsLong(witnessLength))
+                    .loadTransaction(order.key().findWitness(witnessLength))
                     .findRead(key, read -> read.values().size() >= witnessLength)
                     .reference());
     return earlierIndex < laterIndex

@@ -67,10 +67,6 @@ final class InducedSubgraph implements BreadthFirstSearch.PredecessorSource {
     return shortest;
   }
 
-  List<LoadedTransaction> listTransactions(LongList cycle) {
-    return cycle.longStream().mapToObj(vertex -> transactions.get((int) vertex)).toList();
-  }
-
   /** Returns the claim for a cycle of {@code type}, beginning at its lowest rank. */
   Claim.Cycle createClaim(AnomalyType type, LongList cycle) {
     CycleAutomaton automaton = new CycleAutomaton(type);

@@ -80,7 +80,7 @@ final class ElementRecorder {
         state.workloadRead = KeyState.packRead(rank, length);
       }
       if (!mergeRead(state, rank, pool, offset, knownLength, length)) {
-        discardOrder(state);
+        discardOrder(state, rank);
         recordDivergentRead(state, rank, pool, offset, length);
         if (isSweep) {
           markSweptElements(state, rank, pool, offset, length);
@@ -175,8 +175,12 @@ final class ElementRecorder {
     }
   }
 
-  private void discardOrder(KeyState state) {
-    if (state.ordered && state.resolvedLength > 0) {
+  private void discardOrder(KeyState state, long reader) {
+    if (!state.ordered) {
+      return;
+    }
+    state.conflictingReader = reader;
+    if (state.resolvedLength > 0) {
       context.retractions().add(new Retraction(state));
     }
     state.ordered = false;

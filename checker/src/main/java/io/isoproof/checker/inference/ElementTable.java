@@ -10,7 +10,7 @@ final class ElementTable {
   static final long UNREAD = -1;
 
   private static final int INITIAL_CAPACITY = 8;
-  private static final int SLOTS_PER_ELEMENT = 4;
+  private static final int SLOTS_PER_ELEMENT = 2;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private long[] values = new long[INITIAL_CAPACITY];

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  */
 public final class Inference {
   /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
-  private static final int MIN_BATCH_SIZE = 8;
+  private static final int MIN_BATCH_SIZE = 32;
 
   private static final int PHASES_PER_LATE_EDGE_COUNT = 8;
 

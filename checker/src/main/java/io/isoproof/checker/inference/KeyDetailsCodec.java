@@ -11,7 +11,7 @@ import java.util.BitSet;
  * come first, without their values. One thread owns an instance.
  */
 final class KeyDetailsCodec {
-  private static final int FIXED_FIELD_COUNT = 11;
+  private static final int FIXED_FIELD_COUNT = 12;
   private static final int MAX_FIELDS_PER_ENTRY = 4;
 
   private final VarintWriter writer;
@@ -35,6 +35,9 @@ final class KeyDetailsCodec {
     writer.beginRecord(FIXED_FIELD_COUNT + entryCount * MAX_FIELDS_PER_ENTRY);
     writer.writeUnsigned(
         (long) state.resolvedLength << 2 | (state.interleaved ? 2 : 0) | (state.ordered ? 1 : 0));
+    if (!state.ordered) {
+      writer.writeUnsigned(state.conflictingReader);
+    }
     writer.writeSigned(state.sweepReader);
     writer.writeUnsigned(state.sweptLength);
     previousRank = 0;
@@ -52,6 +55,7 @@ final class KeyDetailsCodec {
     state.resolvedLength = flags >>> 2;
     state.interleaved = (flags & 2) != 0;
     state.ordered = (flags & 1) != 0;
+    state.conflictingReader = state.ordered ? KeyState.NONE : reader.readUnsigned();
     state.sweepReader = reader.readSigned();
     state.sweptLength = reader.readCount();
     previousRank = 0;

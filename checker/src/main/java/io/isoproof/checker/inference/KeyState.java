@@ -48,6 +48,9 @@ final class KeyState {
   /** False once reads were incompatible or repeated an element. The key then gives no edges. */
   boolean ordered;
 
+  /** The rank of the transaction whose read ended {@link #ordered}. */
+  long conflictingReader;
+
   /** Whether some writer's consecutive appends are not consecutive in the version order. */
   boolean interleaved;
 

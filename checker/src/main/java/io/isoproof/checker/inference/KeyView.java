@@ -3,6 +3,7 @@ package io.isoproof.checker.inference;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /** Read-only access to what inference knows about one key, until inference continues. */
 public final class KeyView {
@@ -15,6 +16,13 @@ public final class KeyView {
   /** Returns whether all reads of the key are prefixes of one list without duplicates. */
   public boolean isOrdered() {
     return state.ordered;
+  }
+
+  /** Returns the ranks of the transactions whose reads show that the key is not ordered. */
+  public LongList listConflictingReaders() {
+    return state.ordered
+        ? LongList.of()
+        : LongArrayList.toList(LongStream.of(state.witness, state.conflictingReader).distinct());
   }
 
   /** Returns the longest read of an ordered key. */

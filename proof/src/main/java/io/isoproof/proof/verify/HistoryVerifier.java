@@ -108,7 +108,7 @@ public final class HistoryVerifier {
           witness.from(),
           witness.to());
     }
-    if (proof.claim() instanceof Claim.Cycle(List<Edge> edges)) {
+    if (proof.claim() instanceof Claim.Cycle(List<Edge> edges, _)) {
       for (Edge edge : edges) {
         requireThat(
             !(edge instanceof Edge.ProcessOrder)

@@ -2,6 +2,7 @@ package io.isoproof.proof.verify;
 
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.Outcome;
+import io.isoproof.proof.Claim;
 import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.Edge;
@@ -29,12 +30,18 @@ final class InducedGraph {
   private final List<BitSet> dependencies;
   private final List<BitSet> antiDependencies;
 
-  InducedGraph(Proof proof, List<Edge> edges, Evidence evidence) {
+  InducedGraph(Proof proof, Claim.Cycle cycle, Evidence evidence) {
+    List<Edge> edges = cycle.edges();
     cycleClass = proof.type().getCycleClass();
     vertices = edges.stream().map(edge -> evidence.getTransaction(edge.from())).toList();
     dependencies = Stream.generate(BitSet::new).limit(edges.size()).toList();
     antiDependencies = Stream.generate(BitSet::new).limit(edges.size()).toList();
-    observeKeys(edges, evidence).values().forEach(key -> key.deriveEdges(this::addDataEdge));
+    Map<String, KeyObservations> keys = observeKeys(edges, evidence);
+    cycle.conflictingReads().stream()
+        .map(evidence::resolveRead)
+        .forEach(
+            read -> keys.computeIfAbsent(read.key(), _ -> new KeyObservations()).addWitness(read));
+    keys.values().forEach(key -> key.deriveEdges(this::addDataEdge));
     if (proof.type().getOrderScope().includes(OrderScope.PROCESS)) {
       addOrderEdges(
           _ -> true, (from, to) -> from.process() == to.process() && from.rank() < to.rank());

@@ -26,9 +26,9 @@ public final class ProofVerifier {
     Evidence evidence = new Evidence(proof);
     DirectAnomalyRules rules = new DirectAnomalyRules(evidence);
     switch (proof.claim()) {
-      case Claim.Cycle(var edges) -> {
-        new CycleRules(evidence).verifyCycle(edges);
-        new MinimalityRule(new InducedGraph(proof, edges, evidence), actualType.getCycleClass())
+      case Claim.Cycle cycle -> {
+        new CycleRules(evidence).verifyCycle(cycle.edges());
+        new MinimalityRule(new InducedGraph(proof, cycle, evidence), actualType.getCycleClass())
             .verifyMinimality();
       }
       case Claim.AbortedRead claim -> rules.verifyAbortedRead(claim);
