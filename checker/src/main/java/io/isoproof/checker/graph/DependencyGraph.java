@@ -13,6 +13,8 @@ import java.util.function.ToLongFunction;
  * follow the last rank. The pipeline's thread grows the graph between phases.
  */
 public final class DependencyGraph {
+  private static final long HUGE_PAGE_BYTES = 2L << 20;
+
   private final int pageShift;
   private final MemoryPool memoryPool;
   private final List<GraphPage> pages = new ArrayList<>();
@@ -51,9 +53,14 @@ public final class DependencyGraph {
     return pages.get(pageIndex);
   }
 
-  /** Accounts for a read of a page, whose columns may be in a scratch file. */
+  /** Accounts for a read or write of a page, whose columns may be in a scratch file. */
   public void recordAccess(GraphPage page) {
     memoryPool.recordAccess(page.getAdjacency().getByteCount());
+  }
+
+  /** Accounts for a read of one distant vertex, for which the kernel may map a huge page. */
+  public void recordRandomAccess() {
+    memoryPool.recordAccess(HUGE_PAGE_BYTES);
   }
 
   public long getTransactionCount() {

@@ -1,6 +1,7 @@
 package io.isoproof.checker.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -54,21 +55,27 @@ public final class GraphPage {
     removals.add(edge);
   }
 
-  /** Moves the queued changes to the ends of the two lists. */
-  synchronized void drainChanges(LongArrayList added, LongArrayList removed) {
-    if (additions != null) {
-      added.addElements(added.size(), additions.elements(), 0, additions.size());
-      if (version == 0) {
-        additions.clear();
-        spareLists.add(additions);
-      }
-    }
-    if (removals != null) {
-      removed.addAll(removals);
-    }
+  /** The {@link PendingEdge}s to add and to remove. */
+  record Changes(LongArrayList additions, LongArrayList removals) {}
+
+  /** Returns the queued changes, which the caller must apply. */
+  synchronized Changes drainChanges() {
+    Changes changes =
+        new Changes(
+            Objects.requireNonNullElseGet(additions, LongArrayList::new),
+            Objects.requireNonNullElseGet(removals, LongArrayList::new));
     additions = null;
     removals = null;
     version++;
+    return changes;
+  }
+
+  /** Passes a drained list on to a later page, if it was sized for a whole page. */
+  void recycleList(LongArrayList list) {
+    if (version == 1) {
+      list.clear();
+      spareLists.add(list);
+    }
   }
 
   void setAdjacency(Adjacency adjacency) {

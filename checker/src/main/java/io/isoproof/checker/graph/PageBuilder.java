@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /**
@@ -16,10 +17,12 @@ public final class PageBuilder {
   private static final int ROOT = 2;
   private static final int DEPENDENCY_ROOT = ROOT | 1;
 
+  /** Buffers for more edges, which the pages of the final sweep have, are not kept. */
+  private static final int MAX_RETAINED_EDGES = 1 << 20;
+
   private final DependencyGraph graph;
   private final PackedColumnWriter columnWriter;
-  private final LongArrayList edges = new LongArrayList();
-  private final LongArrayList removals = new LongArrayList();
+  private LongArrayList edges = new LongArrayList();
   private int[] offsets = IntArrays.EMPTY_ARRAY;
   private byte[] rootFlags = ByteArrays.EMPTY_ARRAY;
   private long[] values = LongArrays.EMPTY_ARRAY;
@@ -33,22 +36,29 @@ public final class PageBuilder {
   }
 
   public void buildPage(GraphPage page) {
-    edges.clear();
-    removals.clear();
-    page.drainChanges(edges, removals);
-    graph.recordAccess(page);
+    GraphPage.Changes changes = page.drainChanges();
+    edges = changes.additions();
     unpackAndRelease(page.getAdjacency(), page.getBaseVertex());
-    if (!removals.isEmpty()) {
-      applyRemovals();
+    if (!changes.removals().isEmpty()) {
+      applyRemovals(changes.removals());
     }
     countEdgesByRow();
     PackedColumn offsetColumn = writeOffsets();
     PackedColumn edgeColumn = writeEdges(page.getBaseVertex());
     page.setAdjacency(
         new Adjacency(offsetColumn, edgeColumn, writeRoots(), dependencyCount, staleReadCount));
+    graph.recordAccess(page);
+    if (edges.size() <= MAX_RETAINED_EDGES) {
+      page.recycleList(edges);
+    } else {
+      values = LongArrays.EMPTY_ARRAY;
+      columnWriter.releaseBuffer();
+    }
+    edges = new LongArrayList();
   }
 
   private void unpackAndRelease(Adjacency old, long baseVertex) {
+    edges.ensureCapacity(edges.size() + old.edges().size());
     int index = 0;
     for (int row = 0; row < old.offsets().size(); row++) {
       for (int end = old.getFirstEdge(row + 1); index < end; index++) {
@@ -64,7 +74,7 @@ public final class PageBuilder {
   }
 
   /** Removes one copy for each removal, because another key may give the same edge. */
-  private void applyRemovals() {
+  private void applyRemovals(LongList removals) {
     Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
     removals.forEach((long edge) -> counts.addTo(edge, 1));
     edges.removeIf((long edge) -> counts.get(edge) > 0 && counts.addTo(edge, -1) > 0);

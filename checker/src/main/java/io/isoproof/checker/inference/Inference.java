@@ -7,6 +7,7 @@ import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.checker.storage.HeapLimiter;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.OrderScope;
@@ -37,7 +38,7 @@ public final class Inference {
   private final DependencyGraph graph;
   private final Timeline timeline;
   private final WorkerPool pool;
-  private final Storage storage;
+  private final HeapLimiter heapLimiter;
   private final InferenceContext context;
   private final WorkerLocal<InferenceWorker> workers;
   private final List<KeyPartition> partitions;
@@ -63,7 +64,7 @@ public final class Inference {
     this.graph = graph;
     this.timeline = timeline;
     this.pool = pool;
-    this.storage = storage;
+    heapLimiter = new HeapLimiter(settings.heapBudgetBytes() * 2);
     context =
         new InferenceContext(
             history, settings, graph, new FindingSampler(), new ConcurrentLinkedQueue<>());
@@ -99,7 +100,7 @@ public final class Inference {
       pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
-      storage.summaryPool().recordAccess(blockBytes * decoded.size());
+      heapLimiter.enforceLimit();
       blockBytes =
           (long)
               next.stream()
@@ -141,6 +142,7 @@ public final class Inference {
     addBuildTasks(graph.listChangedPages(0, graph.getPageCount()), tasks);
     pool.runTasks(tasks);
     timeline.publish(workers.get(0).timePageBuilder);
+    heapLimiter.enforceLimit();
   }
 
   public BlockSummary getBlockSummary(int blockIndex) {

@@ -84,7 +84,6 @@ public final class MemoryPool implements AutoCloseable {
   }
 
   private long allocateInFile(long byteCount) {
-    recordAccess(byteCount);
     try {
       ScratchFile file = idleFiles.pollFirst();
       if (file == null || file.getFreeBytes() < byteCount) {

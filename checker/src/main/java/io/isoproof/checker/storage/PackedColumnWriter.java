@@ -22,15 +22,20 @@ public final class PackedColumnWriter {
   public PackedColumn writeColumn(long[] values, int count) {
     int groupCount = Math.ceilDiv(count, GROUP_SIZE);
     wordCount = groupCount * HEADER_WORDS;
-    words = LongArrays.grow(words, wordCount + count + 1, 0);
+
     for (int group = 0; group < groupCount; group++) {
       int from = group * GROUP_SIZE;
+      words = LongArrays.grow(words, wordCount + GROUP_SIZE);
       writeGroup(group, values, from, Math.min(count, from + GROUP_SIZE));
     }
     long byteCount = (long) wordCount * Long.BYTES;
     long address = allocator.allocateBytes(byteCount);
     NativeMemory.putLongs(address, words, wordCount);
     return new PackedColumn(address, byteCount, count);
+  }
+
+  public void releaseBuffer() {
+    words = LongArrays.EMPTY_ARRAY;
   }
 
   public void releaseColumn(PackedColumn column) {
