@@ -218,9 +218,10 @@ class Verifier:
 
     def verify_claim(self):
         proof, claim = self.proof, self.proof.claim
-        require(not has_duplicates([(operation.key, operation.element) for transaction in proof.transactions
-                                    for operation in transaction.operations if operation.kind == "append"]),
-                "an element is appended to the same key twice")
+        operations = [operation for transaction in proof.transactions for operation in transaction.operations]
+        require(all(operation.kind in ("append", "read") for operation in operations), "unknown operation kind")
+        appends = [(operation.key, operation.element) for operation in operations if operation.kind == "append"]
+        require(not has_duplicates(appends), "an element is appended to the same key twice")
         require(claim.kind == "cycle" or self.is_valid_direct_claim(claim), f"{claim.kind} claim does not hold")
         expected = self.verify_cycle(claim.edges) if claim.kind == "cycle" else DIRECT_TYPES.get(claim.kind, claim.kind)
         require(proof.type == expected, f"type is {proof.type}, expected {expected}")

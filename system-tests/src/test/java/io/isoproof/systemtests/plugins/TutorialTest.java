@@ -62,7 +62,9 @@ class TutorialTest {
   @ExtendedTest
   void conformanceNamesTheRetriesOfTheDriver() throws Exception {
     assertMistakeNamed(
-        "Retry(NoBackoff(), 0)", "Retry(NoBackoff(), 3), retry_on_timeout=True", "FAIL +retries");
+        "connection.ping()",
+        "connection.get_connection_kwargs().update(retry=Retry(NoBackoff(), 3), retry_on_timeout=True); connection.ping()",
+        "FAIL +retries");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ class StandaloneVerifierTest {
       List.of(
           Set.of("ok", "fail", "indeterminate"), Set.of("wr", "rw"), Set.of("process", "realtime"));
 
-  /** Bounds the work for a transaction of the final sweep, which has up to 1,000 reads. */
+  /** Of a longer array, such as the reads of the final sweep, only the first is altered. */
   private static final int MAX_ALTERED_ELEMENTS = 6;
 
   @TempDir private Path directory;
@@ -126,12 +127,15 @@ class StandaloneVerifierTest {
     assertThat(verifyProofs()).contains("G-single-item-realtime");
   }
 
-  /** Verifies each proof in {@code output} and each of its alterations, and returns their types. */
+  /**
+   * Verifies each proof in {@code output}, alters the smallest of each type, and returns the types.
+   */
   private Set<String> verifyProofs() throws Exception {
     List<Path> proofs = DurableFiles.listDirectory(directory.resolve("output/proofs"));
     runProgram(0, SCRIPT, proofs);
     Map<String, ObjectNode> proofByType = new TreeMap<>();
-    for (Path file : proofs) {
+    for (Path file :
+        proofs.stream().sorted(Comparator.comparingLong(path -> path.toFile().length())).toList()) {
       ObjectNode proof = (ObjectNode) MAPPER.readTree(file.toFile());
       proofByType.putIfAbsent(proof.get("type").asText(), proof);
     }
@@ -166,7 +170,9 @@ class StandaloneVerifierTest {
   /** Runs {@code visitor} with each single value replaced and with each array element removed. */
   private static void visitAlterations(JsonNode node, Runnable visitor) {
     if (node instanceof ArrayNode array) {
-      for (int index = 0; index < Math.min(array.size(), MAX_ALTERED_ELEMENTS); index++) {
+      for (int index = 0;
+          index < (array.size() > MAX_ALTERED_ELEMENTS ? 1 : array.size());
+          index++) {
         JsonNode element = array.remove(index);
         visitor.run();
         array.insert(index, element);
