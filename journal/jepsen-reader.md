@@ -1,0 +1,57 @@
+# Reading Jepsen files
+
+## Problem
+
+20 million transactions are 6.3 GB of EDN and must be checked in 10 s, from a file, a pipe or a compressed stream, in
+bounded memory. Parsing and checking cost about 4 µs of CPU time a transaction, so parsing must be parallel. But an
+operation can span lines and a string can contain anything, so no offset is known to start an operation.
+
+## Design
+
+| Option | Assessment |
+|---|---|
+| Jackson and an EDN library | Not built. An EDN library makes objects of every value, and neither can start in the middle of a file |
+| Split at line breaks | Not built. Wrong for pretty-printed JSON and for multi-line strings |
+| A serial pass that tracks nesting | Not built. It adds work for every byte to the stage that is already the limit |
+| Guess each boundary, and verify it | Chosen |
+
+A thread parses a 4 MiB chunk from a guessed boundary. If the previous chunk ended between operations, the guess was right,
+by induction. If not, the two parts are joined and parsed again. Pairing is serial; building and storing blocks is parallel.
+The fuzz test's property is that the chunk size never changes the result.
+
+## Measurements
+
+Whole process, 20 million transactions, a dedicated 32-core machine, median of three. The same history as a run directory
+takes 3.9 s, so the rest is roughly the time to read the text.
+
+| Input | Time |
+|---|---|
+| EDN file | 7.1 s |
+| JSON Lines file | 7.5 s |
+| EDN through a 64 KiB pipe | 13.6 s |
+| EDN, zstd | 14.2 s |
+| EDN, gzip | 20.3 s |
+
+The pipe was furthest from its limit. Raising its capacity to 1 MiB with `F_SETPIPE_SZ` took 10 million piped transactions
+from 8.1 s (8.0 to 8.6) to 5.0 s (4.7 to 5.3); the file took 4.6 to 5.8 s in the same runs. On a busy machine the capacity
+had made no difference (1.7 GB/s), probably because only idle processors are slow to wake, so that test nearly hid the fix.
+
+Compressed input is bound by one decompressing thread: the JDK's inflater alone gives 400 MB/s on this data, which is 16 s.
+Read sizes of 64 KiB and 1 MiB made no difference. Going faster needs speculative decoding from guessed DEFLATE block
+boundaries, which the JDK's inflater does not offer. We did not write our own: at 240,000 transactions gzip costs only 0.1 s,
+and a large file can be piped from a parallel decompressor. Also not tried: checking while reading, which could save up to 3 s.
+
+## Failures under a 256 MB heap
+
+- An endless list ran out of memory before it reached the 16 MiB limit, because 2 bytes of text become 8 bytes of elements
+  in an array that doubles. A value that spans chunks is now skipped to its end before any element is stored.
+- Five million string elements ran out of memory in a hash map of strings. Names are now bytes in a table that moves to
+  mapped files. Using a 64-bit hash as the name's code would need no table, but a collision would be a false anomaly.
+- Ten million processes that never complete ran out of memory. There is now a limit of one million open invocations.
+
+## Deleted lines
+
+We made 200 damaged copies of two valid histories. All 100 with dropped completions were `unknown`, as were 94 of the 100
+with a deleted range of lines. None was valid or had a lost write. In the other 6, the range held only whole transactions,
+and the result was `garbage-read`. Only the indexes show such a deletion, and they cannot mark a gap, because users filter
+their files. They do count as evidence when a completion also differs from its invocation.
