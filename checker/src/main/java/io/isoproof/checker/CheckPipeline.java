@@ -29,7 +29,7 @@ final class CheckPipeline implements AutoCloseable {
   // Shares of the memory limit. The rest is left to the JVM and to the history's decoders.
   private static final int HEAP_PERCENT = 15;
   private static final int SUMMARY_PERCENT = 35;
-  private static final int BULK_PERCENT = 30;
+  private static final int BULK_PERCENT = 15;
 
   /** A live check waits this many times the duration of a search before it starts the next one. */
   private static final int SEARCH_PAUSE_FACTOR = 8;

@@ -23,6 +23,7 @@ public final class PageBuilder {
   private final DependencyGraph graph;
   private final PackedColumnWriter columnWriter;
   private LongArrayList edges = new LongArrayList();
+  private final LongArrayList mergedEdges = new LongArrayList();
   private int[] offsets = IntArrays.EMPTY_ARRAY;
   private byte[] rootFlags = ByteArrays.EMPTY_ARRAY;
   private long[] values = LongArrays.EMPTY_ARRAY;
@@ -38,6 +39,12 @@ public final class PageBuilder {
   public void buildPage(GraphPage page) {
     GraphPage.Changes changes = page.drainChanges();
     edges = changes.additions();
+    if (page.getVersion() > 1
+        && edges.size() + page.getAdjacency().edges().size() <= MAX_RETAINED_EDGES) {
+      mergedEdges.clear();
+      mergedEdges.addAll(edges);
+      edges = mergedEdges;
+    }
     unpackAndRelease(page.getAdjacency(), page.getBaseVertex());
     if (!changes.removals().isEmpty()) {
       applyRemovals(changes.removals());

@@ -64,7 +64,7 @@ public final class Inference {
     this.graph = graph;
     this.timeline = timeline;
     this.pool = pool;
-    heapLimiter = new HeapLimiter(settings.heapBudgetBytes() * 2);
+    heapLimiter = new HeapLimiter(settings.heapBudgetBytes() * 3 / 2);
     context =
         new InferenceContext(
             history, settings, graph, new FindingSampler(), new ConcurrentLinkedQueue<>());
