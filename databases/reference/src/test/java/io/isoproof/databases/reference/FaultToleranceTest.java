@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FaultToleranceTest {
   private static final int WORKER_COUNT = 16;
   private static final int COMMITS_PER_STEP = 1_000;
+  private static final Duration ELECTION_OBSERVATION_PERIOD = Duration.ofSeconds(3);
 
   private final MirroredKeyWorkload workload = new MirroredKeyWorkload();
   @TempDir private Path directory;
@@ -76,6 +78,49 @@ class FaultToleranceTest {
     assertThat(workload.findViolations(cluster)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithAnOldOrEmptyDiskElectsNoLeaderThatLacksItsAcknowledgedWrites(boolean emptyDisk)
+      throws Exception {
+    try (var _ = startLoad(3, Map.of())) {
+      Node restoredNode = cluster.getNodes().get(0);
+      Node laggingNode = cluster.getNodes().get(1);
+      Node intactNode = cluster.getNodes().get(2);
+      Path backup = Files.createDirectory(directory.resolve("backup"));
+      if (!emptyDisk) {
+        cluster.killNodes(List.of(restoredNode));
+        copyDirectory(cluster.getDirectory(restoredNode), backup);
+        cluster.startNodes(List.of(restoredNode));
+        cluster.awaitCatchUp();
+      }
+      cluster.killNodes(List.of(laggingNode));
+      workload.awaitCommits(COMMITS_PER_STEP);
+      cluster.killNodes(List.of(restoredNode, intactNode));
+      FileUtils.deleteFully(cluster.getDirectory(restoredNode));
+      Files.move(backup, cluster.getDirectory(restoredNode));
+
+      // These two nodes are a majority, and neither has the last commits.
+      cluster.startNodes(List.of(restoredNode, laggingNode));
+      Thread.sleep(ELECTION_OBSERVATION_PERIOD);
+      cluster.startNodes(List.of(intactNode));
+      workload.awaitCommits(COMMITS_PER_STEP);
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  @Test
+  void restartedNodeRejoinsWhileAnotherIsDownAndThenVotesInAFailover() throws Exception {
+    try (var _ = startLoad(5, Map.of())) {
+      killLeader();
+      Node restartedNode = killLeader();
+      FileUtils.deleteFully(cluster.getDirectory(restartedNode));
+      cluster.startNodes(List.of(restartedNode));
+      cluster.awaitCatchUp();
+      killLeader();
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
   @Test
   void lostWriteBugShowsOnlyAfterAFailover() throws Exception {
     startLoad(3, Map.of("bug", "lost-write")).close();
@@ -101,6 +146,7 @@ class FaultToleranceTest {
   private Workers startLoad(int nodeCount, Map<String, String> options) throws Exception {
     cluster = new LocalCluster(directory, nodeCount, options);
     cluster.startNodes(cluster.getNodes());
+    cluster.awaitCatchUp();
     Workers workers = new Workers(cluster, WORKER_COUNT, workload::runTransaction);
     workload.awaitCommits(COMMITS_PER_STEP);
     return workers;
@@ -114,17 +160,27 @@ class FaultToleranceTest {
   }
 
   /**
-   * Leaves {@code successor} running beside one node with a shorter log, which cannot win the
-   * election.
+   * Makes {@code successor} acknowledge writes, restarts it, and leaves it as the only node that
+   * has them, so that no other can win the election.
    */
   private void transferLeadership(Node successor) throws Exception {
     List<Node> others =
         cluster.getNodes().stream().filter(node -> !node.equals(successor)).toList();
+    cluster.awaitCatchUp();
     cluster.killNodes(List.of(others.getFirst()));
     workload.awaitCommits(COMMITS_PER_STEP);
     cluster.killNodes(List.of(others.getLast(), successor));
-    cluster.startNodes(List.of(others.getFirst(), successor));
+    FileUtils.deleteFully(cluster.getDirectory(others.getLast()));
+    cluster.startNodes(cluster.getNodes());
     workload.awaitCommits(COMMITS_PER_STEP);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
   }
 
   /**

@@ -90,6 +90,17 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until every node has caught up since its last start, so that any minority may fail. */
+  void awaitCatchUp() throws Exception {
+    for (Node node : getNodes()) {
+      waitUntil(
+          () -> {
+            String log = Files.readString(getLogFile(node));
+            return log.lastIndexOf("Caught up") > log.lastIndexOf("Starting from the checkpoint");
+          });
+    }
+  }
+
   void killNodes(Collection<Node> nodes) {
     nodes.forEach(node -> processes.get(node).destroyForcibly());
     nodes.forEach(node -> processes.get(node).onExit().join());

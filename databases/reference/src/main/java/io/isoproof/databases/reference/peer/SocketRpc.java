@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -36,11 +37,15 @@ final class SocketRpc implements RaftServerRpc {
   private static final int REQUEST_VOTE = 3;
   private static final int START_ELECTION = 4;
 
+  /** Has no request message. The reply is a {@link PeerStatus}. */
+  static final int STATUS = 5;
+
   static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
 
   private final RaftServer server;
   private final InetSocketAddress address;
   private final Map<RaftPeerId, String> peerAddresses = new ConcurrentHashMap<>();
+  private final RecoveryGuard guard = new RecoveryGuard();
   private volatile @Nullable PeerListener listener;
 
   SocketRpc(RaftServer server, InetSocketAddress address) {
@@ -70,6 +75,19 @@ final class SocketRpc implements RaftServerRpc {
   public void start() throws IOException {
     listener = new PeerListener("raft-server", this::serveRequests);
     listener.startListening(address);
+    RaftServer.Division division = getDivision();
+    List<RaftPeer> peers =
+        division.getGroup().getPeers().stream()
+            .filter(peer -> !peer.getId().equals(server.getId()))
+            .toList();
+    Thread.ofPlatform()
+        .daemon()
+        .name("recovery")
+        .start(new PeerStatusPoller(peers, guard, () -> getStatus(division)));
+  }
+
+  private RaftServer.Division getDivision() throws IOException {
+    return server.getDivision(server.getGroupIds().iterator().next());
   }
 
   @Override
@@ -86,6 +104,7 @@ final class SocketRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    guard.checkCandidate(request); // A candidate counts its own vote.
     return callPeer(
         request.getServerRequest().getReplyId(),
         REQUEST_VOTE,
@@ -149,6 +168,7 @@ final class SocketRpc implements RaftServerRpc {
             connection.sendMessage(
                 server.startLeaderElection(
                     connection.receiveMessage(StartLeaderElectionRequestProto.parser())));
+        case STATUS -> getStatus(getDivision()).writeTo(connection.getOutput());
         default -> throw new IOException("Unknown Raft request type " + type);
       }
     }
@@ -184,15 +204,22 @@ final class SocketRpc implements RaftServerRpc {
    */
   private synchronized MessageLite serveAppend(AppendEntriesRequestProto request)
       throws IOException {
+    guard.checkLeaderTerm(request.getLeaderTerm());
     return server.appendEntries(request);
   }
 
   private synchronized MessageLite serveInstallation(InstallSnapshotRequestProto request)
       throws IOException {
+    guard.checkLeaderTerm(request.getLeaderTerm());
     return server.installSnapshot(request);
   }
 
   private synchronized MessageLite serveVote(RequestVoteRequestProto request) throws IOException {
+    guard.checkCandidate(request);
     return server.requestVote(request);
+  }
+
+  private synchronized PeerStatus getStatus(RaftServer.Division division) {
+    return guard.getStatus(division);
   }
 }

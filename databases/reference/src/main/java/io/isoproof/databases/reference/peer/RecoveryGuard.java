@@ -1,0 +1,83 @@
+package io.isoproof.databases.reference.peer;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft assumes that a node keeps what it has synced, but a node cannot tell an old or empty disk
+ * from a current one. After every start, this class therefore rejects the Raft requests that could
+ * contradict an earlier vote or acknowledgement. Thread-safe.
+ */
+final class RecoveryGuard {
+  private @Nullable RecoveryBounds bounds;
+  private long proposedTerm;
+
+  synchronized void updateBounds(RecoveryBounds newBounds) {
+    bounds = bounds == null ? newBounds : bounds.intersectWith(newBounds);
+  }
+
+  /** Throws unless this node may follow the leader of {@code leaderTerm}. */
+  synchronized void checkLeaderTerm(long leaderTerm) throws IOException {
+    if (leaderTerm < requireBounds().term()) {
+      throw new IOException("Leader term " + leaderTerm + " is below " + bounds);
+    }
+  }
+
+  /** Throws unless this node may vote for the sender of {@code request}, which can be itself. */
+  synchronized void checkCandidate(RequestVoteRequestProto request) throws IOException {
+    RecoveryBounds required = requireBounds();
+    TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+    if (!required.isReachedBy(lastEntry)) {
+      throw new IOException("The candidate's last entry " + lastEntry + " is below " + required);
+    }
+    if (request.getPreVote()) {
+      proposedTerm = Math.max(proposedTerm, request.getCandidateTerm() + 1);
+    } else if (request.getCandidateTerm() <= required.voteTerm()) {
+      throw new IOException("This node may have voted in term " + request.getCandidateTerm());
+    }
+  }
+
+  /**
+   * Returns the status of {@code division}, which must have no append in progress as a follower.
+   */
+  synchronized PeerStatus getStatus(RaftServer.Division division) {
+    // Ratis changes the role and the term under this monitor.
+    synchronized (division) {
+      long term = division.getInfo().getCurrentTerm();
+      TermIndex lastEntry = getLastEntry(division);
+      if (bounds == null) {
+        return new PeerStatus(false, false, term, term, lastEntry);
+      }
+      return new PeerStatus(
+          bounds.isReachedBy(lastEntry),
+          division.getInfo().isLeader(),
+          Math.max(term, bounds.term()),
+          Collections.max(List.of(term, proposedTerm, bounds.voteTerm())),
+          lastEntry);
+    }
+  }
+
+  private static TermIndex getLastEntry(RaftServer.Division division) {
+    TermIndex lastLogEntry =
+        Objects.requireNonNullElse(
+            division.getRaftLog().getLastEntryTermIndex(), RecoveryBounds.NO_ENTRY);
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return snapshot == null
+        ? lastLogEntry
+        : Collections.max(List.of(lastLogEntry, snapshot.getTermIndex()));
+  }
+
+  private RecoveryBounds requireBounds() throws IOException {
+    if (bounds == null) {
+      throw new IOException("Too few peers have reported their status since this node started");
+    }
+    return bounds;
+  }
+}
