@@ -123,11 +123,19 @@ final class RecorderSupervisor {
     if (isMajorityLost()) {
       return Optional.of("a majority of the recorders is lost: " + formatStates());
     }
-    if (statuses.stream().anyMatch(RecorderStatus::lowSpace)
-        && !holdsForMajority(status -> isActive(status) && !status.lowSpace())) {
-      return Optional.of("the recorders are out of disk space");
-    }
-    return Optional.empty();
+    return findSpaceShortage(RecorderStatus::full);
+  }
+
+  /** Returns why the workload must end. Low space still leaves room for the final sweep. */
+  Optional<String> findWorkloadStopReason() {
+    return findRecordingFailure().or(() -> findSpaceShortage(RecorderStatus::lowSpace));
+  }
+
+  private Optional<String> findSpaceShortage(Predicate<RecorderStatus> lacksSpace) {
+    return statuses.stream().anyMatch(lacksSpace)
+            && !holdsForMajority(status -> isActive(status) && !lacksSpace.test(status))
+        ? Optional.of("the recorders are out of disk space")
+        : Optional.empty();
   }
 
   /** Returns the recorders whose status satisfies {@code condition}. */

@@ -193,7 +193,7 @@ final class RunPhases {
     if (context.getConfiguration().failFast() && !checker.listAnomalyTypes().isEmpty()) {
       return Optional.of("an anomaly was proven, and fail-fast is set");
     }
-    return recorders.findRecordingFailure();
+    return recorders.findWorkloadStopReason();
   }
 
   private void healFaults(@Nullable String earlyEnd) {

@@ -82,6 +82,10 @@ final class Evidence {
     assertThat(wholeCopies).as("P1: whole copies").hasSizeGreaterThan(recorderNames.size() / 2);
   }
 
+  void verifySweep() {
+    assertNoViolation("durability", history.findUnsweptKeys());
+  }
+
   /** Verifies P4. */
   void verifyFaults() throws IOException {
     FaultAudit faults = new FaultAudit(observations, readResults().get("faults"));

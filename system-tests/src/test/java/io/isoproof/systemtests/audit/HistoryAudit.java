@@ -1,5 +1,6 @@
 package io.isoproof.systemtests.audit;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -146,6 +147,19 @@ final class HistoryAudit {
                             Duration.ofNanos(
                                 getCall(entry).startNanos() - predecessor.getValue().endNanos())))
         .sorted()
+        .toList();
+  }
+
+  /** Durability: the final sweep reads every key that had a committed append before it began. */
+  List<String> findUnsweptKeys() {
+    long sweepStartNanos = streamSweepCalls().mapToLong(ClientCall::startNanos).min().orElse(Long.MAX_VALUE);
+    Set<Long> sweptKeys = streamSweepCalls().filter(ClientCall::hasCommitted).flatMap(call -> call.operations().stream()).map(Operation::key).collect(Collectors.toSet());
+    return calls.stream()
+        .filter(call -> call.hasCommitted() && call.endNanos() < sweepStartNanos)
+        .flatMap(call -> call.operations().stream())
+        .filter(operation -> operation.append() && !sweptKeys.contains(operation.key()))
+        .map(operation -> "the final sweep did not read key " + operation.key())
+        .distinct()
         .toList();
   }
 

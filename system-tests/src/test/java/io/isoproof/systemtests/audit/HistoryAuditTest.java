@@ -58,10 +58,7 @@ class HistoryAuditTest {
   void reportsAnyMissingCompletionOfAProcessThatSwept() {
     entries.set(2, createUnpairedEntry(second, "info"));
     assertThat(createAudit().findDroppedCompletions()).isEmpty();
-    entries.set(
-        3,
-        new HistoryEntry(
-            "sweep", afterTimeout.formatId(), 3, "ok", true, afterTimeout.operations(), 6, 7));
+    markLastEntryAsSweep();
     assertThat(createAudit().findDroppedCompletions()).hasSize(1);
   }
 
@@ -111,12 +108,21 @@ class HistoryAuditTest {
     assertThat(createAudit().findFalseRealTimeOrder()).hasSize(1);
   }
 
+  @Test
+  void reportsAKeyThatNoSweepRead() {
+    assertThat(createAudit().findUnsweptKeys()).hasSize(1);
+    markLastEntryAsSweep();
+    assertThat(createAudit().findUnsweptKeys()).isEmpty();
+  }
+
   static ClientCall createCall(
       long workerId, long startNanos, String outcome, Operation... operations) {
     return new ClientCall("w1", workerId, startNanos, startNanos + 5, outcome, List.of(operations));
   }
 
-  private HistoryAudit createAudit() {
+  private void markLastEntryAsSweep() {entries.set(3, new HistoryEntry("sweep", afterTimeout.formatId(), 3, "ok", true, afterTimeout.operations(), 6, 7));}
+
+private HistoryAudit createAudit() {
     return new HistoryAudit(calls, List.copyOf(entries));
   }
 

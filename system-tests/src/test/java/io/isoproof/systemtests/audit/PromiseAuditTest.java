@@ -106,6 +106,7 @@ class PromiseAuditTest {
       assertThat(audit.getRun().runCommand("check").exitCode()).as("without a sweep").isEqualTo(2);
       IsoproofProcess.Result heal = audit.getRun().runCommand("heal");
       assertThat(heal.exitCode()).as("%s", heal).isZero();
+assertThat(audit.getRun().runCommand("check").exitCode()).as("check after %s", heal).isZero();
       verifyPromises(audit.collectEvidence());
     }
   }
@@ -150,7 +151,7 @@ class PromiseAuditTest {
       IsoproofProcess.Result heal = run.runCommand("heal");
 
       assertThat(heal.standardError()).contains("the final sweep took");
-      assertThat(heal.exitCode()).as("%s", heal).isIn(1, 2);
+      assertThat(run.runCommand("check").exitCode()).as("check after %s", heal).isIn(1, 2);
       assertThat(run.readResults().get("gaps")).isEmpty();
     }
   }
@@ -168,7 +169,8 @@ class PromiseAuditTest {
   private static void verifyPromises(Evidence evidence) throws Exception {
     evidence.verifyHistory();
     evidence.verifyMajorityOfCopies();
-    evidence.verifyFaults();
+    evidence.verifySweep();
+evidence.verifyFaults();
     evidence.verifyGapIsUnknown();
   }
 }
