@@ -77,7 +77,9 @@ class HarnessFailureTest {
             "--set=recording.max-size=8m",
             "--rate=3000")) {
       assertThat(run.awaitExit(0).standardError()).contains("out of disk space");
-      assertThat(run.readLog().getFaults()).hasSize(1).allMatch(RunCommandTest::isHealedAfterEffect);
+      assertThat(run.readLog().getFaults())
+          .hasSize(1)
+          .allMatch(RunCommandTest::isHealedAfterEffect);
       run.verifyHistoryIsWhole();
     }
   }

@@ -1,6 +1,5 @@
 package io.isoproof.systemtests.audit;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -152,8 +152,14 @@ final class HistoryAudit {
 
   /** Durability: the final sweep reads every key that had a committed append before it began. */
   List<String> findUnsweptKeys() {
-    long sweepStartNanos = streamSweepCalls().mapToLong(ClientCall::startNanos).min().orElse(Long.MAX_VALUE);
-    Set<Long> sweptKeys = streamSweepCalls().filter(ClientCall::hasCommitted).flatMap(call -> call.operations().stream()).map(Operation::key).collect(Collectors.toSet());
+    long sweepStartNanos =
+        streamSweepCalls().mapToLong(ClientCall::startNanos).min().orElse(Long.MAX_VALUE);
+    Set<Long> sweptKeys =
+        streamSweepCalls()
+            .filter(ClientCall::hasCommitted)
+            .flatMap(call -> call.operations().stream())
+            .map(Operation::key)
+            .collect(Collectors.toSet());
     return calls.stream()
         .filter(call -> call.hasCommitted() && call.endNanos() < sweepStartNanos)
         .flatMap(call -> call.operations().stream())

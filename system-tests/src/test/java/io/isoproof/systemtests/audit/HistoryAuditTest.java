@@ -120,9 +120,14 @@ class HistoryAuditTest {
     return new ClientCall("w1", workerId, startNanos, startNanos + 5, outcome, List.of(operations));
   }
 
-  private void markLastEntryAsSweep() {entries.set(3, new HistoryEntry("sweep", afterTimeout.formatId(), 3, "ok", true, afterTimeout.operations(), 6, 7));}
+  private void markLastEntryAsSweep() {
+    entries.set(
+        3,
+        new HistoryEntry(
+            "sweep", afterTimeout.formatId(), 3, "ok", true, afterTimeout.operations(), 6, 7));
+  }
 
-private HistoryAudit createAudit() {
+  private HistoryAudit createAudit() {
     return new HistoryAudit(calls, List.copyOf(entries));
   }
 

@@ -106,7 +106,7 @@ class PromiseAuditTest {
       assertThat(audit.getRun().runCommand("check").exitCode()).as("without a sweep").isEqualTo(2);
       IsoproofProcess.Result heal = audit.getRun().runCommand("heal");
       assertThat(heal.exitCode()).as("%s", heal).isZero();
-assertThat(audit.getRun().runCommand("check").exitCode()).as("check after %s", heal).isZero();
+      assertThat(audit.getRun().runCommand("check").exitCode()).as("check after %s", heal).isZero();
       verifyPromises(audit.collectEvidence());
     }
   }
@@ -170,7 +170,7 @@ assertThat(audit.getRun().runCommand("check").exitCode()).as("check after %s", h
     evidence.verifyHistory();
     evidence.verifyMajorityOfCopies();
     evidence.verifySweep();
-evidence.verifyFaults();
+    evidence.verifyFaults();
     evidence.verifyGapIsUnknown();
   }
 }
