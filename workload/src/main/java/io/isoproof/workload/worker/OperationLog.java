@@ -32,12 +32,12 @@ import java.util.function.Function;
  * path would form a lock convoy (journal/worker-threads.md).
  */
 final class OperationLog implements StreamWriter.Listener, AutoCloseable {
-  private static final int MAX_UNACKNOWLEDGED_BATCH_COUNT = 4;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private record SentBatch(long sequence, List<CountDownLatch> latches, long completionCount) {}
 
   private final int streamId;
+  private final int maxUnacknowledgedBatchCount;
   private final Consumer<Throwable> failureHandler;
   private final BatchEncoder encoder = new BatchEncoder();
   private final ClockSampler clockSampler = new ClockSampler(encoder);
@@ -56,9 +56,11 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   OperationLog(
       int streamId,
+      int maxUnacknowledgedBatchCount,
       Function<StreamWriter.Listener, StreamWriter> writerFactory,
       Consumer<Throwable> failureHandler) {
     this.streamId = streamId;
+    this.maxUnacknowledgedBatchCount = maxUnacknowledgedBatchCount;
     this.failureHandler = failureHandler;
     writer = writerFactory.apply(this);
   }
@@ -178,7 +180,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   private synchronized void flushIfRequested() {
     // The flag is cleared before the queue is drained, so no event of a requester stays behind.
-    if (sentBatches.size() < MAX_UNACKNOWLEDGED_BATCH_COUNT && flushRequested.getAndSet(false)) {
+    if (sentBatches.size() < maxUnacknowledgedBatchCount && flushRequested.getAndSet(false)) {
       for (Runnable event = pendingEvents.poll(); event != null; event = pendingEvents.poll()) {
         if (encoder.getByteCount() >= MAX_BATCH_BYTES) {
           sendBatch();

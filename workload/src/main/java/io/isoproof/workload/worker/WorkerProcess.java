@@ -24,17 +24,6 @@ public final class WorkerProcess implements AutoCloseable {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
-  private static final long MAX_FLUSH_INTERVAL_MICROS = 500_000;
-
-  /** A deeper lookahead hides a longer wait, and so allows fewer and larger batches. */
-  private static final long FLUSH_INTERVAL_MICROS_PER_LOOKAHEAD = 1_000;
-
-  /** Keeps the run near 2,200 timer-driven batches a second, however many processes it has. */
-  private static final long FLUSH_INTERVAL_MICROS_PER_PROCESS = 450;
-
-  /** Batches with only clock samples are at least this many flush intervals apart. */
-  private static final int CLOCK_FLUSH_FACTOR = 8;
-
   /** Exceeds the interval between clock samples, and the delay of a slow recorder's reply. */
   private static final Duration CLOCK_SAMPLE_DELAY = Duration.ofMillis(75);
 
@@ -56,24 +45,19 @@ public final class WorkerProcess implements AutoCloseable {
       Consumer<WorkerStatus> statusListener) {
     this.statusListener = statusListener;
     StampClock clock = new StampClock(configuration.clockFault());
+    FlushPolicy flushPolicy =
+        FlushPolicy.forRun(
+            configuration.totalWorkerCount() / configuration.workerCount(),
+            configuration.workload().lookahead());
     OperationLog log =
         new OperationLog(
             configuration.streamId(),
+            flushPolicy.maxUnacknowledgedBatchCount(),
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
     context = new WorkerContext(configuration, plugin, clock, log);
-    long flushIntervalMicros =
-        Math.clamp(
-            FLUSH_INTERVAL_MICROS_PER_PROCESS
-                * configuration.totalWorkerCount()
-                / configuration.workerCount(),
-            FLUSH_INTERVAL_MICROS_PER_LOOKAHEAD * Math.max(1, configuration.workload().lookahead()),
-            MAX_FLUSH_INTERVAL_MICROS);
-    Duration flushInterval = Duration.ofNanos(flushIntervalMicros * 1_000);
-    schedulePeriodically(log::flushOperations, flushInterval);
-    schedulePeriodically(
-        log::flushClockSamples,
-        MAINTENANCE_INTERVAL.plus(flushInterval.multipliedBy(CLOCK_FLUSH_FACTOR)));
+    schedulePeriodically(log::flushOperations, flushPolicy.interval());
+    schedulePeriodically(log::flushClockSamples, flushPolicy.getClockSampleInterval());
     schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
     schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
     Thread.ofPlatform()
