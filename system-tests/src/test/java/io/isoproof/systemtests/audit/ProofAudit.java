@@ -3,10 +3,12 @@ package io.isoproof.systemtests.audit;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,7 +58,7 @@ final class ProofAudit {
       for (int skippedCount = 2; skippedCount < edges.size(); skippedCount++) {
         ClientCall from = getCall(getEdge(start), "from");
         ClientCall to = getCall(getEdge(start + skippedCount), "from");
-        for (String chord : listDependencies(from, to)) {
+        for (String chord : listDependencies(retainOrderedKeys(from), to)) {
           List<String> kinds =
               new ArrayList<>(listKinds(start + skippedCount, start + edges.size()));
           kinds.add(chord);
@@ -77,6 +79,30 @@ final class ProofAudit {
         .filter(kind -> kind.equals("wr") || usedKinds.contains(kind))
         .filter(kind -> hasDependency(kind, from, to))
         .toList();
+  }
+
+  /** The proof format exempts from minimality each key whose quoted reads have no single order. */
+  private ClientCall retainOrderedKeys(ClientCall call) {
+    return new ClientCall(
+        call.processId(),
+        call.workerId(),
+        call.startNanos(),
+        call.endNanos(),
+        call.outcome(),
+        call.operations().stream().filter(operation -> hasSingleOrder(operation.key())).toList());
+  }
+
+  private boolean hasSingleOrder(long key) {
+    List<List<Long>> reads =
+        callsByRank.values().stream()
+            .flatMap(call -> streamReads(call, key))
+            .sorted(Comparator.comparingInt(List::size))
+            .toList();
+    return reads.stream()
+        .allMatch(
+            values ->
+                Set.copyOf(values).size() == values.size()
+                    && reads.getLast().subList(0, values.size()).equals(values));
   }
 
   /** Returns 0 for G0, 1 for G1c, 2 for G-single, 3 for G-nonadjacent and 4 for G2. */
