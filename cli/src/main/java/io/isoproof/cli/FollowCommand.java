@@ -14,6 +14,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.report.CheckReport;
 import io.isoproof.transport.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -110,9 +111,16 @@ final class FollowCommand implements Callable<Integer> {
                 .distinct()
                 .toList());
     StringWriter text = new StringWriter();
-    int exitCode =
-        new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, new PrintWriter(text))
-            .reportResult(history, result, log);
+    try {
+      new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, new PrintWriter(text))
+          .reportResult(history, result, log);
+    } catch (BadInputException e) {
+      // On a full disk, the verdict still reaches the user.
+      text.append(
+          "The results are incomplete (%1$s). To write them, run 'isoproof check %2$s --directory %2$s'.%n"
+              .formatted(e.getMessage(), directory));
+    }
+    int exitCode = HistoryCheck.getExitCode(new CheckReport(directory.toString(), result, log));
     RunOutcome.Kind kind =
         Stream.of(RunOutcome.Kind.values())
             .filter(candidate -> RunLauncher.getExitCode(candidate) == exitCode)

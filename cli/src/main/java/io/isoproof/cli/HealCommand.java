@@ -8,6 +8,7 @@ import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "heal",
     description = {
-      "Cleans up after a run whose processes died: heals its faults and stops what it left running. If the run has no verdict, also finishes it with the final sweep, the seal and the check.",
+      "Cleans up after a run whose processes died: heals its faults and stops what it left running. If the run has no verdict or could not be sealed, also finishes it with the final sweep, the seal and the check.",
       "Exits with 0, or with 3 if a fault remains."
     },
     footerHeading = "%nExamples:%n",
@@ -70,7 +71,9 @@ final class HealCommand implements Callable<Integer> {
       // Surviving processes are in the dead run's namespaces, which a new agent cannot join.
       cleanUpMachine(files.directory());
     }
-    if (!cleanUpOnly && manifest.placement() != null && files.readOutcome().isEmpty()) {
+    if (!cleanUpOnly
+        && manifest.placement() != null
+        && files.readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true)) {
       files.requestStop();
       RunLauncher.launchRun(files);
     }

@@ -59,8 +59,13 @@ record HistoryCheck(
         throw FileErrors.createBadInput(outputDirectory, exception);
       }
     }
+    return getExitCode(report);
+  }
+
+  static int getExitCode(CheckReport report) {
     return switch (report.result().verdict()) {
-      case VALID -> runLog.getStuckFaults().isEmpty() ? ExitCode.VALID : ExitCode.STUCK_FAULT;
+      case VALID ->
+          report.runLog().getStuckFaults().isEmpty() ? ExitCode.VALID : ExitCode.STUCK_FAULT;
       case INVALID -> ExitCode.INVALID;
       case UNKNOWN -> ExitCode.UNKNOWN;
     };

@@ -10,9 +10,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.coordinator.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.coordinator.log.FaultRecord;
 import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.schedule.FaultKind;
 import io.isoproof.proof.json.ProofJson;
 import java.util.Collection;
+import java.util.Map;
 
 /**
  * Formats a report as one JSON object with elle-cli's fields. The proofs can be large, so they come
@@ -23,6 +26,15 @@ public final class ResultsJson {
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE).build();
+
+  private static final Map<FaultKind, String> PARAMETER_BY_FAULT_KIND =
+      Map.of(
+          FaultKind.PARTITION,
+          "shape",
+          FaultKind.PACKET_LOSS,
+          "loss-percent",
+          FaultKind.CLOCK_OFFSET,
+          "offset-millis");
 
   private ResultsJson() {}
 
@@ -61,9 +73,22 @@ public final class ResultsJson {
         .put("seed", start.configuration().seed())
         .put("start-time-millis", start.timeMillis())
         .put("coordinator-count", runLog.getCoordinatorStarts().size());
-    root.set("faults", MAPPER.valueToTree(runLog.getFaults()));
+    root.putArray("faults")
+        .addAll(runLog.getFaults().stream().map(ResultsJson::encodeFault).toList());
     root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
     root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
+  }
+
+  /** Omits the parameters that belong to other kinds of fault. */
+  private static JsonNode encodeFault(FaultRecord fault) {
+    ObjectNode node = MAPPER.valueToTree(fault);
+    PARAMETER_BY_FAULT_KIND.forEach(
+        (kind, parameter) -> {
+          if (kind != fault.specification().kind()) {
+            node.withObjectProperty("specification").remove(parameter);
+          }
+        });
+    return node;
   }
 
   private static JsonNode encodeVerdict(Verdict verdict) {

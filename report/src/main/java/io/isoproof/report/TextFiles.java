@@ -15,7 +15,11 @@ public final class TextFiles {
   public static void replaceFile(Path file, String content) throws IOException {
     Path temporary =
         file.resolveSibling("." + file.getFileName() + "." + ProcessHandle.current().pid());
-    Files.write(temporary, content.getBytes(UTF_8));
-    Files.move(temporary, file, ATOMIC_MOVE);
+    try {
+      Files.write(temporary, content.getBytes(UTF_8));
+      Files.move(temporary, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
   }
 }

@@ -39,6 +39,9 @@ class ReportDirectoryTest {
     assertThat(results.get("not").toString()).contains("\"snapshot-isolation\"");
     assertThat(results.at("/statistics/transaction-count").asInt()).isEqualTo(2);
     assertThat(results.at("/faults/0/state").asText()).isEqualTo("healed");
+    assertThat(results.at("/faults/0/specification").fieldNames())
+        .toIterable()
+        .containsExactlyInAnyOrder("kind", "role", "selector", "targets");
     assertThat(results.at("/anomalies/G-single-item/0"))
         .isEqualTo(readJson("proofs/G-single-item-1.json"));
     ProofVerifier.verifyProof(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.coordinator.log.FaultRecord;
 import io.isoproof.coordinator.log.FaultState;
 import io.isoproof.coordinator.log.RunPhase;
@@ -137,12 +138,35 @@ class FaultLifecycleTest {
     verifyHealGivesAVerdict();
   }
 
-  private void startRunWithEndlessFaults() throws Exception {
+  @Test
+  void secondHealFinishesARunOnceItsRecordersDisksAreBack() throws Exception {
+    startRunWithEndlessFaults("--set=timeouts.recorder-majority=20s");
+    TestRun.killMarkedProcesses(run.getDirectory());
+    List<String> names = List.of("r1", "r2");
+    Path recorders = run.getDirectory().resolve("recorders");
+    for (String name : names) {
+      Files.move(recorders.resolve(name), directory.resolve(name));
+    }
+    assertThat(run.runCommand("heal").standardOutput()).contains("unknown");
+    for (String name : names) {
+      DurableFiles.deleteRecursively(recorders.resolve(name));
+      Files.move(directory.resolve(name), recorders.resolve(name));
+    }
+
+    IsoproofProcess.Result heal = run.runCommand("heal");
+
+    assertThat(run.runCommand("check").exitCode()).as("check after %s", heal).isZero();
+    assertThat(run.findProcesses("")).isEmpty();
+    run.verifyHistoryIsWhole();
+  }
+
+  private void startRunWithEndlessFaults(String... options) throws Exception {
     run =
         new TestRun(
             directory.resolve("run"),
             ENDLESS_RUN
-                + "faults: {duration: 1h, schedule: [{at: 1s, kind: partition, target: n1}, {at: 3s, kind: pause, target: n1}]}");
+                + "faults: {duration: 1h, schedule: [{at: 1s, kind: partition, target: n1}, {at: 3s, kind: pause, target: n1}]}",
+            options);
     run.awaitStatus(
         "both faults are applied",
         status -> status.faults().stream().filter(FaultRecord::effective).count() == 2);

@@ -9,10 +9,12 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.status.CoordinatorOutput;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.coordinator.status.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class CoordinatorProcess implements AutoCloseable {
 
   private final RunFiles files;
   private final Consumer<String> messageSink;
+  private final AtomicBoolean statusWriteFailed = new AtomicBoolean();
   private final Process process;
   private final Thread reader;
   private volatile long lastOutputMillis = EventLoop.getClockMillis();
@@ -76,7 +79,19 @@ final class CoordinatorProcess implements AutoCloseable {
     if (output.status() != null) {
       lastOutputMillis = EventLoop.getClockMillis();
       outcome = output.status().outcome();
-      files.tryWriteStatus(output.status());
+      tryWriteStatus(output.status());
+    }
+  }
+
+  /** Reports only the first failure. A run must heal and end on a full disk too. */
+  private void tryWriteStatus(RunStatus status) {
+    try {
+      files.writeStatus(status);
+    } catch (IOException e) {
+      if (!statusWriteFailed.getAndSet(true)) {
+        messageSink.accept(
+            "cannot write the status to " + files.directory() + ": " + e.getMessage());
+      }
     }
   }
 

@@ -88,14 +88,8 @@ public record RunFiles(Path directory) {
     return readStatus().map(RunStatus::outcome);
   }
 
-  /** Writes the status if the disk allows it. A run must heal and end on a full disk too. */
-  public void tryWriteStatus(RunStatus status) {
-    try {
-      replaceFile(STATUS_FILE, status, StandardOpenOption.WRITE);
-    } catch (IOException e) {
-      System.getLogger(RunFiles.class.getName())
-          .log(System.Logger.Level.WARNING, "Cannot write " + STATUS_FILE + ": " + e);
-    }
+  public void writeStatus(RunStatus status) throws IOException {
+    replaceFile(STATUS_FILE, status, StandardOpenOption.WRITE);
   }
 
   public Path resolveLog(String processName) {

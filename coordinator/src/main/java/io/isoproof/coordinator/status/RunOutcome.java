@@ -23,6 +23,11 @@ public record RunOutcome(Kind kind, String summary, List<String> completeRecorde
     this(kind, summary, List.of());
   }
 
+  /** Returns whether the verdict is unknown and no recorder had the whole sealed history. */
+  public boolean lacksSealedHistory() {
+    return kind == Kind.UNKNOWN && completeRecorders.isEmpty();
+  }
+
   public static RunOutcome createBadInput(ConfigurationException error) {
     return new RunOutcome(Kind.BAD_INPUT, String.valueOf(error.getMessage()));
   }

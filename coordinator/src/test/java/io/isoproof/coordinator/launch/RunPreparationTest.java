@@ -32,7 +32,7 @@ class RunPreparationTest {
   private void createFinishedRun(String name, String... overrides)
       throws IOException, InterruptedException {
     RunFiles files = createRun(name, overrides);
-    files.tryWriteStatus(RunStatus.createIdle(files.readManifest(), RunOutcome.createUnknown("")));
+    files.writeStatus(RunStatus.createIdle(files.readManifest(), RunOutcome.createUnknown("")));
     Thread.sleep(2); // Run IDs are ordered by their milliseconds.
   }
 
