@@ -212,6 +212,13 @@ final class ActiveRun {
     supervisor.stopProcesses(
         stopNodes ? Set.of(Role.RECORDER, Role.NODE) : Set.of(Role.RECORDER), STOP_TIMEOUT);
     supervisor.archiveNodes(stopNodes && request.deleteNodeData());
+    if (!stopNodes) {
+      try {
+        network.retainLinks();
+      } catch (IOException e) {
+        LOGGER.warn("The nodes lose their addresses when this agent exits: {}", e.getMessage());
+      }
+    }
     return statuses;
   }
 

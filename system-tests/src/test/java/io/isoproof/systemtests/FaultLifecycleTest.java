@@ -12,7 +12,6 @@ import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -54,7 +53,7 @@ class FaultLifecycleTest {
   })
   void faultIsLoggedFirstAndHealedWhateverStepIsInterrupted(String role, String kind)
       throws Exception {
-    String victim = role.equals("agent") ? AGENT : COORDINATOR;
+    String targetCommand = role.equals("agent") ? AGENT : COORDINATOR;
     run =
         new TestRun(
             directory.resolve("run"),
@@ -64,10 +63,10 @@ class FaultLifecycleTest {
                 + ", target: n1}]}");
     run.awaitCommits();
 
-    killBeforeIntentIsDurable(victim);
-    killWithApplyRequestInFlight(victim);
-    killWhileApplied(victim);
-    killWithHealRequestInFlight(victim);
+    killBeforeIntentIsDurable(targetCommand);
+    killWithApplyRequestInFlight(targetCommand);
+    killWhileApplied(targetCommand);
+    killWithHealRequestInFlight(targetCommand);
 
     run.requestStop();
     run.awaitExit(0);
@@ -75,33 +74,33 @@ class FaultLifecycleTest {
         .allMatch(fault -> fault.state() == FaultState.HEALED)
         .map(FaultRecord::id)
         .containsAll(readAttemptedFaultIds());
-    assertThat(run.readLog().getCoordinatorStarts()).hasSize(victim.equals(AGENT) ? 1 : 5);
+    assertThat(run.readLog().getCoordinatorStarts()).hasSize(targetCommand.equals(AGENT) ? 1 : 5);
   }
 
-  private void killBeforeIntentIsDurable(String victim) throws Exception {
+  private void killBeforeIntentIsDurable(String targetCommand) throws Exception {
     List<ProcessHandle> recorders = signalProcesses("STOP", RECORDER);
     int faultId = awaitNextFault(FaultState.INTENDED).id();
     Thread.sleep(1_000); // A coordinator that did not wait for the log would apply the fault now.
     assertThat(readAttemptedFaultIds()).doesNotContain(faultId);
-    killAndAwaitHeal(victim, recorders, faultId);
+    killAndAwaitHeal(targetCommand, recorders, faultId);
   }
 
-  private void killWithApplyRequestInFlight(String victim) throws Exception {
+  private void killWithApplyRequestInFlight(String targetCommand) throws Exception {
     List<ProcessHandle> agent = signalProcesses("STOP", AGENT);
-    killAndAwaitHeal(victim, agent, awaitNextFault(FaultState.INTENDED).id());
+    killAndAwaitHeal(targetCommand, agent, awaitNextFault(FaultState.INTENDED).id());
   }
 
-  private void killWhileApplied(String victim) throws Exception {
+  private void killWhileApplied(String targetCommand) throws Exception {
     int faultId = awaitNextFault(FaultState.APPLIED).id();
     IsoproofProcess.waitUntil("inspection shows the fault", this::isFaultPresent);
-    killAndAwaitHeal(victim, List.of(), faultId);
+    killAndAwaitHeal(targetCommand, List.of(), faultId);
   }
 
-  private void killWithHealRequestInFlight(String victim) throws Exception {
+  private void killWithHealRequestInFlight(String targetCommand) throws Exception {
     awaitNextFault(FaultState.APPLIED);
     List<ProcessHandle> agent = signalProcesses("STOP", AGENT);
     // The next fault starts only after this one's heal was requested.
-    killAndAwaitHeal(victim, agent, awaitNextFault(FaultState.INTENDED).id());
+    killAndAwaitHeal(targetCommand, agent, awaitNextFault(FaultState.INTENDED).id());
   }
 
   @Test
@@ -211,9 +210,9 @@ class FaultLifecycleTest {
         .orElseThrow();
   }
 
-  private void killAndAwaitHeal(String victim, List<ProcessHandle> suspended, int faultId)
+  private void killAndAwaitHeal(String targetCommand, List<ProcessHandle> suspended, int faultId)
       throws Exception {
-    signalProcesses("KILL", victim);
+    signalProcesses("KILL", targetCommand);
     TestRun.sendSignal("CONT", suspended);
     run.awaitStatus(
         "fault " + faultId + " is healed",
@@ -247,15 +246,12 @@ class FaultLifecycleTest {
       return true;
     }
     long pid = run.findProcesses("Main coordinator /").getFirst().pid();
-    List<String> command = new ArrayList<>(List.of("nsenter", "--target=" + pid, "--net"));
-    if (!Files.isSameFile(Path.of("/proc/self/ns/user"), Path.of("/proc/" + pid + "/ns/user"))) {
-      command.addAll(List.of("--user", "--preserve-credentials"));
-    }
-    command.addAll(
-        List.of(
+    List<String> command =
+        TestRun.createEnterCommand(
+            pid,
             "sh",
             "-ec",
-            "PATH=$PATH:/usr/sbin; ip rule; if command -v nft; then nft list ruleset; fi"));
+            "PATH=$PATH:/usr/sbin; ip rule; if command -v nft; then nft list ruleset; fi");
     return Pattern.compile("\\bdrop\\b|lookup \\d+|blackhole")
         .matcher(Commands.runCommand(command))
         .find();

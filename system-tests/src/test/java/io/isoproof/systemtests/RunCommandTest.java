@@ -12,12 +12,17 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest {
+  private static final String SINGLE_NODE_RUN =
+      "duration: 1h\ndatabase: {nodes: 1}\nworkload: {workers: 4, rate: 200}\nfaults: none";
+
   @TempDir Path directory;
 
   @Test
@@ -85,6 +90,52 @@ class RunCommandTest {
           .allMatch(RunCommandTest::isHealedAfterEffect);
       assertThat(run.readLog().getProcessExits()).isEmpty();
       run.verifyHistoryIsWhole();
+    }
+  }
+
+  @Test
+  void nodeThatIsLeftRunningIsReachableAtItsPrintedAddress() throws Exception {
+    try (TestRun run =
+        new TestRun(directory.resolve("run"), SINGLE_NODE_RUN, "--leave-db-running")) {
+      run.awaitCommits();
+      run.requestStop();
+      IsoproofProcess.waitUntil("the run has ended", () -> !run.getLauncher().isAlive());
+      assertThat(run.runCommand("status").exitCode()).isZero();
+      Matcher node =
+          Pattern.compile("n1 keeps running at ([\\d.]+):(\\d+) as process (\\d+)")
+              .matcher(run.readProgress());
+      assertThat(node.find()).isTrue();
+      ProcessBuilder client =
+          new ProcessBuilder(
+              TestRun.createEnterCommand(
+                  Long.parseLong(node.group(3)),
+                  "bash",
+                  "-c",
+                  ": </dev/tcp/" + node.group(1) + "/" + node.group(2)));
+      try (IsoproofProcess process = IsoproofProcess.startProcess(directory, client)) {
+        IsoproofProcess.Result result = process.awaitResult();
+        assertThat(result.exitCode()).as("%s", result).isZero();
+      }
+      run.runCommand("heal");
+      run.awaitExit(0);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void exitBeforeATakeoverIsReportedOnce() throws Exception {
+    try (TestRun run = new TestRun(directory.resolve("run"), SINGLE_NODE_RUN)) {
+      run.awaitCommits();
+      run.findProcesses("Main worker").getFirst().destroyForcibly();
+      IsoproofProcess.waitUntil(
+          "the exit is reported", () -> run.readProgress().contains("exited unexpectedly"));
+      run.awaitCommits();
+      TestRun.sendSignal("KILL", run.findProcesses("Main coordinator --listen"));
+      run.awaitStatus("a successor is active", status -> status.epoch() > 1);
+      run.awaitCommits();
+      run.requestStop();
+      assertThat(run.awaitExit(0).standardError()).containsOnlyOnce("exited unexpectedly");
+      assertThat(run.readResults().get("process-exits")).hasSize(1);
     }
   }
 

@@ -81,6 +81,16 @@ public final class TestRun implements AutoCloseable {
     new ProcessBuilder(command).start().waitFor();
   }
 
+  /** Returns a command that runs {@code arguments} in the network namespace of {@code pid}. */
+  public static List<String> createEnterCommand(long pid, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of("nsenter", "--target=" + pid, "--net"));
+    if (!Files.isSameFile(Path.of("/proc/self/ns/user"), Path.of("/proc/" + pid + "/ns/user"))) {
+      command.addAll(List.of("--user", "--preserve-credentials"));
+    }
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
   /** Returns a file under {@code /proc} with NUL as space, or "" if the process is gone. */
   public static String readProcessFile(ProcessHandle process, String name) {
     try {

@@ -149,4 +149,15 @@ final class NamespaceTopology implements Topology {
         agent.readUserId().orElseThrow() == 0 ? "" : "--user --preserve-credentials ";
     return "nsenter --target " + agent.pid() + " --net " + userOptions;
   }
+
+  /**
+   * The kernel deletes the run's network namespace, and every veth pair, with its last reference.
+   * This bind mount is a reference that lasts as long as the mount namespace, which nodes share.
+   */
+  @Override
+  public void retainLinks() throws IOException {
+    Path file = Files.write(directory.resolveSibling("run-namespace"), new byte[0]);
+    Commands.runCommand(
+        List.of("mount", "--no-mtab", "--bind", "/proc/self/ns/net", file.toString()));
+  }
 }

@@ -73,4 +73,7 @@ public interface Network {
 
   /** Removes all rules of the run. */
   void removeAllRules() throws IOException;
+
+  /** Keeps the nodes' addresses and links after the agent exits, for as long as a node runs. */
+  default void retainLinks() throws IOException {}
 }

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A loopback TCP proxy in front of each port of each node. A fault spares connections that are
+ * A loopback TCP proxy in front of each port of each node. A fault skips connections that are
  * opened after its start, so a driver's retry succeeds and leaves a duplicate. Owned by one thread.
  */
 public final class FaultProxy implements Closeable {

@@ -26,8 +26,10 @@ public record MetricsSample(
     List<RoleUsage> roles)
     implements ControlRecord {
 
-  /** Latency quantiles, all 0 for an interval without measurements. */
-  public record Latency(long p50Micros, long p95Micros, long p99Micros, long maxMicros) {}
+  /** Latency quantiles, {@link #UNMEASURED} for an interval without measurements. */
+  public record Latency(long p50Micros, long p95Micros, long p99Micros, long maxMicros) {
+    public static final Latency UNMEASURED = new Latency(0, 0, 0, 0);
+  }
 
   /**
    * One recorder's state.

@@ -118,11 +118,12 @@ final class ActiveCoordinator {
 
   private RunOutcome runOnAgents(RunContext context, ControlClient client) {
     try {
-      ExitMonitor exitMonitor = new ExitMonitor(context);
+      boolean hasPredecessor = manifest.placement() != null;
+      ExitMonitor exitMonitor = new ExitMonitor(context, hasPredecessor);
       fleet.addReportListener(new HangDetector(context)::processReport);
       RecorderSupervisor recorders = new RecorderSupervisor(context, client, exitMonitor);
       fleet.openRun(context.database().getAssignment(), 0);
-      if (manifest.placement() == null && !awaitRecorders(context, exitMonitor, recorders)) {
+      if (!hasPredecessor && !awaitRecorders(context, exitMonitor, recorders)) {
         return RunOutcome.createUnknown(
             "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
       }

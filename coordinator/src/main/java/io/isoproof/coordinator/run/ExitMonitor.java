@@ -24,16 +24,15 @@ final class ExitMonitor {
   /** A process that fails this often before the workload starts is misconfigured. */
   private static final int MAX_STARTUP_FAILURE_COUNT = 3;
 
-  private record ProcessKey(String agent, String name) {}
-
   private final RunContext context;
-  private final Map<ProcessKey, Integer> exitCounts = new HashMap<>();
+  private final ExitCounts exitCounts;
   private final Map<String, Integer> failureCountByName = new HashMap<>();
   private final Set<String> reportingAgents = new HashSet<>();
   private @Nullable String repeatedFailure;
 
-  ExitMonitor(RunContext context) {
+  ExitMonitor(RunContext context, boolean hasPredecessor) {
     this.context = context;
+    exitCounts = new ExitCounts(hasPredecessor);
     context.fleet().addReportListener((agent, _) -> logExits(agent));
     context.loop().addPeriodicTask(Duration.ofSeconds(1), this::logLostAgents);
   }
@@ -44,9 +43,7 @@ final class ExitMonitor {
 
   /** Keeps exits that a predecessor logged from being logged again. */
   void addLoggedExits(List<ProcessExited> exits) {
-    exitCounts.clear();
-    exits.forEach(
-        exit -> exitCounts.merge(new ProcessKey(exit.agent(), exit.name()), 1, Integer::sum));
+    exitCounts.setLoggedExits(exits);
   }
 
   /** Sends {@code request}, and reports it if the agent refuses. */
@@ -73,11 +70,12 @@ final class ExitMonitor {
   private void logExits(AgentSession agent) {
     reportingAgents.add(agent.getName());
     for (ProcessStatus process : agent.getProcesses()) {
-      Integer knownCount =
-          exitCounts.put(
-              new ProcessKey(agent.getName(), process.name()), process.unplannedExitCount());
-      if (process.unplannedExitCount() > requireNonNullElse(knownCount, 0)) {
-        String reason = requireNonNullElse(process.lastExit(), "unknown cause");
+      int newExitCount =
+          exitCounts.takeNewExitCount(
+              agent.getName(), process.name(), process.unplannedExitCount());
+      for (int remaining = newExitCount; remaining > 0; remaining--) {
+        String reason =
+            requireNonNullElse(remaining == 1 ? process.lastExit() : null, "unknown cause");
         appendExit(convertRole(process.role()), process.name(), agent.getName(), reason);
         reportFailure(
             process.name(),
@@ -96,7 +94,6 @@ final class ExitMonitor {
   }
 
   private void appendExit(TargetRole role, String name, String agent, String reason) {
-
     context
         .log()
         .appendRecord(

@@ -25,6 +25,8 @@ final class HangDetector {
   /** By default 2 minutes, because a shorter pause costs less than a restart. */
   private static final int AGENT_TIMEOUT_MULTIPLE = 8;
 
+  private static final String REASON_SUFFIX = " without CPU use";
+
   private record Activity(long cpuMillis, long clockMillis) {}
 
   private final RunContext context;
@@ -32,6 +34,10 @@ final class HangDetector {
 
   HangDetector(RunContext context) {
     this.context = context;
+  }
+
+  static boolean isHang(ControlRecord.ProcessExited exit) {
+    return exit.reason().endsWith(REASON_SUFFIX);
   }
 
   void processReport(AgentSession agent, CoordinatorRequest.Report report) {
@@ -48,7 +54,7 @@ final class HangDetector {
         activities.put(process.name(), new Activity(process.cpuMillis(), nowMillis));
       } else if (nowMillis - last.clockMillis() > timeout.toMillis()) {
         activities.remove(process.name());
-        String reason = "stopped after " + Quantities.formatDuration(timeout) + " without CPU use";
+        String reason = "stopped after " + Quantities.formatDuration(timeout) + REASON_SUFFIX;
         context.printMessage(process.name() + " is " + reason);
         context
             .log()

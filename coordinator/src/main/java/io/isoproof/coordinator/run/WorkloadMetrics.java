@@ -41,8 +41,8 @@ final class WorkloadMetrics {
   private final Map<Integer, Counts> countsByStream = new HashMap<>();
   private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
   private final Deque<Increment> recentIncrements = new ArrayDeque<>();
-  private final Histogram transactionLatencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
-  private final Histogram recordingLatencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+  private final Latencies transactionLatencies = new Latencies();
+  private final Latencies recordingLatencies = new Latencies();
   private Counts expiredTotal = Counts.ZERO;
   private Counts sampledTotal = Counts.ZERO;
   private @Nullable String lastError;
@@ -64,8 +64,8 @@ final class WorkloadMetrics {
     }
     countsByStream.put(status.streamId(), counts);
     recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1)));
-    transactionLatencies.add(Histograms.decodeHistogram(status.transactionLatencies()));
-    recordingLatencies.add(Histograms.decodeHistogram(status.recordingLatencies()));
+    transactionLatencies.addHistogram(status.transactionLatencies());
+    recordingLatencies.addHistogram(status.recordingLatencies());
     if (status.lastError() != null) {
       lastError = status.lastError();
     }
@@ -98,11 +98,11 @@ final class WorkloadMetrics {
   }
 
   MetricsSample.Latency takeTransactionLatency() {
-    return takeLatency(transactionLatencies);
+    return transactionLatencies.takeLatency();
   }
 
   MetricsSample.Latency takeRecordingLatency() {
-    return takeLatency(recordingLatencies);
+    return recordingLatencies.takeLatency();
   }
 
   /** Returns the latest plugin error since the previous call. */
@@ -112,14 +112,30 @@ final class WorkloadMetrics {
     return error;
   }
 
-  private static MetricsSample.Latency takeLatency(Histogram histogram) {
-    MetricsSample.Latency latency =
-        new MetricsSample.Latency(
-            histogram.getValueAtPercentile(50),
-            histogram.getValueAtPercentile(95),
-            histogram.getValueAtPercentile(99),
-            histogram.getMaxValue());
-    histogram.reset();
-    return latency;
+  /** The latencies that arrived since the previous sample. */
+  private static final class Latencies {
+    private final Histogram histogram = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+    private MetricsSample.Latency previous = MetricsSample.Latency.UNMEASURED;
+
+    void addHistogram(String encodedHistogram) {
+      histogram.add(Histograms.decodeHistogram(encodedHistogram));
+    }
+
+    /**
+     * If nothing arrived, the sample's counts all come from the previous interval's statuses, so it
+     * gets their latency too.
+     */
+    MetricsSample.Latency takeLatency() {
+      MetricsSample.Latency current =
+          new MetricsSample.Latency(
+              histogram.getValueAtPercentile(50),
+              histogram.getValueAtPercentile(95),
+              histogram.getValueAtPercentile(99),
+              histogram.getMaxValue());
+      MetricsSample.Latency result = histogram.getTotalCount() == 0 ? previous : current;
+      previous = current;
+      histogram.reset();
+      return result;
+    }
   }
 }

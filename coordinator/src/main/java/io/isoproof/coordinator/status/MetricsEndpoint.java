@@ -83,9 +83,11 @@ public final class MetricsEndpoint implements AutoCloseable {
     addLatency(gauges, "recording_latency_seconds", sample.recordingLatency());
     for (MetricsSample.RecorderHealth recorder : sample.recorders()) {
       gauges.addSample("recorder_active", "recorder", recorder.name(), recorder.active() ? 1 : 0);
-      gauges.addSample(
-          "recorder_stored_bytes", "recorder", recorder.name(), recorder.storedBytes());
-      gauges.addSample("recorder_free_bytes", "recorder", recorder.name(), recorder.freeBytes());
+      if (recorder.reachable()) {
+        gauges.addSample(
+            "recorder_stored_bytes", "recorder", recorder.name(), recorder.storedBytes());
+        gauges.addSample("recorder_free_bytes", "recorder", recorder.name(), recorder.freeBytes());
+      }
     }
     for (MetricsSample.RoleUsage usage : sample.roles()) {
       gauges.addSample("processes", "role", usage.role(), usage.processCount());
@@ -95,6 +97,9 @@ public final class MetricsEndpoint implements AutoCloseable {
   }
 
   private static void addLatency(Gauges gauges, String name, MetricsSample.Latency latency) {
+    if (latency.equals(MetricsSample.Latency.UNMEASURED)) {
+      return;
+    }
     Map.of(
             "50",
             latency.p50Micros(),

@@ -52,15 +52,7 @@ public record RunStatus(
             "%s: epoch %d, %d agents\n%s\n".formatted(runId, epoch, agentCount, formatProgress()));
     if (sample != null) {
       for (MetricsSample.RecorderHealth recorder : sample.recorders()) {
-        String state =
-            recorder.active() ? "active" : recorder.reachable() ? "catching up" : "unreachable";
-        text.append(
-            "%-12s %s, %s stored, %s free\n"
-                .formatted(
-                    recorder.name(),
-                    state,
-                    Quantities.formatSize(recorder.storedBytes()),
-                    Quantities.formatSize(recorder.freeBytes())));
+        text.append("%-12s %s\n".formatted(recorder.name(), formatHealth(recorder)));
       }
       for (MetricsSample.RoleUsage usage : sample.roles()) {
         text.append(
@@ -76,6 +68,17 @@ public record RunStatus(
     return text.toString();
   }
 
+  private static String formatHealth(MetricsSample.RecorderHealth recorder) {
+    if (!recorder.reachable()) {
+      return "unreachable";
+    }
+    return "%s, %s stored, %s free"
+        .formatted(
+            recorder.active() ? "active" : "catching up",
+            Quantities.formatSize(recorder.storedBytes()),
+            Quantities.formatSize(recorder.freeBytes()));
+  }
+
   /** Returns the progress line: time, rate, latency, and whatever is abnormal. */
   public String formatProgress() {
     StringJoiner line = new StringJoiner(" | ");
@@ -84,20 +87,21 @@ public record RunStatus(
             ? "%d/%d s".formatted(elapsedMillis / 1000, durationMillis / 1000)
             : phase.toString());
     if (sample != null) {
-      long transactionCount =
-          Math.max(1, sample.okCount() + sample.failCount() + sample.indeterminateCount());
+      long transactionCount = sample.okCount() + sample.failCount() + sample.indeterminateCount();
       line.add(
-          String.format(
-              Locale.ROOT,
-              "%,.0f txn/s, %d%% ok",
-              sample.computeRate(),
-              100 * sample.okCount() / transactionCount));
-      line.add(
-          String.format(
-              Locale.ROOT,
-              "p50 %.1f ms, p99 %.1f ms",
-              sample.transactionLatency().p50Micros() / 1e3,
-              sample.transactionLatency().p99Micros() / 1e3));
+          String.format(Locale.ROOT, "%,.0f txn/s", sample.computeRate())
+              + (transactionCount == 0
+                  ? ""
+                  : ", " + (100 * sample.okCount() / transactionCount) + "% ok"));
+      MetricsSample.Latency latency = sample.transactionLatency();
+      if (!latency.equals(MetricsSample.Latency.UNMEASURED)) {
+        line.add(
+            String.format(
+                Locale.ROOT,
+                "p50 %.1f ms, p99 %.1f ms",
+                latency.p50Micros() / 1e3,
+                latency.p99Micros() / 1e3));
+      }
       line.add(String.format(Locale.ROOT, "%,d recorded", sample.recordedTotal()));
       long activeCount =
           sample.recorders().stream().filter(MetricsSample.RecorderHealth::active).count();

@@ -14,7 +14,7 @@ final class FaultSimulation {
   private static final int STEP_COUNT = 40;
 
   /** Exceeds every message delay, lease and heal timeout together. */
-  private static final long QUIET_MILLIS = 40_000;
+  private static final long QUIESCENCE_MILLIS = 40_000;
 
   private final SimulatedClock clock;
   private final PlantedDefect defect;
@@ -76,7 +76,7 @@ final class FaultSimulation {
       clock.advanceTime(200);
     }
     List<FaultRecord> faults = controlStreams.readLog().getFaults();
-    for (long millis = 0; millis < QUIET_MILLIS; millis += 2_000) {
+    for (long millis = 0; millis < QUIESCENCE_MILLIS; millis += 2_000) {
       agents.forEach((name, agent) -> verifyAgent(name, agent, faults));
       clock.advanceTime(2_000);
     }
@@ -105,7 +105,7 @@ final class FaultSimulation {
     clock.disableFailures();
     controlStreams.startOutage(Integer.MAX_VALUE);
     coordinators.getLast().getFaultLog().healAllFaults();
-    clock.advanceTime(QUIET_MILLIS);
+    clock.advanceTime(QUIESCENCE_MILLIS);
     assertThat(coordinators.getLast().getFaultLog().listOpenFaults())
         .allMatch(
             fault ->
@@ -118,7 +118,7 @@ final class FaultSimulation {
   void abandonRun() {
     clock.disableFailures();
     coordinators.forEach(SimulatedCoordinator::crashCoordinator);
-    clock.advanceTime(QUIET_MILLIS);
+    clock.advanceTime(QUIESCENCE_MILLIS);
     verifyRunningAgentsHealed();
   }
 

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.coordinator.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
 import java.util.List;
@@ -12,8 +13,10 @@ import org.junit.jupiter.api.Test;
 class WorkloadMetricsTest {
   private final WorkloadMetrics metrics = new WorkloadMetrics();
 
-  private void addStatus(long okCount, long nowMillis) {
-    String histogram = Histograms.encodeHistogram(new Histogram(Histograms.SIGNIFICANT_DIGITS));
+  private void addStatus(long okCount, long nowMillis, long... latenciesMicros) {
+    Histogram latencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+    LongStream.of(latenciesMicros).forEach(latencies::recordValue);
+    String histogram = Histograms.encodeHistogram(latencies);
     metrics.addStatus(
         new WorkerStatus(
             0,
@@ -39,6 +42,17 @@ class WorkloadMetricsTest {
     addStatus(2_000, 2_010);
     addStatus(3_000, 2_990);
     assertThat(metrics.takeCounts(3_000).okCount()).isBetween(980L, 1_020L);
+  }
+
+  @Test
+  void sampleHasALatencyExactlyIfItHasTransactions() {
+    addStatus(1_000, 990, 70);
+    for (long nowMillis : new long[] {1_000, 2_000}) {
+      assertThat(metrics.takeCounts(nowMillis).okCount()).isPositive();
+      assertThat(metrics.takeTransactionLatency().p50Micros()).isEqualTo(70);
+    }
+    assertThat(metrics.takeCounts(3_000).okCount()).isZero();
+    assertThat(metrics.takeTransactionLatency()).isEqualTo(MetricsSample.Latency.UNMEASURED);
   }
 
   @Test

@@ -82,7 +82,7 @@ class SecretsTest {
     assertThat(
             RedisRuns.runCommand(
                 directory, IsoproofProcess.createBuilder("export", "run", "--format=json"), 0))
-        .contains("login with [redacted] expired", "exited with code 137")
+        .contains("login with [redacted] expired", "exited with code 137", "sent no reply within")
         .doesNotContain(marker);
     assertThat(directory.resolve("run/logs/w1.log")).content().contains("and was killed");
     for (String log : List.of("w1.log", "coordinator.log", "n1.log", "n1.configuration.log")) {
