@@ -37,7 +37,7 @@ Single failures showed no violation. Both wrong verdicts needed an outage of all
 
 ## Wrong guesses
 
-- The audit took a thread for a worker. The commit probe and the sweep's marker are two sessions on one thread, which looked like a worker that changes process.
+- The audit took a thread for a worker. The commit probe and the sweep's marker are two sessions on one thread, which looked like a worker that changes process. Identifying a probe by its client was wrong too, because an aborted probe reconnects. Probes are now exempt from that one check.
 - It counted each stopped node as a pause. A crash also stops the process tree before it kills it. An effect now needs a matching fault that was not yet healed.
 - A false `lost-write` was expected from `long-fork` with a lag of 2 s and `timeouts.settle: 1ms`. Three runs were valid: the sweep's rereads waited out the lag.
 - Killing the coordinator or the agent during the seal, or the coordinator after the check, was expected to lose the verdict. All three runs ended valid.

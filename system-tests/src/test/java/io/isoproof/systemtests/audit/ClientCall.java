@@ -7,7 +7,7 @@ import java.util.List;
  * come from one clock for all processes of a machine.
  *
  * @param processId identifies one start of a worker process
- * @param workerId identifies the worker in that process
+ * @param workerId identifies the thread in that process; negative for the thread of commit probes
  * @param outcome {@code ok}, {@code fail} or {@code info}; null if the call never returned
  */
 record ClientCall(
@@ -23,6 +23,11 @@ record ClientCall(
 
   String formatWorkerId() {
     return processId + "/" + workerId;
+  }
+
+  /** Each commit probe is a process of its own, although one thread runs them all. */
+  boolean isCommitProbe() {
+    return workerId < 0;
   }
 
   boolean hasCommitted() {

@@ -112,7 +112,7 @@ final class HistoryAudit {
             && previous.process() != entry.process()) {
           violations.add("one worker changes process between " + previous + " and " + entry);
         }
-        previous = entry;
+        previous = call.isCommitProbe() ? null : entry;
       }
     }
     return violations;

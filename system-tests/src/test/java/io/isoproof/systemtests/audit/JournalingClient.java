@@ -57,9 +57,9 @@ record JournalingClient(Client delegate, ClientJournal journal) implements Clien
   }
 
   /** A worker is a virtual thread. Commit probes are separate sessions on one platform thread. */
-  private long getWorkerId() {
+  private static long getWorkerId() {
     Thread thread = Thread.currentThread();
-    return thread.isVirtual() ? thread.threadId() : -System.identityHashCode(this);
+    return thread.isVirtual() ? thread.threadId() : -thread.threadId();
   }
 
   private static Operation convertOperation(MicroOperation operation) {
