@@ -48,7 +48,10 @@ class StandaloneVerifierTest {
       List.of(
           Set.of("ok", "fail", "indeterminate"), Set.of("wr", "rw"), Set.of("process", "realtime"));
 
-  /** Of a longer array, such as the reads of the final sweep, only the first is altered. */
+  /**
+   * Of a longer array, such as the reads of the final sweep, only the first, the last and those
+   * that the claim references are altered.
+   */
   private static final int MAX_ALTERED_ELEMENTS = 6;
 
   @TempDir private Path directory;
@@ -143,7 +146,7 @@ class StandaloneVerifierTest {
     List<String> validDigestFiles = new ArrayList<>();
     for (ObjectNode proof : proofByType.values()) {
       List<ObjectNode> alterations = new ArrayList<>();
-      visitAlterations(proof, () -> alterations.add(proof.deepCopy()));
+      visitAlterations(proof, proof.get("claim"), () -> alterations.add(proof.deepCopy()));
       for (ObjectNode altered : alterations) {
         String name = proof.get("type").asText() + "." + validDigestFiles.size();
         staleDigestFiles.add(writeProof(name + ".stale", altered));
@@ -168,15 +171,16 @@ class StandaloneVerifierTest {
   }
 
   /** Runs {@code visitor} with each single value replaced and with each array element removed. */
-  private static void visitAlterations(JsonNode node, Runnable visitor) {
+  private static void visitAlterations(JsonNode node, JsonNode claim, Runnable visitor) {
     if (node instanceof ArrayNode array) {
-      for (int index = 0;
-          index < (array.size() > MAX_ALTERED_ELEMENTS ? 1 : array.size());
-          index++) {
+      for (int index = 0; index < array.size(); index++) {
+        if (!shouldAlterElement(array, index, claim)) {
+          continue;
+        }
         JsonNode element = array.remove(index);
         visitor.run();
         array.insert(index, element);
-        visitAlterations(element, visitor);
+        visitAlterations(element, claim, visitor);
       }
     }
     for (Map.Entry<String, JsonNode> field : node.properties()) {
@@ -187,9 +191,19 @@ class StandaloneVerifierTest {
           visitor.run();
         }
         field.setValue(value);
-        visitAlterations(value, visitor);
+        visitAlterations(value, claim, visitor);
       }
     }
+  }
+
+  private static boolean shouldAlterElement(ArrayNode array, int index, JsonNode claim) {
+    JsonNode element = array.get(index);
+    return array.size() <= MAX_ALTERED_ELEMENTS
+        || index == 0
+        || index == array.size() - 1
+        || (element.isTextual()
+            ? claim.toString().contains(element.toString())
+            : claim.findValuesAsText("operation").contains(Integer.toString(index)));
   }
 
   private static List<?> listReplacements(JsonNode value) {
