@@ -6,8 +6,8 @@ import io.isoproof.databases.reference.protocol.Frames;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -15,20 +15,26 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one connection to each node, and tracks the leader. It probes only the leader while that
- * node answers promptly, and all nodes otherwise, so a paused or partitioned leader is replaced
- * without waiting for a transaction timeout. Thread-safe.
+ * Keeps one connection to each node, and tracks the leader. While the leader answers, it sends no
+ * probes. Otherwise it probes the other nodes, so a paused or partitioned leader is replaced
+ * without waiting for a transaction timeout. Probes back off, because a thousand processes may send
+ * them at once. Thread-safe.
  */
 final class LeaderLocator {
-  private static final long PROBE_INTERVAL_MILLIS = 100;
+  private static final long CHECK_INTERVAL_MILLIS = 50;
 
-  /** After a partition, a new connection recovers sooner than one in TCP retransmission backoff. */
-  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+  /** No node starts an election before the leader has been silent for this long. */
+  private static final Duration SILENCE_BEFORE_PROBES = Duration.ofMillis(400);
 
   private final Cluster cluster;
   private final EventLoopGroup eventLoop;
   private final Map<Node, NodeConnection> connections = new HashMap<>();
   private final Map<Node, CompletableFuture<Long>> lastProbes = new HashMap<>();
+  private final ProbeBackoff backoff = new ProbeBackoff();
+
+  /** After a partition, a new connection recovers sooner than one in TCP retransmission backoff. */
+  private Duration connectionTimeout = Duration.ofSeconds(2);
+
   private @Nullable Future<?> probeTimer;
   private @Nullable NodeConnection leader;
   private long leaderTerm = Frames.NO_TERM;
@@ -38,12 +44,19 @@ final class LeaderLocator {
     this.eventLoop = eventLoop;
   }
 
-  /** Blocks until a node reports that it leads. The first call starts the periodic probes. */
+  /** Keeps a silent connection open for at least {@code transactionTimeout}. */
+  synchronized void extendConnectionTimeout(Duration transactionTimeout) {
+    if (transactionTimeout.compareTo(connectionTimeout) > 0) {
+      connectionTimeout = transactionTimeout;
+    }
+  }
+
+  /** Blocks until a node reports that it leads. The first call starts the periodic checks. */
   synchronized NodeConnection awaitLeader() throws InterruptedException {
     if (probeTimer == null) {
       probeTimer =
           eventLoop.scheduleWithFixedDelay(
-              this::probeNodes, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+              this::checkLeader, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
     while (leader == null || !leader.isOpen()) {
       wait();
@@ -69,7 +82,7 @@ final class LeaderLocator {
             Frames.STATUS,
             Unpooled.wrappedBuffer(cluster.runId().getBytes(StandardCharsets.UTF_8)),
             reply -> reply.body().readLong())
-        .orTimeout(PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(connectionTimeout.toMillis(), TimeUnit.MILLISECONDS)
         .whenComplete(
             (term, error) -> {
               if (error == null) {
@@ -89,13 +102,22 @@ final class LeaderLocator {
     return connection;
   }
 
-  private synchronized void probeNodes() {
-    List<Node> targets =
-        leader != null && leader.isOpen() && !isProbePending(leader.getNode())
-            ? List.of(leader.getNode())
-            : cluster.nodes();
-    for (Node node : targets) {
-      if (!isProbePending(node)) {
+  private synchronized void checkLeader() {
+    if (leader != null
+        && (!leader.isOpen() || leader.getSilenceDuration().compareTo(connectionTimeout) > 0)) {
+      leader.close();
+      leader = null;
+    }
+    if (leader != null && leader.getSilenceDuration().compareTo(SILENCE_BEFORE_PROBES) < 0) {
+      backoff.resetDelay();
+    } else if (backoff.tryStartRound(System.nanoTime(), connectionTimeout.dividedBy(2))) {
+      probeOtherNodes();
+    }
+  }
+
+  private void probeOtherNodes() {
+    for (Node node : cluster.nodes()) {
+      if (!isProbePending(node) && (leader == null || !node.equals(leader.getNode()))) {
         lastProbes.put(node, requestLeaderTerm(node));
       }
     }

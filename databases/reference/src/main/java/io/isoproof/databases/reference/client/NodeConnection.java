@@ -8,10 +8,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -26,21 +26,21 @@ final class NodeConnection {
   /** A reply, whose {@code body} is valid only during the callbacks of its future. */
   record Reply(byte result, ByteBuf body) {}
 
-  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
-
   private final Node node;
   private final ChannelFuture connectAttempt;
   private final Map<Long, CompletableFuture<Reply>> pendingReplies = new HashMap<>();
   private long lastRequestId;
+  private long silenceStartTime;
 
-  /** Starts to connect. Requests wait for the connection. */
+  /**
+   * Starts to connect. Requests wait for the connection, and {@link #close} cancels the attempt.
+   */
   NodeConnection(Node node, EventLoopGroup eventLoop) {
     this.node = node;
     connectAttempt =
         new Bootstrap()
             .group(eventLoop)
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(Frames.createInitializer(Frames.MAX_REPLY_LENGTH, ReplyHandler::new))
             .connect(Port.CLIENT.getAddress(node));
   }
@@ -51,6 +51,11 @@ final class NodeConnection {
 
   boolean isOpen() {
     return connectAttempt.channel().isOpen();
+  }
+
+  /** Returns how long requests have been pending without any reply. Call it on the event loop. */
+  Duration getSilenceDuration() {
+    return Duration.ofNanos(pendingReplies.isEmpty() ? 0 : System.nanoTime() - silenceStartTime);
   }
 
   /**
@@ -64,6 +69,9 @@ final class NodeConnection {
         _ -> {
           Channel channel = connectAttempt.channel();
           if (channel.isActive()) {
+            if (pendingReplies.isEmpty()) {
+              silenceStartTime = System.nanoTime();
+            }
             pendingReplies.put(++lastRequestId, reply);
             channel.writeAndFlush(
                 Frames.createFrame(channel, lastRequestId, type).writeBytes(body));
@@ -81,6 +89,7 @@ final class NodeConnection {
   private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      silenceStartTime = System.nanoTime();
       Objects.requireNonNull(
               pendingReplies.remove(frame.readLong()), "The reply has an unknown request ID")
           .complete(new Reply(frame.readByte(), frame));

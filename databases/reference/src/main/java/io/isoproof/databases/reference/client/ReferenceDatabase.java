@@ -30,6 +30,7 @@ public final class ReferenceDatabase implements Database {
   /** Every transaction goes to the leader, whichever {@code node} the worker was assigned. */
   @Override
   public Client openClient(Node node, Duration timeout) {
+    locator.extendConnectionTimeout(timeout);
     return new ReferenceClient(sender, timeout);
   }
 

@@ -41,6 +41,10 @@ public final class ReferenceLauncher implements NodeLauncher {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      // C2 takes a third of a new leader's only core (journal/reference-one-core.md).
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     Collections.addAll(command, "-cp", getAbsoluteClassPath(), NodeMain.class.getName());
     command.addAll(new NodeArguments(directory.toAbsolutePath(), cluster, node).formatArguments());
     return new NodeCommand.Foreground(command);

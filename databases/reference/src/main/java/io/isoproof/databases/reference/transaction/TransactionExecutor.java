@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * TransactionEngine}'s monitor.
  */
 public class TransactionExecutor {
+  /** On one core, replicating 1,000 entries a second leaves too little CPU time for clients. */
+  private static final Duration BATCH_INTERVAL =
+      Duration.ofMillis(Runtime.getRuntime().availableProcessors() == 1 ? 5 : 1);
+
   protected final DocumentStore documents;
   private final Long2ObjectMap<TransactionRequest> pendingWriters = new Long2ObjectOpenHashMap<>();
   private final ByteBuf listBuffer = Unpooled.buffer();
@@ -82,7 +86,7 @@ public class TransactionExecutor {
 
   /** Returns the minimum time between two log entries. Each entry costs every node an fsync. */
   protected Duration getBatchInterval() {
-    return Duration.ofMillis(1);
+    return BATCH_INTERVAL;
   }
 
   /** Returns the transaction whose write to {@code key} is being replicated, if any. */

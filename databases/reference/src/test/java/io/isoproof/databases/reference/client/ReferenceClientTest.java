@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,12 +44,14 @@ class ReferenceClientTest {
     NOT_LEADER,
     COMMIT_UNKNOWN,
     DISCONNECT,
+    STALL_THEN_COMMIT,
     SILENCE
   }
 
   private final EventLoopGroup eventLoop = Frames.createEventLoop("scripted-node");
   private final Queue<Response> script = new ConcurrentLinkedQueue<>();
   private final Queue<MicroOperation> receivedOperations = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger probeCount = new AtomicInteger();
   private volatile long leaderTerm = 1;
   private Database database;
   private Node node;
@@ -96,6 +99,13 @@ class ReferenceClientTest {
   }
 
   @Test
+  void neitherProbesNorDisconnectsALeaderThatAnswersWithinTheTimeout() throws Exception {
+    script.add(Response.STALL_THEN_COMMIT);
+    assertThat(runAppends(1, Duration.ofSeconds(30))).isEqualTo("committed");
+    assertThat(probeCount).hasValue(1);
+  }
+
+  @Test
   void neverSendsATransactionThatFailedWhileWaitingForALeader() throws Exception {
     leaderTerm = Frames.NO_TERM;
     assertThat(runAppends(1, Duration.ofMillis(100))).isEqualTo("NO_LEADER FAILED");
@@ -125,9 +135,11 @@ class ReferenceClientTest {
 
   private final class ScriptedHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf request)
+        throws InterruptedException {
       ByteBuf reply = Unpooled.buffer().writeLong(request.readLong());
       if (request.readByte() == Frames.STATUS) {
+        probeCount.incrementAndGet();
         context.writeAndFlush(reply.writeByte(Frames.OK).writeLong(leaderTerm));
         return;
       }
@@ -138,6 +150,10 @@ class ReferenceClientTest {
         case NOT_LEADER -> context.writeAndFlush(reply.writeByte(Frames.NOT_LEADER));
         case COMMIT_UNKNOWN -> context.writeAndFlush(reply.writeByte(Frames.COMMIT_UNKNOWN));
         case DISCONNECT -> context.close();
+        case STALL_THEN_COMMIT -> {
+          Thread.sleep(Duration.ofSeconds(3));
+          context.writeAndFlush(reply.writeByte(Frames.OK).writeBoolean(true));
+        }
         case SILENCE -> {}
       }
     }

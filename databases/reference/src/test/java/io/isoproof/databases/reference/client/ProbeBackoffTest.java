@@ -1,0 +1,26 @@
+package io.isoproof.databases.reference.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ProbeBackoffTest {
+  private final ProbeBackoff backoff = new ProbeBackoff();
+
+  @Test
+  void increasesTheDelayUpToTheMaximumUntilItIsReset() {
+    assertThat(countRounds(0, 1)).isBetween(6L, 9L);
+    assertThat(countRounds(1, 50)).isPositive();
+    assertThat(countRounds(50, 100)).isBetween(10L, 20L);
+    backoff.resetDelay();
+    assertThat(countRounds(100, 101)).isBetween(6L, 9L);
+  }
+
+  private long countRounds(long startSecond, long endSecond) {
+    return LongStream.range(startSecond * 1_000, endSecond * 1_000)
+        .filter(millis -> backoff.tryStartRound(millis * 1_000_000, Duration.ofSeconds(5)))
+        .count();
+  }
+}
