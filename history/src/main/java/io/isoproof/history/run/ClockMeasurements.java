@@ -2,7 +2,10 @@ package io.isoproof.history.run;
 
 import io.isoproof.history.ClockMeasurement;
 import io.isoproof.history.ClockSample;
+import io.isoproof.history.segment.ClockSamples;
 import io.isoproof.history.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,17 +22,25 @@ final class ClockMeasurements {
     List<StoredBlock> selectedBlocks = selectEvenly(blocks, MAX_BLOCK_COUNT).toList();
     int countPerBlock = MAX_MEASUREMENT_COUNT / Math.max(1, selectedBlocks.size());
     return selectedBlocks.parallelStream()
-        .map(block -> block.readSection(Segment::readClockSamples).getAllSamples())
-        .flatMap(samples -> selectEvenly(retainLowestRecorder(samples), countPerBlock))
+        .map(block -> block.readSection(Segment::readClockSamples))
+        .flatMap(samples -> selectSamples(samples, countPerBlock))
         .map(ClockMeasurements::toMeasurement)
         .sorted(Comparator.comparingLong(ClockMeasurement::wallMicros))
         .toList();
   }
 
   /** Offsets are comparable only if they have one reference. */
-  private static List<ClockSample> retainLowestRecorder(List<ClockSample> samples) {
-    int recorder = samples.stream().mapToInt(ClockSample::recorder).min().orElse(0);
-    return samples.stream().filter(sample -> sample.recorder() == recorder).toList();
+  private static Stream<ClockSample> selectSamples(ClockSamples samples, int count) {
+    int recorder =
+        IntStream.range(0, samples.getSampleCount())
+            .map(index -> samples.getClock(index).recorder())
+            .min()
+            .orElse(0);
+    IntList indexes =
+        IntArrayList.toList(
+            IntStream.range(0, samples.getSampleCount())
+                .filter(index -> samples.getClock(index).recorder() == recorder));
+    return selectEvenly(indexes, count).map(samples::findSample);
   }
 
   private static <T> Stream<T> selectEvenly(List<T> items, int maxCount) {

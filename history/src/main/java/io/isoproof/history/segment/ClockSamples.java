@@ -44,6 +44,19 @@ public final class ClockSamples {
     return streamOffsets[streamIndex];
   }
 
+  public int getSampleCount() {
+    return streamOffsets[ranges.size()];
+  }
+
+  /** Returns the sample at {@code index}, searching for its stream. */
+  public ClockSample findSample(int index) {
+    int streamIndex = 0;
+    while (streamOffsets[streamIndex + 1] <= index) {
+      streamIndex++;
+    }
+    return getSample(streamIndex, index);
+  }
+
   public ClockId getClock(int index) {
     return clocks.get((int) clockIndexes[index]);
   }

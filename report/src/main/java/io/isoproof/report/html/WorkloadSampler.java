@@ -10,7 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -74,9 +77,18 @@ final class WorkloadSampler {
             history.getTransactionCount() / MIN_TRANSACTIONS_PER_INTERVAL, 1, MAX_INTERVAL_COUNT);
     long intervalMillis = (range.getMax() - range.getMin()) / intervalCount + 1;
     Map<Long, Interval> intervals = new ConcurrentHashMap<>();
+    Queue<TransactionBlock> idleBlocks = new ConcurrentLinkedQueue<>();
     IntStream.range(0, history.getBlockCount())
         .parallel()
-        .mapToObj(index -> countBlock(readBlock(history, index), intervalMillis))
+        .mapToObj(
+            index -> {
+              TransactionBlock block =
+                  Objects.requireNonNullElseGet(idleBlocks.poll(), TransactionBlock::new);
+              history.readBlockWithWallTimes(index, block);
+              Map<Long, Interval> counts = countBlock(block, intervalMillis);
+              idleBlocks.add(block);
+              return counts;
+            })
         .forEach(
             counts ->
                 counts.forEach(
