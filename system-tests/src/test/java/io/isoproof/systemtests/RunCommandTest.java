@@ -12,6 +12,8 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -130,7 +132,14 @@ class RunCommandTest {
       IsoproofProcess.waitUntil(
           "the exit is reported", () -> run.readProgress().contains("exited unexpectedly"));
       run.awaitCommits();
+      // Paused recorders make the successor get the agent's reports before it can read the log.
+      List<ProcessHandle> recorders = run.findProcesses("Main recorder");
+      assertThat(recorders).hasSize(3);
+      TestRun.sendSignal("STOP", recorders);
       TestRun.sendSignal("KILL", run.findProcesses("Main coordinator --listen"));
+      run.awaitStatus("a successor has started", status -> status.epoch() == 0);
+      Thread.sleep(Duration.ofSeconds(5));
+      TestRun.sendSignal("CONT", recorders);
       run.awaitStatus("a successor is active", status -> status.epoch() > 1);
       run.awaitCommits();
       run.requestStop();
