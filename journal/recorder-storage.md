@@ -33,7 +33,8 @@ runs each, after a warm-up of only 5 s.
 | `-Xmx768m -XX:+UseZGC` | 5.2, 5.9 | 1.30, 1.28 | 0.8, 1.4 |
 | `-Xmx384m -XX:+UseSerialGC` | 5.2, 5.1 | 1.07, 1.12 | 2.7, 2.5 |
 
-**Wrong guess:** that collector pauses set the p99. They do not, so the default collector stays. The
+**Wrong guess:** that collector pauses set the p99. They do not, so the default collector stays. With
+a warm-up of 20 s, at commit 0e38292, the p99 was 3.9, 4.0 and 4.4 ms, which points to compilation. The
 heap is bounded because, without a limit, a recorder grew to 1.15 GB on a 4 GiB machine that it shares
 with the checker.
 
