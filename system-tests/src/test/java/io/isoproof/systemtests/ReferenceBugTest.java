@@ -26,7 +26,6 @@ class ReferenceBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "lost-update, lost-update",
     "read-skew, G-single-item",
     "long-fork, G-nonadjacent-item",
     "dirty-read, G1a",
@@ -39,6 +38,23 @@ class ReferenceBugTest {
         """
         duration: 5s
         database: {plugin: reference, nodes: 1}
+        faults: none
+        """);
+  }
+
+  /**
+   * This anomaly needs two concurrent transactions that both read and append to one key. With the
+   * default of 800 live keys, a slow machine can run for 5 seconds without such a pair.
+   */
+  @Test
+  void provesALostUpdate() throws Exception {
+    assertAnomalyProven(
+        "lost-update",
+        "lost-update",
+        """
+        duration: 5s
+        database: {plugin: reference, nodes: 1}
+        workload: {live-keys: 16}
         faults: none
         """);
   }
