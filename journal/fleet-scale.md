@@ -33,4 +33,12 @@ With 95 worker processes, two recorder machines were at 100% although their JVMs
 - Recorder machines had no idle time, with their JVMs at 0.16 cores. Slow acknowledgements made workers wait, and waiting workers requested up to four batches each, so overload raised the message rate. Unacknowledged batches are now bounded over the whole run.
 - Faults were confirmed 0.8 to 4.7 s late, because their log record and their request went through those saturated machines.
 
-The fixes that followed this run have not been measured at that size.
+## After the fixes
+
+Clients now probe for the leader only after silence, with back-off (reference-one-core.md). These runs have all the changes together; none was measured alone on the fleet, and none at 959 machines. Each has 10,000 workers and 8 faults in three minutes, and was valid.
+
+| Run | Transactions of the target | Indeterminate | Sweep | Latest fault |
+|---|---|---|---|---|
+| Before: 100 machines, 95 processes, 5 machines destroyed | 815,000 of 900,000 | 89,737 | 74 s | 1.7 s |
+| After: 95 machines, 90 processes, none destroyed | 894,000 of 900,000 | 17,184 | 5 s | 1.3 s |
+| After: the same machines, 360 processes | 355,000 of 360,000, 89% committed | 1,898 | 7 s | 2.0 s |
