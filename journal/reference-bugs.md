@@ -23,3 +23,7 @@ name `lost-update` needs both writers to have read the key.
 - **An unexpected `lost-write` under `dirty-read`** looked like a durability bug of the store. The proof
   showed an aborted transaction whose reply was lost in a failover. A dirty read saw one of its appends,
   which makes it committed for any observer, and its other append was missing. The report is right.
+
+## The short lost-update test
+
+It failed on 2 cores: 5 seconds over 800 keys gave only `G-single-item`. A separate script counted the pairs of transactions that read one version and both appended, in 64 exported runs. The checker reported `lost-update` exactly when a pair existed, so the test was wrong: 4 of 10 such runs on 2 cores had no pair. With 16 keys and 10 seconds, runs on one core have 13 to 36 pairs.

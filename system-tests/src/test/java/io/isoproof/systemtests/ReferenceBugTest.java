@@ -52,7 +52,7 @@ class ReferenceBugTest {
         "lost-update",
         "lost-update",
         """
-        duration: 5s
+        duration: 10s
         database: {plugin: reference, nodes: 1}
         workload: {live-keys: 16}
         faults: none
