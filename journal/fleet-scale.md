@@ -21,7 +21,7 @@ The rate is bound by latency and follows the leader's host. The night therefore 
 
 At 80 million transactions the checker had 2.6 GB resident: half the machine's memory as its limit, plus its heap. The recorder beside it had grown into its default heap, 1.15 GB. The 4 GiB machine thrashed, and the coordinator moved the checker to the next recorder, which would have failed in the same way. Nothing was lost and the rate held. No short run had shown this, because none reached the memory limit.
 
-The recorder's heap is now bounded, the live checker takes a third of the memory, and its limit covers its heap. The night went on, with the recorders restarted by hand on a smaller heap and the checker replaced twice by a newer build. So it was not an unattended run.
+The recorder's heap is now bounded, the live checker takes a third of the memory, and its limit covers its heap. The night went on, with the recorders restarted by hand on a smaller heap and the checker replaced twice by a newer build. So it was not an unattended run. It was stopped once it had passed 360 million transactions, and was valid. Its sweep (193 s) and its last check (70 s) both missed their targets, and were not profiled.
 
 ## 100 machines: the message rate
 
