@@ -1,21 +1,27 @@
 package io.isoproof.workload.generator;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * Yields one share of all the keys that were ever live, in chunks. Keys come in approximate order
- * of retirement, which is also their order in most databases' files. Thread-safe.
+ * Yields one share of all the keys that were ever live, in chunks. Thread-safe.
+ *
+ * <p>Keys are grouped by time of retirement, and ascend within a group. The live checker archives
+ * keys in order of retirement, so it needs only one group's state in memory at a time. Databases
+ * store keys in ascending order, so a chunk consists of a few contiguous ranges.
  */
 public final class SweepShare {
+  private static final int MIN_GROUP_KEY_COUNT = 1 << 20;
+
   private final KeySpace keySpace;
   private final long invocationTotal;
   private final int shareIndex;
   private final int shareCount;
   private final int chunkSize;
   private final long[] nextGenerations;
-  private final LongArrayFIFOQueue pendingKeys = new LongArrayFIFOQueue();
+  private final LongArrayList groupKeys = new LongArrayList();
+  private int nextKeyIndex;
   private long windowEnd;
   private long chunkIndex;
 
@@ -39,21 +45,30 @@ public final class SweepShare {
     do {
       chunk.clear();
       while (chunk.size() < chunkSize && hasPendingKey()) {
-        chunk.add(pendingKeys.dequeueLong());
+        chunk.add(groupKeys.getLong(nextKeyIndex++));
       }
     } while (!chunk.isEmpty() && chunkIndex++ % shareCount != shareIndex);
     return chunk;
   }
 
   private boolean hasPendingKey() {
-    while (pendingKeys.isEmpty() && windowEnd <= invocationTotal) {
-      enqueueNextWindow();
+    if (nextKeyIndex == groupKeys.size()) {
+      loadNextGroup();
     }
-    return !pendingKeys.isEmpty();
+    return nextKeyIndex < groupKeys.size();
   }
 
-  /** Enqueues the keys that retire in the next window. The last window includes the live keys. */
-  private void enqueueNextWindow() {
+  private void loadNextGroup() {
+    groupKeys.clear();
+    nextKeyIndex = 0;
+    while (groupKeys.size() < MIN_GROUP_KEY_COUNT && windowEnd <= invocationTotal) {
+      addNextWindow();
+    }
+    LongArrays.radixSort(groupKeys.elements(), 0, groupKeys.size());
+  }
+
+  /** Adds the keys that retire in the next window. The last window includes the live keys. */
+  private void addNextWindow() {
     windowEnd += keySpace.getRotationPeriod();
     for (int slot = 0; slot < nextGenerations.length; slot++) {
       long endGeneration =
@@ -61,7 +76,7 @@ public final class SweepShare {
               ? keySpace.getGeneration(slot, invocationTotal) + 1
               : keySpace.getGeneration(slot, windowEnd);
       while (nextGenerations[slot] < endGeneration) {
-        pendingKeys.enqueue(keySpace.getKey(slot, nextGenerations[slot]++));
+        groupKeys.add(keySpace.getKey(slot, nextGenerations[slot]++));
       }
     }
   }

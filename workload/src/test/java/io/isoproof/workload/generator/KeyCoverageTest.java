@@ -7,6 +7,8 @@ import io.isoproof.workload.WorkloadOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -28,6 +30,25 @@ class KeyCoverageTest {
 
     assertThat(keys.longStream().sorted().toArray())
         .isEqualTo(listKeys(keySpace, invocationTotal, true));
+  }
+
+  @Example
+  void sweepOfSeveralGroupsContainsEveryKeyOnceAndMostlyConsecutively() {
+    KeySpace keySpace = createKeySpace(KeyDistribution.ZIPF, 10_000);
+    LongList keys = new LongArrayList();
+
+    for (int shareIndex = 0; shareIndex < 2; shareIndex++) {
+      drainKeys(new SweepShare(keySpace, 70_000_000, shareIndex, 2, 999)::pollChunk, keys);
+    }
+
+    assertThat(keys.longStream().sorted().toArray())
+        .hasSizeGreaterThan(2_500_000)
+        .isEqualTo(listKeys(keySpace, 70_000_000, true));
+    long consecutiveCount =
+        IntStream.range(1, keys.size())
+            .filter(index -> keys.getLong(index) == keys.getLong(index - 1) + 1)
+            .count();
+    assertThat(consecutiveCount).isGreaterThan(keys.size() * 3L / 4);
   }
 
   @Property(seed = "2", tries = 200)

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.storage;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -8,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -40,6 +43,9 @@ public final class CheckpointStore implements AutoCloseable {
 
   private static final byte[] END_OF_RECORDS = {};
 
+  /** A seek cannot use the Bloom filters, so fewer consecutive keys are read one by one. */
+  private static final int MIN_SCAN_KEY_COUNT = 3;
+
   private final Path importFile;
   private final Options options;
   private final ReadOptions readOptions;
@@ -52,7 +58,7 @@ public final class CheckpointStore implements AutoCloseable {
     // By default each start extracts the library to a new temporary file, which a crash leaks.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
     importFile = directory.resolve("import.sst");
-    // Cold documents are read once and in no key order, so blocks are small, plain and uncached.
+    // Cold documents are read once and in short ranges, so blocks are small, plain and uncached.
     readOptions = new ReadOptions().setFillCache(false);
     options =
         new Options()
@@ -79,8 +85,7 @@ public final class CheckpointStore implements AutoCloseable {
 
   ByteBuffer readElements(long key) {
     try {
-      byte[] value = database.get(readOptions, encodeLong(key));
-      return value == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(value).position(Long.BYTES);
+      return decodeElements(database.get(readOptions, encodeLong(key)));
     } catch (RocksDBException e) {
       throw new UncheckedIOException(new IOException("Cannot read key " + key, e));
     }
@@ -89,10 +94,51 @@ public final class CheckpointStore implements AutoCloseable {
   PrefetchedDocuments prefetchDocuments(long[] keys) {
     PrefetchedDocuments documents =
         new PrefetchedDocuments(position, new Long2ObjectOpenHashMap<>(keys.length));
-    for (long key : keys) {
-      documents.elements().put(key, readElements(key));
+    long[] sortedKeys = keys.clone();
+    Arrays.sort(sortedKeys);
+    try (RocksIterator records = database.newIterator(readOptions)) {
+      for (int start = 0; start < sortedKeys.length; ) {
+        long firstKey = sortedKeys[start];
+        int keyCount = countConsecutiveKeys(sortedKeys, start);
+        // Negative keys follow the others in RocksDB's order, so a scan cannot cross zero.
+        if (keyCount >= MIN_SCAN_KEY_COUNT && firstKey >= 0) {
+          scanRange(records, firstKey, keyCount, documents.elements());
+          start += keyCount;
+        } else {
+          documents.elements().put(firstKey, readElements(firstKey));
+          start++;
+        }
+      }
     }
     return documents;
+  }
+
+  private static int countConsecutiveKeys(long[] sortedKeys, int start) {
+    int end = start + 1;
+    while (end < sortedKeys.length && sortedKeys[end] == sortedKeys[end - 1] + 1) {
+      end++;
+    }
+    return end - start;
+  }
+
+  private static void scanRange(
+      RocksIterator records, long firstKey, int keyCount, Long2ObjectMap<ByteBuffer> elements) {
+    records.seek(encodeLong(firstKey));
+    for (int offset = 0; offset < keyCount; offset++) {
+      long key = firstKey + offset;
+      byte[] value = null;
+      if (records.isValid() && ByteBuffer.wrap(records.key()).getLong() == key) {
+        value = records.value();
+        records.next();
+      }
+      elements.put(key, decodeElements(value));
+    }
+    try {
+      records.status();
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(
+          new IOException("Cannot read " + keyCount + " keys from key " + firstKey, e));
+    }
   }
 
   /** Makes {@code checkpoint} durable, atomically. */
@@ -167,6 +213,10 @@ public final class CheckpointStore implements AutoCloseable {
     }
     ByteBuffer fields = ByteBuffer.wrap(value);
     return new LogPosition(fields.getLong(Long.BYTES), fields.getLong(0));
+  }
+
+  private static ByteBuffer decodeElements(byte @Nullable [] value) {
+    return value == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(value).position(Long.BYTES);
   }
 
   private static byte[] encodeLong(long value) {

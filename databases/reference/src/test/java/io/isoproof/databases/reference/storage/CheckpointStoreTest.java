@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +62,29 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void prefetchOfKeyRangesEqualsSingleReads() throws Exception {
+    try (var store = new CheckpointStore(directory)) {
+      Random random = new Random(1);
+      for (int logIndex = 1; logIndex <= 3; logIndex++) {
+        byte version = (byte) logIndex;
+        store.writeCheckpoint(
+            new Checkpoint(
+                new LogPosition(1, logIndex),
+                random
+                    .longs(300, -300, 300)
+                    .mapToObj(
+                        key -> Map.entry(key, ByteBuffer.wrap(new byte[] {version, (byte) key})))
+                    .toList()));
+      }
+      for (int keyCount : new int[] {1, 100, 1_000, 10_000}) {
+        long[] keys = random.longs(keyCount, -400, 400).toArray();
+        assertPrefetchEqualsSingleReads(store, keys);
+        assertPrefetchEqualsSingleReads(store, Arrays.stream(keys).distinct().toArray());
+      }
+    }
+  }
+
+  @Test
   void importAppliesAllChangesOrNone() throws Exception {
     try (var source = new EngineFixture(directory.resolve("source"));
         var target = new EngineFixture(directory.resolve("target"))) {
@@ -78,6 +102,15 @@ class CheckpointStoreTest {
       importChanges(target, changes);
       assertThat(target.checkpoints.getPosition()).isEqualTo(source.checkpoints.getPosition());
       assertThat(target.executeTransaction("r1 r2 r3")).isEqualTo("[1] [1, 2] [2]");
+    }
+  }
+
+  private static void assertPrefetchEqualsSingleReads(CheckpointStore store, long[] keys) {
+    PrefetchedDocuments documents = store.prefetchDocuments(keys);
+    for (long key : keys) {
+      assertThat(documents.elements().get(key))
+          .as("key %d", key)
+          .isEqualTo(store.readElements(key));
     }
   }
 
