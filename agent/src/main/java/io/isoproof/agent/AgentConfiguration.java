@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * An agent's local settings, which docs/deployment.md describes. Programs and commands come only
  * from here, never from a coordinator.
  *
+ * @param scratchDirectory holds the live checker's scratch files, or null for the run directory
  * @param host the address to advertise, or null for that of the connection to the coordinator
  * @param databaseOptions values of plugin options of scope LOCAL, by plugin name
  * @param javaOptions JVM options of the recorder, worker and checker processes
@@ -41,6 +42,7 @@ public record AgentConfiguration(
     String name,
     List<String> coordinators,
     String directory,
+    @Nullable String scratchDirectory,
     @Nullable String credentials,
     @Nullable String host,
     int firstPort,
@@ -86,6 +88,12 @@ public record AgentConfiguration(
     if (retainedRunCount != null) {
       requireRange("retained-run-count", retainedRunCount, 1, Integer.MAX_VALUE);
     }
+    if (scratchDirectory != null && !Files.isDirectory(Path.of(scratchDirectory))) {
+      throw new IllegalArgumentException(
+          "scratch-directory " + scratchDirectory + " is not a directory");
+    }
+    scratchDirectory =
+        scratchDirectory == null ? null : Path.of(scratchDirectory).toAbsolutePath().toString();
     directory = Path.of(directory).toAbsolutePath().normalize().toString();
   }
 

@@ -37,8 +37,11 @@ import picocli.CommandLine.Parameters;
     hidden = true,
     description = "Checks a run's history while it is recorded.")
 final class FollowCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "RUN")
+  @Parameters(index = "0", paramLabel = "RUN")
   Path directory = Path.of("");
+
+  @Parameters(index = "1", paramLabel = "SCRATCH_DIRECTORY")
+  Path scratchDirectory = Path.of("");
 
   private final Set<AnomalyType> provenTypes = ConcurrentHashMap.newKeySet();
 
@@ -52,7 +55,7 @@ final class FollowCommand implements Callable<Integer> {
     CheckOptions options =
         defaults
             .withMemoryLimitBytes(defaults.memoryLimitBytes() * 2 / 3)
-            .withScratchDirectory(directory)
+            .withScratchDirectory(scratchDirectory)
             .withAnomalyListener(this::printAnomaly);
     RunHistory history = RunHistory.follow(directory);
     CompletableFuture<CheckResult> liveResult = new CompletableFuture<>();

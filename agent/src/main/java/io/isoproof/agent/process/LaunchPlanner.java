@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns typed start requests into commands, using only local configuration. Thread-safe. */
@@ -71,7 +72,11 @@ final class LaunchPlanner {
           planJvm(
               Role.CHECKER,
               List.of(),
-              List.of("follow", runDirectory.root().toString()),
+              List.of(
+                  "follow",
+                  runDirectory.root().toString(),
+                  Objects.requireNonNullElse(
+                      configuration.scratchDirectory(), runDirectory.root().toString())),
               checker.configuration());
     };
   }

@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ public final class EngineFixture implements AutoCloseable {
   public final CheckpointStore checkpoints;
   public final DocumentStore documents;
   public final TransactionEngine engine;
+  public final List<Integer> abortedIndexes = new ArrayList<>();
   private CompletableFuture<Void> lastReply;
   private LogPosition position;
 
@@ -59,7 +61,7 @@ public final class EngineFixture implements AutoCloseable {
     ByteBuf request = Unpooled.buffer();
     ByteBuf reply = Unpooled.buffer();
     TransactionCodec.writeOperations(request, operations);
-    lastReply = engine.executeTransactions(position.term(), request, reply);
+    lastReply = engine.executeTransactions(position.term(), request, reply, abortedIndexes::addAll);
     List<long[]> lists = TransactionCodec.readResult(reply, operations);
     return lists == null
         ? ABORTED

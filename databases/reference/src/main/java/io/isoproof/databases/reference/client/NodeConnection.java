@@ -3,6 +3,7 @@ package io.isoproof.databases.reference.client;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.Port;
+import io.isoproof.databases.reference.protocol.Varints;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /**
  * One TCP connection to a node. Its methods are thread-safe; its state is owned by the event loop.
@@ -26,9 +28,11 @@ final class NodeConnection {
   /** A reply, whose {@code body} is valid only during the callbacks of its future. */
   record Reply(byte result, ByteBuf body) {}
 
+  private record PendingReply(CompletableFuture<Reply> reply, IntConsumer abortListener) {}
+
   private final Node node;
   private final ChannelFuture connectAttempt;
-  private final Map<Long, CompletableFuture<Reply>> pendingReplies = new HashMap<>();
+  private final Map<Long, PendingReply> pendingReplies = new HashMap<>();
   private long lastRequestId;
   private long silenceStartTime;
 
@@ -63,6 +67,12 @@ final class NodeConnection {
    * if the connection closes.
    */
   <T> CompletableFuture<T> sendRequest(byte type, ByteBuf body, Function<Reply, T> decoder) {
+    return sendRequest(type, body, decoder, _ -> {});
+  }
+
+  /** Also passes each index of a {@link Frames#ABORT_NOTICE} to {@code abortListener}. */
+  <T> CompletableFuture<T> sendRequest(
+      byte type, ByteBuf body, Function<Reply, T> decoder, IntConsumer abortListener) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     CompletableFuture<T> decodedReply = reply.thenApply(decoder);
     connectAttempt.addListener(
@@ -72,7 +82,7 @@ final class NodeConnection {
             if (pendingReplies.isEmpty()) {
               silenceStartTime = System.nanoTime();
             }
-            pendingReplies.put(++lastRequestId, reply);
+            pendingReplies.put(++lastRequestId, new PendingReply(reply, abortListener));
             channel.writeAndFlush(
                 Frames.createFrame(channel, lastRequestId, type).writeBytes(body));
           } else {
@@ -90,9 +100,19 @@ final class NodeConnection {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       silenceStartTime = System.nanoTime();
-      Objects.requireNonNull(
-              pendingReplies.remove(frame.readLong()), "The reply has an unknown request ID")
-          .complete(new Reply(frame.readByte(), frame));
+      long requestId = frame.readLong();
+      byte result = frame.readByte();
+      PendingReply pending =
+          Objects.requireNonNull(
+              pendingReplies.get(requestId), "The reply has an unknown request ID");
+      if (result == Frames.ABORT_NOTICE) {
+        while (frame.isReadable()) {
+          pending.abortListener().accept(Varints.readInt(frame));
+        }
+      } else {
+        pendingReplies.remove(requestId);
+        pending.reply().complete(new Reply(result, frame));
+      }
     }
 
     @Override
@@ -100,7 +120,10 @@ final class NodeConnection {
       pendingReplies
           .values()
           .forEach(
-              reply -> reply.completeExceptionally(new StoreException(ErrorCode.CONNECTION_LOST)));
+              pending ->
+                  pending
+                      .reply()
+                      .completeExceptionally(new StoreException(ErrorCode.CONNECTION_LOST)));
       pendingReplies.clear();
     }
 

@@ -63,7 +63,11 @@ final class TransactionSender implements AutoCloseable {
     }
     var _ =
         leader
-            .sendRequest(Frames.EXECUTE, body, reply -> handleReply(leader, transactions, reply))
+            .sendRequest(
+                Frames.EXECUTE,
+                body,
+                reply -> handleReply(leader, transactions, reply),
+                index -> transactions.get(index).reportError(ErrorCode.WRITE_CONFLICT))
             .whenComplete(
                 (_, error) -> {
                   if (error != null) {

@@ -37,6 +37,12 @@ public final class Frames {
   /** Result: the node lost its leadership while it replicated the transactions. */
   public static final byte COMMIT_UNKNOWN = 2;
 
+  /**
+   * Not a result, but a notice that precedes it. The body lists, as varints, the indexes of the
+   * request's transactions that aborted, so that their clients need not wait for replication.
+   */
+  public static final byte ABORT_NOTICE = 3;
+
   public static final long NO_TERM = -1;
   public static final int MAX_REQUEST_LENGTH = 1 << 20;
   public static final int MAX_REPLY_LENGTH = 256 << 20;

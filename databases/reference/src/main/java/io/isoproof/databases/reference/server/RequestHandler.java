@@ -1,12 +1,14 @@
 package io.isoproof.databases.reference.server;
 
 import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +56,8 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     ByteBuf reply = Frames.createFrame(channel, requestId, Frames.OK);
     try {
       engine
-          .executeTransactions(leaderTerm, request, reply)
+          .executeTransactions(
+              leaderTerm, request, reply, indexes -> queueAbortNotice(channel, requestId, indexes))
           .whenComplete(
               (_, error) -> {
                 if (error != null) {
@@ -66,6 +69,13 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       reply.release();
       throw e;
     }
+  }
+
+  /** The notice is not flushed: it shares a packet with the next reply on this connection. */
+  private static void queueAbortNotice(Channel channel, long requestId, IntList abortedIndexes) {
+    ByteBuf notice = Frames.createFrame(channel, requestId, Frames.ABORT_NOTICE);
+    abortedIndexes.forEach(index -> Varints.writeLong(notice, index));
+    channel.write(notice);
   }
 
   @Override

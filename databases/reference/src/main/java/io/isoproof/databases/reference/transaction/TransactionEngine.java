@@ -9,6 +9,8 @@ import io.isoproof.databases.reference.storage.LogPosition;
 import io.isoproof.databases.reference.storage.PrefetchedDocuments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +57,11 @@ public final class TransactionEngine {
    * results are valid once the returned future completes. If it fails, the outcomes are unknown.
    *
    * @param leaderTerm a term in which this node was elected
+   * @param abortListener receives the indexes of the transactions that aborted, if any, before the
+   *     future completes
    */
   public CompletableFuture<Void> executeTransactions(
-      long leaderTerm, ByteBuf input, ByteBuf output) {
+      long leaderTerm, ByteBuf input, ByteBuf output, Consumer<IntList> abortListener) {
     List<TransactionRequest> transactions = new ArrayList<>();
     while (input.isReadable()) {
       transactions.add(new TransactionRequest(TransactionCodec.readOperations(input)));
@@ -70,28 +75,37 @@ public final class TransactionEngine {
             .mapToLong(MicroOperation::key)
             .toArray();
     if (bulkKeys.length == 0) {
-      return executeInOpenBatch(leaderTerm, transactions, PrefetchedDocuments.NONE, output);
+      return executeInOpenBatch(
+          leaderTerm, transactions, PrefetchedDocuments.NONE, output, abortListener);
     }
     return CompletableFuture.supplyAsync(() -> documents.prefetchDocuments(bulkKeys))
         .thenCompose(
-            prefetched -> executeInOpenBatch(leaderTerm, transactions, prefetched, output));
+            prefetched ->
+                executeInOpenBatch(leaderTerm, transactions, prefetched, output, abortListener));
   }
 
   private synchronized CompletableFuture<Void> executeInOpenBatch(
       long leaderTerm,
       List<TransactionRequest> transactions,
       PrefetchedDocuments prefetched,
-      ByteBuf output) {
+      ByteBuf output,
+      Consumer<IntList> abortListener) {
     if (leaderTerm != documents.getAppliedPosition().term()) {
       return CompletableFuture.failedFuture(
           new IOException("Term " + leaderTerm + " is not the applied term"));
     }
     documents.usePrefetched(prefetched);
     CommitBatch batch = getOpenBatch();
-    for (TransactionRequest transaction : transactions) {
-      if (executor.executeTransaction(transaction, output)) {
-        batch.addTransaction(transaction);
+    IntList abortedIndexes = new IntArrayList();
+    for (int index = 0; index < transactions.size(); index++) {
+      if (executor.executeTransaction(transactions.get(index), output)) {
+        batch.addTransaction(transactions.get(index));
+      } else {
+        abortedIndexes.add(index);
       }
+    }
+    if (!abortedIndexes.isEmpty()) {
+      abortListener.accept(abortedIndexes);
     }
     return executor.scheduleReply(transactions, batch.getCommit());
   }

@@ -48,6 +48,15 @@ class TransactionEngineTest {
   }
 
   @Test
+  void reportsAnAbortBeforeReplication() {
+    store.executeTransaction("a1=1");
+    assertThat(store.abortedIndexes).isEmpty();
+    store.executeTransaction("a1=2");
+    assertThat(store.abortedIndexes).containsExactly(0);
+    assertThat(store.getLastReply()).isNotDone();
+  }
+
+  @Test
   void allowsWriteSkew() throws Exception {
     assertThat(store.executeTransaction("r2 a1=1")).isEqualTo("[]");
     assertThat(store.executeTransaction("r1 a2=2")).isEqualTo("[]");
@@ -79,7 +88,7 @@ class TransactionEngineTest {
   @Test
   void deposedLeaderExecutesNothingOnTheStateOfALaterTerm() {
     store.startTerm();
-    assertThat(store.engine.executeTransactions(1, Unpooled.buffer(), Unpooled.buffer()))
+    assertThat(store.engine.executeTransactions(1, Unpooled.buffer(), Unpooled.buffer(), _ -> {}))
         .isCompletedExceptionally();
   }
 
