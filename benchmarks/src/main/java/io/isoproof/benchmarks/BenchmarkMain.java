@@ -8,6 +8,7 @@ import io.isoproof.benchmarks.history.HistoryReadBenchmark;
 import io.isoproof.benchmarks.overhead.ExternalProtocolBenchmark;
 import io.isoproof.benchmarks.overhead.RecordingCostBenchmark;
 import io.isoproof.benchmarks.recording.RecordingBenchmark;
+import io.isoproof.benchmarks.witness.comparison.WitnessCommand;
 import io.isoproof.cli.ExitCode;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       TimeoutBenchmark.class,
       HistoryReadBenchmark.class,
       CompressionBenchmark.class,
+      WitnessCommand.class,
     })
 public final class BenchmarkMain {
   private BenchmarkMain() {}

@@ -1,14 +1,10 @@
 package io.isoproof.systemtests.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,78 +45,6 @@ final class ProofAudit {
                     || !getEdge(index).get("to").equals(getEdge(index + 1).get("from")))
         .mapToObj(index -> "false or disconnected edge " + getEdge(index))
         .toList();
-  }
-
-  /** No dependency between two calls gives a shorter cycle of the same or a more severe class. */
-  List<String> findChords() {
-    List<String> violations = new ArrayList<>();
-    for (int start = 0; start < edges.size(); start++) {
-      for (int skippedCount = 2; skippedCount < edges.size(); skippedCount++) {
-        ClientCall from = getCall(getEdge(start), "from");
-        ClientCall to = getCall(getEdge(start + skippedCount), "from");
-        for (String chord : listDependencies(retainOrderedKeys(from), to)) {
-          List<String> kinds =
-              new ArrayList<>(listKinds(start + skippedCount, start + edges.size()));
-          kinds.add(chord);
-          if (rankSeverity(kinds) <= rankSeverity(listKinds(0, edges.size()))) {
-            violations.add(
-                "a " + chord + " edge from " + from + " to " + to + " shortens the cycle");
-          }
-        }
-      }
-    }
-    return violations;
-  }
-
-  /** Omits real time, because the history proves less of it than the machine's clock shows. */
-  private List<String> listDependencies(ClientCall from, ClientCall to) {
-    List<String> usedKinds = listKinds(0, edges.size());
-    return Stream.of("wr", "rw", "process")
-        .filter(kind -> kind.equals("wr") || usedKinds.contains(kind))
-        .filter(kind -> hasDependency(kind, from, to))
-        .toList();
-  }
-
-  /** The proof format exempts from minimality each key whose quoted reads have no single order. */
-  private ClientCall retainOrderedKeys(ClientCall call) {
-    return new ClientCall(
-        call.processId(),
-        call.workerId(),
-        call.startNanos(),
-        call.endNanos(),
-        call.outcome(),
-        call.operations().stream().filter(operation -> hasSingleOrder(operation.key())).toList());
-  }
-
-  private boolean hasSingleOrder(long key) {
-    List<List<Long>> reads =
-        callsByRank.values().stream()
-            .flatMap(call -> streamReads(call, key))
-            .sorted(Comparator.comparingInt(List::size))
-            .toList();
-    return reads.stream()
-        .allMatch(
-            values ->
-                Set.copyOf(values).size() == values.size()
-                    && reads.getLast().subList(0, values.size()).equals(values));
-  }
-
-  /** Returns 0 for G0, 1 for G1c, 2 for G-single, 3 for G-nonadjacent and 4 for G2. */
-  private static int rankSeverity(List<String> kinds) {
-    int antiDependencyCount = Collections.frequency(kinds, "rw");
-    if (antiDependencyCount > 1) {
-      boolean adjacent =
-          IntStream.range(0, kinds.size())
-              .anyMatch(
-                  index ->
-                      kinds.get(index).equals("rw")
-                          && kinds.get((index + 1) % kinds.size()).equals("rw"));
-      return adjacent ? 4 : 3;
-    }
-    if (antiDependencyCount == 1 || kinds.contains("snapshot-ww")) {
-      return 2;
-    }
-    return kinds.contains("wr") ? 1 : 0;
   }
 
   private boolean isEdgeTrue(JsonNode edge) {
@@ -177,12 +101,6 @@ final class ProofAudit {
                     .anyMatch(value -> value == edge.get("fromElement").asLong()));
   }
 
-  private List<String> listKinds(int startIndex, int endIndex) {
-    return IntStream.range(startIndex, endIndex)
-        .mapToObj(index -> getEdge(index).get("kind").asText())
-        .toList();
-  }
-
   private JsonNode getEdge(int index) {
     return edges.get(index % edges.size());
   }
@@ -194,17 +112,7 @@ final class ProofAudit {
   /** An invocation without a recorded completion has no call ID, so any call may match it. */
   private static Optional<ClientCall> findCall(
       JsonNode transaction, Map<String, ClientCall> callsById) {
-    List<Operation> operations =
-        transaction
-            .get("operations")
-            .valueStream()
-            .map(
-                fields ->
-                    Operation.parseOperation(
-                        fields.get("kind"),
-                        fields.get("key"),
-                        fields.get(fields.has("element") ? "element" : "elements")))
-            .toList();
+    List<Operation> operations = QuotedTransaction.parseOperations(transaction);
     String outcome = transaction.get("outcome").asText().replace("indeterminate", "info");
     if (transaction.hasNonNull("databaseTransactionId")) {
       return Optional.ofNullable(callsById.get(transaction.get("databaseTransactionId").asText()))

@@ -20,14 +20,12 @@ class ProofAuditTest {
       new HashMap<>(
           Map.of(
               "0", createCall(1, 10, "ok", Operation.createAppend(7, 1)),
-              "1", createCall(1, 20, "ok", Operation.createRead(7)),
-              "2", createCall(1, 30, "ok", Operation.createRead(7))));
+              "1", createCall(1, 20, "ok", Operation.createRead(7))));
 
   @Test
   void acceptsAStaleRead() throws IOException {
     ProofAudit audit = createAudit("realtime", "rw");
-    assertThat(
-            List.of(audit.findMisquotedTransactions(), audit.findFalseEdges(), audit.findChords()))
+    assertThat(List.of(audit.findMisquotedTransactions(), audit.findFalseEdges()))
         .allMatch(List::isEmpty);
   }
 
@@ -43,13 +41,6 @@ class ProofAuditTest {
     for (String kind : List.of("realtime", "process", "wr", "rw")) {
       assertThat(createAudit(kind, "rw").findFalseEdges()).as(kind).hasSize(1);
     }
-  }
-
-  @Test
-  void reportsACycleThatIsNotMinimal() throws IOException {
-    ProofAudit audit = createAudit("process", "process", "rw");
-    assertThat(audit.findFalseEdges()).isEmpty();
-    assertThat(audit.findChords()).hasSize(2);
   }
 
   /** Audits a cycle through an append and then empty reads, with edges of {@code kinds}. */

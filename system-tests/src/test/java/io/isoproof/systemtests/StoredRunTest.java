@@ -1,0 +1,88 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens run directories that release 0.1.0 wrote. They must never be regenerated. In each archive,
+ * {@code expected/} holds that release's results, proofs and export.
+ *
+ * <p>{@code sealed} (segments) and {@code unsealed} (logs of killed recorders) are runs with stale
+ * reads and a crashed worker. {@code imported} is a Jepsen history with 14 types of anomaly.
+ */
+class StoredRunTest {
+  private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
+  private static final List<String> RESULT_FIELDS =
+      List.of("valid?", "anomaly-types", "consistency-models", "model-verdicts", "gaps");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sealed", "unsealed", "imported"})
+  void storedRunKeepsItsTransactionsResultsAndProofs(String name) throws Exception {
+    Path run = extractArchive(name);
+    Path expected = run.resolve("expected");
+
+    assertThat(parseCompletions(runCommand(0, "export", run, "--format=jsonl")))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            parseCompletions(Files.readString(expected.resolve("history.jsonl"))));
+    verifyResults(
+        Json.MAPPER.readTree(runCommand(1, "check", run, "--all-models", "--output=json")),
+        Json.MAPPER.readTree(expected.resolve("results.json").toFile()));
+    runCommand(0, "verify", "--history", run, expected.resolve("proofs"));
+  }
+
+  /** A later release may add fields. */
+  private static void verifyResults(JsonNode actual, JsonNode expected) {
+    for (String field : RESULT_FIELDS) {
+      assertThat(actual.get(field)).as(field).isEqualTo(expected.required(field));
+    }
+    assertThat(actual.get("statistics").properties())
+        .containsAll(expected.get("statistics").properties());
+    assertThat(actual.path("faults").findValuesAsText("state"))
+        .isEqualTo(expected.path("faults").findValuesAsText("state"));
+  }
+
+  private static List<JsonNode> parseCompletions(String export) throws IOException {
+    List<JsonNode> completions = new ArrayList<>();
+    for (String line : export.lines().toList()) {
+      ObjectNode operation = Json.MAPPER.readValue(line, ObjectNode.class);
+      if (operation.has("id")) {
+        completions.add(operation.retain("id", "type", "value"));
+      }
+    }
+    return completions;
+  }
+
+  private String runCommand(int expectedExitCode, Object... arguments) throws Exception {
+    IsoproofProcess.Result result = IsoproofProcess.runCommand(directory, arguments);
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
+    return result.standardOutput();
+  }
+
+  private Path extractArchive(String name) throws IOException {
+    Path run = directory.resolve(name);
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(name + ".zip"));
+        Stream<Path> entries = Files.walk(archive.getPath(""))) {
+      for (Path entry : entries.toList()) {
+        Files.copy(entry, run.resolve(entry.toString()));
+      }
+    }
+    return run;
+  }
+}
