@@ -7,7 +7,6 @@ import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleSearch;
-import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
@@ -24,12 +23,6 @@ import java.util.Set;
  */
 final class CheckPipeline implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
-  private static final long BYTES_PER_THREAD = 64L << 20;
-
-  // Shares of the memory limit. The rest is left to the JVM and to the history's decoders.
-  private static final int HEAP_PERCENT = 15;
-  private static final int SUMMARY_PERCENT = 35;
-  private static final int BULK_PERCENT = 15;
 
   /** A live check waits this many times the duration of a search before it starts the next one. */
   private static final int SEARCH_PAUSE_FACTOR = 8;
@@ -57,23 +50,20 @@ final class CheckPipeline implements AutoCloseable {
             ? Math.clamp(
                 history.getTransactionCount() / tuning.ranksPerPartition(), 1, MAX_PARTITION_COUNT)
             : MAX_PARTITION_COUNT;
+    MemoryBudget budget =
+        new MemoryBudget(options.memoryLimitBytes(), Runtime.getRuntime().maxMemory());
+    storage = budget.createStorage(options.scratchDirectory());
     pool =
         new WorkerPool(
-            Math.clamp(
-                options.memoryLimitBytes() / BYTES_PER_THREAD,
-                1,
-                Math.min(options.threadCount(), partitionCount)));
-    storage =
-        new Storage(
-            new MemoryPool(getMemoryShare(SUMMARY_PERCENT), options.scratchDirectory()),
-            new MemoryPool(getMemoryShare(BULK_PERCENT), options.scratchDirectory()));
-    DependencyGraph graph = new DependencyGraph(tuning.pageShift(), storage.bulkPool());
+            budget.limitThreadCount(Math.min(options.threadCount(), partitionCount)),
+            storage.pageLimiter()::limitMappedPages);
+    DependencyGraph graph = new DependencyGraph(tuning.pageShift(), storage.pageLimiter());
     Timeline timeline = new Timeline(graph);
     InferenceSettings settings =
         new InferenceSettings(
             policy.findWidestScope(),
             partitionCount,
-            getMemoryShare(HEAP_PERCENT),
+            budget.getInferenceHeapBytes(),
             tuning.idleRanks(),
             tuning.buildLagRanks(),
             tuning.maxDirectFanOut());
@@ -137,10 +127,6 @@ final class CheckPipeline implements AutoCloseable {
   private boolean pausesBetweenSearches() {
     return !tuning.pollInterval().isZero()
         && inference.getBlockSummary(history.getBlockCount() - 1).sweepCount() == 0;
-  }
-
-  private long getMemoryShare(int percent) {
-    return options.memoryLimitBytes() / 100 * percent;
   }
 
   private void searchGraph() {

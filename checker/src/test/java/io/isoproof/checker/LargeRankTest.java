@@ -11,6 +11,7 @@ import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.BumpAllocator;
+import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumnWriter;
 import io.isoproof.proof.AnomalyType;
@@ -26,8 +27,8 @@ class LargeRankTest {
     long low = 5;
     long high = (1L << 32) + low;
     try (MemoryPool memory = new MemoryPool(Long.MAX_VALUE, directory);
-        WorkerPool pool = new WorkerPool(1)) {
-      DependencyGraph graph = new DependencyGraph(16, memory);
+        WorkerPool pool = new WorkerPool(1, () -> {})) {
+      DependencyGraph graph = new DependencyGraph(16, new MappedPageLimiter(0));
       graph.growTo(high + 1, 0);
       EdgeBuffer edges = new EdgeBuffer(graph);
       edges.addEdge(low, high, EdgeKind.WRITE_WRITE);

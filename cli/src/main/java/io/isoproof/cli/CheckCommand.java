@@ -9,6 +9,7 @@ import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +43,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class CheckCommand implements Callable<Integer> {
   private static final String WORKLOAD = "list-append";
+  private static final long MIN_MEMORY_BYTES = 512L << 20;
 
   @Spec private CommandSpec specification;
 
@@ -87,7 +90,8 @@ final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      description = "Memory limit, such as 4g. Default: half of the machine's memory.")
+      description =
+          "Limit on the whole process's memory, at least 512m. Default: a budget of half of the machine's memory.")
   private @Nullable String memoryLimit;
 
   @Mixin private JepsenInputOptions inputOptions;
@@ -127,10 +131,7 @@ final class CheckCommand implements Callable<Integer> {
               + "'. To choose a consistency model, use --consistency-models.");
     }
     JepsenOptions jepsenOptions = inputOptions.createOptions();
-    Long memoryBytes =
-        memoryLimit == null
-            ? null
-            : OptionValues.parseValue("--memory", memoryLimit, Quantities::parseSize);
+    Long memoryBytes = memoryLimit == null ? null : parseMemoryLimit(memoryLimit);
     UnaryOperator<CheckOptions> overrides = parseOverrides(jepsenOptions, memoryBytes);
     if (memoryBytes != null) {
       jepsenOptions = jepsenOptions.limitMemory(memoryBytes);
@@ -159,9 +160,31 @@ final class CheckCommand implements Callable<Integer> {
       RunLog runLog = RunLog.readFromHistory(history);
       return check.checkHistory(
           history, overrides.apply(HistoryCheck.createDefaultOptions(runLog)), runLog);
-    } catch (HistoryFormatException exception) {
+    } catch (HistoryFormatException | UncheckedIOException exception) {
       throw FileErrors.createBadInput(path, exception);
+    } catch (OutOfMemoryError _) {
+      throw createMemoryError(path);
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof OutOfMemoryError ? createMemoryError(path) : exception;
     }
+  }
+
+  private BadInputException createMemoryError(Path path) {
+    return new BadInputException(
+        path
+            + ": out of memory. "
+            + (memoryLimit == null
+                ? "Use fewer --threads, or a machine with more memory."
+                : "This history needs more than --memory " + memoryLimit + "; raise that limit."));
+  }
+
+  private static long parseMemoryLimit(String text) {
+    long byteCount = OptionValues.parseValue("--memory", text, Quantities::parseSize);
+    if (byteCount < MIN_MEMORY_BYTES) {
+      throw new BadInputException(
+          "--memory must be at least 512m, because it includes the JVM, but is " + text);
+    }
+    return byteCount;
   }
 
   /** Parses the options before any history is read, and returns the function that applies them. */

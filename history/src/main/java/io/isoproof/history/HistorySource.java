@@ -26,8 +26,19 @@ public interface HistorySource extends AutoCloseable {
     readBlock(blockIndex, target);
   }
 
+  /** Decodes a block's outcomes and wall-time columns. The others are left unspecified. */
+  default void readWallTimes(int blockIndex, TransactionBlock target) {
+    readBlockWithWallTimes(blockIndex, target);
+  }
+
   /** Returns a block's transactions with every recorded field. The list may create them lazily. */
   List<RecordedTransaction> readTransactions(int blockIndex);
+
+  /** Returns some of a block's transactions, and may overwrite {@code buffer} to decode them. */
+  default List<RecordedTransaction> readRows(
+      int blockIndex, List<Integer> rows, TransactionBlock buffer) {
+    return rows.stream().map(readTransactions(blockIndex)::get).toList();
+  }
 
   /** Returns the evidence for two ranks if {@code latestEnd(earlier) < earliestStart(later)}. */
   Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank);

@@ -33,7 +33,7 @@ public final class ProofFactory {
 
   public ProofFactory(
       HistorySource history, Inference inference, Timeline timeline, WorkerPool pool) {
-    this.history = new TransactionCache(history);
+    this.history = new TransactionCache(history, inference);
     this.inference = inference;
     this.timeline = timeline;
     this.pool = pool;

@@ -1,5 +1,6 @@
 package io.isoproof.checker.evidence;
 
+import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.Gap;
@@ -11,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -21,16 +24,22 @@ import java.util.stream.LongStream;
  */
 final class TransactionCache implements HistorySource {
   private final HistorySource history;
+  private final Inference inference;
+  private final Queue<TransactionBlock> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Map<Long, LoadedTransaction> transactions = new ConcurrentHashMap<>();
 
-  TransactionCache(HistorySource history) {
+  TransactionCache(HistorySource history, Inference inference) {
+    this.inference = inference;
     this.history = history;
   }
 
   /** Loads {@code ranks} in one phase of {@code pool}, decoding each block once. */
   void preloadRanks(LongStream ranks, WorkerPool pool) {
+    idleBuffers.clear();
+    idleBuffers.addAll(inference.listDecodeBuffers());
     List<WorkerPool.Task> tasks = new ArrayList<>();
     ranks
+        .distinct()
         .boxed()
         .filter(rank -> !transactions.containsKey(rank))
         .collect(Collectors.groupingBy(history::findBlockIndex))
@@ -46,10 +55,16 @@ final class TransactionCache implements HistorySource {
   }
 
   private void loadFromBlock(int blockIndex, List<Long> ranks) {
-    List<RecordedTransaction> rows = history.readTransactions(blockIndex);
-    for (long rank : ranks) {
-      int row = Math.toIntExact(rank - history.getBlockBase(blockIndex));
-      transactions.computeIfAbsent(rank, _ -> new LoadedTransaction(rank, rows.get(row)));
+    long baseRank = history.getBlockBase(blockIndex);
+    TransactionBlock buffer =
+        Objects.requireNonNullElseGet(idleBuffers.poll(), TransactionBlock::new);
+    List<RecordedTransaction> loaded =
+        history.readRows(
+            blockIndex, ranks.stream().map(rank -> (int) (rank - baseRank)).toList(), buffer);
+    idleBuffers.add(buffer);
+    for (int index = 0; index < ranks.size(); index++) {
+      transactions.putIfAbsent(
+          ranks.get(index), new LoadedTransaction(ranks.get(index), loaded.get(index)));
     }
   }
 

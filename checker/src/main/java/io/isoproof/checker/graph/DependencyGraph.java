@@ -1,6 +1,6 @@
 package io.isoproof.checker.graph;
 
-import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.MappedPageLimiter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +13,9 @@ import java.util.function.ToLongFunction;
  * follow the last rank. The pipeline's thread grows the graph between phases.
  */
 public final class DependencyGraph {
-  private static final long HUGE_PAGE_BYTES = 2L << 20;
 
   private final int pageShift;
-  private final MemoryPool memoryPool;
+  private final MappedPageLimiter pageLimiter;
   private final List<GraphPage> pages = new ArrayList<>();
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
   private final RankSet indeterminateRanks = new RankSet();
@@ -24,8 +23,8 @@ public final class DependencyGraph {
   private long transactionCount;
 
   /** Creates an empty graph with {@code 2^pageShift} vertices in a page, at most 65,536. */
-  public DependencyGraph(int pageShift, MemoryPool memoryPool) {
-    this.memoryPool = memoryPool;
+  public DependencyGraph(int pageShift, MappedPageLimiter pageLimiter) {
+    this.pageLimiter = pageLimiter;
     this.pageShift = pageShift;
   }
 
@@ -53,14 +52,9 @@ public final class DependencyGraph {
     return pages.get(pageIndex);
   }
 
-  /** Accounts for a read or write of a page, whose columns may be in a scratch file. */
-  public void recordAccess(GraphPage page) {
-    memoryPool.recordAccess(page.getAdjacency().getByteCount());
-  }
-
-  /** Accounts for a read of one distant vertex, for which the kernel may map a huge page. */
-  public void recordRandomAccess() {
-    memoryPool.recordAccess(HUGE_PAGE_BYTES);
+  /** A task that reads many pages calls this for each, as they may be in scratch files. */
+  public void limitMappedPages() {
+    pageLimiter.limitMappedPages();
   }
 
   public long getTransactionCount() {

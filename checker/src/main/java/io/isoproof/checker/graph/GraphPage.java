@@ -35,7 +35,7 @@ public final class GraphPage {
     return version;
   }
 
-  synchronized int getPendingCount() {
+  public synchronized int getPendingCount() {
     return (additions == null ? 0 : additions.size()) + (removals == null ? 0 : removals.size());
   }
 

@@ -54,7 +54,6 @@ public final class PageBuilder {
     PackedColumn edgeColumn = writeEdges(page.getBaseVertex());
     page.setAdjacency(
         new Adjacency(offsetColumn, edgeColumn, writeRoots(), dependencyCount, staleReadCount));
-    graph.recordAccess(page);
     if (edges.size() <= MAX_RETAINED_EDGES) {
       page.recycleList(edges);
     } else {

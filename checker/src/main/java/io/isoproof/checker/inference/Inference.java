@@ -10,6 +10,7 @@ import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.storage.HeapLimiter;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class Inference {
   private int decodedBlockCount;
   private int builtPageCount;
   private long phaseCount;
-  private long blockBytes = 4 << 20;
+  private long blockBytes = 6 << 20;
 
   public Inference(
       HistorySource history,
@@ -163,6 +164,11 @@ public final class Inference {
     return new KeyView(partition.loadKey(key, workers.get(workerIndex).archive));
   }
 
+  /** Returns buffers that other stages may overwrite until inference continues. */
+  public List<TransactionBlock> listDecodeBuffers() {
+    return workers.listValues().stream().map(worker -> worker.block).toList();
+  }
+
   /** Returns the statistics of a finished and published history. */
   public CheckStatistics computeStatistics() {
     long okCount = sumOver(summaries, BlockSummary::okCount);
@@ -204,6 +210,9 @@ public final class Inference {
       GroupedBlock target = spareBlocks.isEmpty() ? new GroupedBlock() : spareBlocks.removeLast();
       batch.add(target);
       tasks.add(worker -> decodeBlock(blockIndex, target, workers.get(worker)));
+    }
+    while (batch.size() + spareBlocks.size() > batchSize) {
+      spareBlocks.removeFirst();
     }
     return batch;
   }
@@ -253,12 +262,26 @@ public final class Inference {
    */
   private List<GraphPage> selectLaggingPages() {
     int fromPage = builtPageCount;
-    builtPageCount = graph.getPageIndex(Math.max(0, getAnalyzedCount() - settings.buildLagRanks()));
+    builtPageCount = findFirstDeferredPage();
     if (++phaseCount % PHASES_PER_LATE_EDGE_COUNT == 0
         && graph.countPendingEdges(fromPage) > settings.getMaxLateEdgeCount()) {
       fromPage = 0;
     }
     return graph.listChangedPages(fromPage, builtPageCount);
+  }
+
+  /** Building lags by {@code buildLagRanks}, or by less if the queued edges fill their budget. */
+  private int findFirstDeferredPage() {
+    int minPage =
+        Math.max(
+            builtPageCount,
+            graph.getPageIndex(Math.max(0, getAnalyzedCount() - settings.buildLagRanks())));
+    int page = graph.getPageIndex(getAnalyzedCount());
+    long edgeCount = 0;
+    while (page > minPage && edgeCount < settings.getMaxLaggingEdgeCount()) {
+      edgeCount += graph.getPage(--page).getPendingCount();
+    }
+    return page;
   }
 
   private void addBuildTasks(List<GraphPage> pages, List<WorkerPool.Task> tasks) {

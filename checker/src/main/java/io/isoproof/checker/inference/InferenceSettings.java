@@ -22,11 +22,17 @@ public record InferenceSettings(
 
   /** Returns the budget of one batch of blocks. Two batches exist at a time. */
   long getBatchBudgetBytes() {
-    return heapBudgetBytes / 4;
+    return heapBudgetBytes / 5;
   }
 
+  /** Returns the budget of one partition's active and spare key states. */
   long getPartitionBudgetBytes() {
-    return heapBudgetBytes * 3 / 8 / partitionCount;
+    return heapBudgetBytes / 2 / partitionCount;
+  }
+
+  /** Returns how many edges may be queued in the pages that have not been built yet. */
+  long getMaxLaggingEdgeCount() {
+    return heapBudgetBytes / 8 / Long.BYTES;
   }
 
   long getMaxLateEdgeCount() {

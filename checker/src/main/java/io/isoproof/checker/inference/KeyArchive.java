@@ -25,14 +25,11 @@ final class KeyArchive {
   private static final int READER_SLOT_BYTES = 5;
   private static final long READER_SLOT_MASK = (1L << (READER_SLOT_BYTES * Byte.SIZE)) - 1;
 
-  private static final int RESTORES_PER_ACCESS_RECORD = 1024;
-
   private final BumpAllocator summaryAllocator;
   private final BumpAllocator bulkAllocator;
   private final VarintWriter writer = new VarintWriter();
   private final VarintReader reader = new VarintReader();
   private final KeyDetailsCodec detailsCodec = new KeyDetailsCodec(writer, reader);
-  private long restoredCount;
 
   KeyArchive(BumpAllocator summaryAllocator, BumpAllocator bulkAllocator) {
     this.summaryAllocator = summaryAllocator;
@@ -105,10 +102,7 @@ final class KeyArchive {
     long summaryEnd = reader.getAddress();
     reader.setAddress(detailsAddress);
     detailsCodec.readDetails(state);
-    if (++restoredCount % RESTORES_PER_ACCESS_RECORD == 0) {
-      bulkAllocator.recordAccess(
-          (reader.getAddress() - detailsAddress) * RESTORES_PER_ACCESS_RECORD);
-    }
+
     restoreLateReaders(address, state);
     if (release) {
       summaryAllocator.releaseRange(address, summaryEnd - address);

@@ -5,6 +5,7 @@ import io.isoproof.checker.storage.OffHeapLongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * thread at a time modifies a partition.
  */
 final class KeyPartition {
-  private static final int MIN_EVICTION_GROWTH = 64;
+  private static final int MAX_EVICTION_SLACK = 64;
+  private static final long TYPICAL_STATE_BYTES = 4096;
+  private static final long MAX_EVICTION_INTERVAL_RANKS = 1 << 20;
   private static final int KEYS_PER_ADAPTATION = 256;
   private static final int MAX_SPARE_STATES = 128;
   private static final long MAX_SPARE_STATE_BYTES = 64 << 10;
@@ -29,7 +32,7 @@ final class KeyPartition {
 
   private long idleRanks;
   private long nextEvictionRank;
-  private int nextEvictionSize = MIN_EVICTION_GROWTH;
+  private int nextEvictionSize;
   private long recentlyArchivedCount;
   private long recentlyRestoredCount;
   private long keyCount;
@@ -124,13 +127,17 @@ final class KeyPartition {
   }
 
   private void evictKeys(long currentRank, KeyArchive archive) {
+    long keptBudgetBytes = budgetBytes * 2 / 3;
+    if (estimateBytes(activeStates) > keptBudgetBytes) {
+      activeStates.sort((left, right) -> Long.compare(right.endRank, left.endRank));
+    }
     long keptBytes = 0;
     int keptCount = 0;
     for (int index = 0; index < activeStates.size(); index++) {
       KeyState state = activeStates.get(index);
       if (currentRank - state.endRank >= idleRanks
           || state.sweepReader != KeyState.NONE
-          || keptBytes >= budgetBytes) {
+          || keptBytes >= keptBudgetBytes) {
         evictKey(state, archive);
       } else {
         keptBytes += state.estimateBytes();
@@ -138,9 +145,25 @@ final class KeyPartition {
       }
     }
     activeStates.subList(keptCount, activeStates.size()).clear();
-    adaptIdleRanks(keptBytes);
-    nextEvictionRank = currentRank + idleRanks / 2;
-    nextEvictionSize = keptCount + keptCount / 2 + MIN_EVICTION_GROWTH;
+    trimSpareStates(budgetBytes - keptBytes);
+    adaptIdleRanks(keptBytes >= keptBudgetBytes);
+    nextEvictionRank = currentRank + Math.min(idleRanks / 2, MAX_EVICTION_INTERVAL_RANKS);
+    nextEvictionSize =
+        keptCount
+            + Math.clamp(
+                (budgetBytes - keptBytes) / TYPICAL_STATE_BYTES,
+                1,
+                keptCount / 2 + MAX_EVICTION_SLACK);
+  }
+
+  private void trimSpareStates(long maxBytes) {
+    for (long bytes = estimateBytes(spareStates); bytes > Math.max(0, maxBytes); ) {
+      bytes -= spareStates.removeFirst().estimateBytes();
+    }
+  }
+
+  private static long estimateBytes(Collection<KeyState> states) {
+    return states.stream().mapToLong(KeyState::estimateBytes).sum();
   }
 
   private void evictKey(KeyState state, KeyArchive archive) {
@@ -153,11 +176,11 @@ final class KeyPartition {
   }
 
   /** Keeps keys longer while many come back, and shorter while memory is short. */
-  private void adaptIdleRanks(long keptBytes) {
+  private void adaptIdleRanks(boolean isOverBudget) {
     if (recentlyArchivedCount < KEYS_PER_ADAPTATION) {
       return;
     }
-    if (keptBytes >= budgetBytes) {
+    if (isOverBudget) {
       idleRanks -= idleRanks / 4;
     } else if (recentlyRestoredCount * 8 > recentlyArchivedCount) {
       idleRanks = Math.min(idleRanks * 2, Integer.MAX_VALUE);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerPool implements AutoCloseable {
   private final int workerCount;
   private final ExecutorService executor;
+  private final Runnable afterEachTask;
 
   /** A unit of work. No two tasks run with the same {@code workerIndex} at the same time. */
   public interface Task {
@@ -29,7 +30,9 @@ public final class WorkerPool implements AutoCloseable {
     R apply(int workerIndex, T input);
   }
 
-  public WorkerPool(int workerCount) {
+  /** Creates a pool whose workers run {@code afterEachTask} between their tasks. */
+  public WorkerPool(int workerCount, Runnable afterEachTask) {
+    this.afterEachTask = afterEachTask;
     this.workerCount = workerCount;
     executor =
         Executors.newFixedThreadPool(
@@ -58,6 +61,7 @@ public final class WorkerPool implements AutoCloseable {
                 index < tasks.size();
                 index = nextTask.getAndIncrement()) {
               tasks.get(index).run(workerIndex);
+              afterEachTask.run();
             }
             epilogue.run(workerIndex);
           } catch (RuntimeException | Error e) {

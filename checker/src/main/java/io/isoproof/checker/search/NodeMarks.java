@@ -13,8 +13,6 @@ final class NodeMarks {
   static final int ON_PATH = 1;
   static final int FINISHED = 3;
 
-  private static final int NEARBY_PAGE_COUNT = 1024;
-
   private final DependencyGraph graph;
   private final int byteCount;
   private final IntArrayList touchedPages = new IntArrayList();
@@ -54,9 +52,7 @@ final class NodeMarks {
     if (pages[pageIndex] == null) {
       pages[pageIndex] = spareArrays.isEmpty() ? new byte[byteCount] : spareArrays.removeLast();
       touchedPages.add(pageIndex);
-      if (pageIndex < touchedPages.getInt(0) - NEARBY_PAGE_COUNT) {
-        graph.recordRandomAccess();
-      }
+      graph.limitMappedPages();
     }
     pages[pageIndex][getByteIndex(node)] |= (byte) (mark << getShift(node));
   }

@@ -29,7 +29,7 @@ final class PageResult {
       List<AnomalyType> types,
       int pageIndex,
       long visitBudget) {
-    graph.recordAccess(graph.getPage(pageIndex));
+
     minPage = pageIndex;
     maxPage = pageIndex;
     List<AnomalyType> acyclicTypes = new ArrayList<>();

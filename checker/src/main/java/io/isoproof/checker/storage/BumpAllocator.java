@@ -34,11 +34,6 @@ public final class BumpAllocator {
     return address;
   }
 
-  /** See {@link MemoryPool#recordAccess}. */
-  public void recordAccess(long byteCount) {
-    pool.recordAccess(byteCount);
-  }
-
   /** Returns a range from any allocator of the same pool to that pool. */
   public void releaseRange(long address, long byteCount) {
     pool.releaseRange(address, byteCount);

@@ -3,6 +3,7 @@ package io.isoproof.checker.storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryPool implements AutoCloseable {
   private static final long MIN_REUSED_BYTES = 2048;
-  private static final long MIN_MAPPED_BYTES = 32L << 20;
 
   private final long residentLimitBytes;
   private final Path scratchDirectory;
+  private final Consumer<MemorySegment> mappingListener;
   private final Arena arena = Arena.ofShared();
   private final AtomicLong requestedBytes = new AtomicLong();
-  private final AtomicLong accessedBytes = new AtomicLong();
+
   private final Queue<ScratchFile> files = new ConcurrentLinkedQueue<>();
 
   /** Files with free space that no thread is extending. Writes to one file would serialize. */
@@ -36,6 +38,13 @@ public final class MemoryPool implements AutoCloseable {
       new TreeSet<>(Comparator.comparingLong(Extent::byteCount).thenComparingLong(Extent::address));
 
   public MemoryPool(long residentLimitBytes, Path scratchDirectory) {
+    this(residentLimitBytes, scratchDirectory, _ -> {});
+  }
+
+  /** Creates a pool that passes the mapping of each new scratch file to {@code mappingListener}. */
+  public MemoryPool(
+      long residentLimitBytes, Path scratchDirectory, Consumer<MemorySegment> mappingListener) {
+    this.mappingListener = mappingListener;
     this.residentLimitBytes = residentLimitBytes;
     this.scratchDirectory = scratchDirectory;
   }
@@ -62,17 +71,6 @@ public final class MemoryPool implements AutoCloseable {
     }
   }
 
-  /**
-   * Notes that about {@code byteCount} bytes were accessed. After enough of them, this removes the
-   * scratch files' pages from the resident set. Their contents stay accessible.
-   */
-  public void recordAccess(long byteCount) {
-    if (accessedBytes.addAndGet(byteCount) > Math.max(MIN_MAPPED_BYTES, residentLimitBytes / 16)) {
-      accessedBytes.set(0);
-      files.forEach(ScratchFile::unloadPages);
-    }
-  }
-
   @Override
   public void close() {
     arena.close();
@@ -92,6 +90,7 @@ public final class MemoryPool implements AutoCloseable {
         }
         file = new ScratchFile(scratchDirectory, byteCount, arena);
         files.add(file);
+        mappingListener.accept(file.getMapping());
       }
       long address = file.allocateBytes(byteCount);
       idleFiles.addFirst(file);
@@ -100,9 +99,7 @@ public final class MemoryPool implements AutoCloseable {
       throw new UncheckedIOException(
           "cannot write a scratch file in "
               + scratchDirectory
-              + ": "
-              + e.getMessage()
-              + "; free disk space there or raise the memory limit",
+              + " (free space there, choose another directory or raise the memory limit)",
           e);
     }
   }

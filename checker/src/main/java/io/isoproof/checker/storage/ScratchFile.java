@@ -52,8 +52,8 @@ final class ScratchFile implements AutoCloseable {
     return address;
   }
 
-  void unloadPages() {
-    mapping.unload();
+  MemorySegment getMapping() {
+    return mapping;
   }
 
   /** Ends allocation. The mapping lives as long as its arena. */

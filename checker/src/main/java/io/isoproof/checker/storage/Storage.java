@@ -6,7 +6,8 @@ package io.isoproof.checker.storage;
  * @param summaryPool for data with random access, which is slow once it spills
  * @param bulkPool for data that is written once and read in order or rarely
  */
-public record Storage(MemoryPool summaryPool, MemoryPool bulkPool) implements AutoCloseable {
+public record Storage(MemoryPool summaryPool, MemoryPool bulkPool, MappedPageLimiter pageLimiter)
+    implements AutoCloseable {
 
   @Override
   public void close() {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,47 @@ final class BlockSequence {
     appendLostRows(target, block.getSummary().rowCount());
   }
 
+  void readWallTimes(int blockIndex, TransactionBlock target) {
+    decodeRows(
+        blockIndex,
+        (segment, decoder) -> {
+          decoder.decodeRowsWithoutOperations(segment, target);
+          WallTimes.decodeWallTimes(segment, target);
+          return target;
+        });
+    appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
+  }
+
+  /** Returns the stream and the stamps of the transaction at {@code rank}. */
+  Timing readStamps(int blockIndex, long rank) {
+    int row = (int) (rank - getBlockBase(blockIndex));
+    return decodeRows(
+        blockIndex,
+        (segment, decoder) -> {
+          TransactionBlock block = new TransactionBlock();
+          decoder.decodeRowsWithoutOperations(segment, block);
+          if (row >= block.getRowCount()) {
+            return LOST_ROW.timing();
+          }
+          int stream = segment.getSummary().ranges().get(decoder.getRowStreams()[row]).stream();
+          return new Timing(
+              stream,
+              block.getEarliestStarts()[row],
+              block.getLatestEnds()[row],
+              Timing.UNKNOWN,
+              Timing.UNKNOWN);
+        });
+  }
+
+  List<RecordedTransaction> readRows(int blockIndex, List<Integer> rows, TransactionBlock buffer) {
+    return decodeRows(
+        blockIndex,
+        (segment, decoder) -> {
+          SegmentRows decoded = new SegmentRows(segment, decoder, buffer);
+          return rows.stream().map(row -> createTransaction(decoded, row)).toList();
+        });
+  }
+
   List<RecordedTransaction> readTransactions(int blockIndex) {
     StoredBlock block = blocks.get(blockIndex);
     SegmentRows rows = block.readRows(SegmentRows::new);
@@ -156,12 +198,7 @@ final class BlockSequence {
 
       @Override
       public RecordedTransaction get(int row) {
-        if (Objects.checkIndex(row, size()) >= rows.getRowCount()) {
-          return LOST_ROW;
-        }
-        Request request = new Request();
-        rows.readRequest(row, request);
-        return rows.getCompletion(row).toTransaction(request);
+        return createTransaction(rows, Objects.checkIndex(row, size()));
       }
     };
   }
@@ -184,6 +221,22 @@ final class BlockSequence {
             && timeline.getTime(after.get()) < timeline.getTime(before.get())
         ? Optional.of(timeline.buildChain(after.get(), before.get()))
         : Optional.empty();
+  }
+
+  private <T> T decodeRows(int blockIndex, BiFunction<Segment, RowDecoder, T> reader) {
+    RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
+    T result = blocks.get(blockIndex).readRows(segment -> reader.apply(segment, decoder));
+    idleDecoders.add(decoder);
+    return result;
+  }
+
+  private static RecordedTransaction createTransaction(SegmentRows rows, int row) {
+    if (row >= rows.getRowCount()) {
+      return LOST_ROW;
+    }
+    Request request = new Request();
+    rows.readRequest(row, request);
+    return rows.getCompletion(row).toTransaction(request);
   }
 
   private void publishBlocks(int blockCount, @Nullable Timeline timeline) {

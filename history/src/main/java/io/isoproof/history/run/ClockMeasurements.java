@@ -3,9 +3,6 @@ package io.isoproof.history.run;
 import io.isoproof.history.ClockMeasurement;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.segment.ClockSamples;
-import io.isoproof.history.segment.Segment;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,34 +16,29 @@ final class ClockMeasurements {
   private ClockMeasurements() {}
 
   static List<ClockMeasurement> selectMeasurements(List<StoredBlock> blocks) {
-    List<StoredBlock> selectedBlocks = selectEvenly(blocks, MAX_BLOCK_COUNT).toList();
+    List<StoredBlock> selectedBlocks =
+        selectEvenly(blocks.size(), MAX_BLOCK_COUNT).mapToObj(blocks::get).toList();
     int countPerBlock = MAX_MEASUREMENT_COUNT / Math.max(1, selectedBlocks.size());
     return selectedBlocks.parallelStream()
-        .map(block -> block.readSection(Segment::readClockSamples))
-        .flatMap(samples -> selectSamples(samples, countPerBlock))
+        .flatMap(block -> selectSamples(block, countPerBlock))
         .map(ClockMeasurements::toMeasurement)
         .sorted(Comparator.comparingLong(ClockMeasurement::wallMicros))
         .toList();
   }
 
   /** Offsets are comparable only if they have one reference. */
-  private static Stream<ClockSample> selectSamples(ClockSamples samples, int count) {
+  private static Stream<ClockSample> selectSamples(StoredBlock block, int count) {
     int recorder =
-        IntStream.range(0, samples.getSampleCount())
-            .map(index -> samples.getClock(index).recorder())
-            .min()
-            .orElse(0);
-    IntList indexes =
-        IntArrayList.toList(
-            IntStream.range(0, samples.getSampleCount())
-                .filter(index -> samples.getClock(index).recorder() == recorder));
-    return selectEvenly(indexes, count).map(samples::findSample);
+        block.getSummary().lastSamples().stream().mapToInt(ClockSample::recorder).min().orElse(0);
+    ClockSamples samples =
+        block.readSection(
+            segment -> segment.readClockSamples(clock -> clock.recorder() == recorder));
+    return selectEvenly(samples.getSampleCount(), count).mapToObj(samples::findSample);
   }
 
-  private static <T> Stream<T> selectEvenly(List<T> items, int maxCount) {
-    int count = Math.min(maxCount, items.size());
-    return IntStream.range(0, count)
-        .mapToObj(index -> items.get((int) ((long) index * items.size() / count)));
+  private static IntStream selectEvenly(int itemCount, int maxCount) {
+    int count = Math.min(maxCount, itemCount);
+    return IntStream.range(0, count).map(index -> (int) ((long) index * itemCount / count));
   }
 
   private static ClockMeasurement toMeasurement(ClockSample sample) {

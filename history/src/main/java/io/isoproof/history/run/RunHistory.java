@@ -155,10 +155,27 @@ public final class RunHistory implements HistorySource {
   }
 
   @Override
+  public void readWallTimes(int blockIndex, TransactionBlock target) {
+    if (isStored(blockIndex)) {
+      blocks.readWallTimes(blockIndex, target);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  @Override
   public List<RecordedTransaction> readTransactions(int blockIndex) {
     return isStored(blockIndex)
         ? blocks.readTransactions(blockIndex)
         : unpaired.readTransactions(0);
+  }
+
+  @Override
+  public List<RecordedTransaction> readRows(
+      int blockIndex, List<Integer> rows, TransactionBlock buffer) {
+    return isStored(blockIndex)
+        ? blocks.readRows(blockIndex, rows, buffer)
+        : unpaired.readRows(0, rows, buffer);
   }
 
   @Override
@@ -168,8 +185,8 @@ public final class RunHistory implements HistorySource {
     if (!isStored(earlierBlock) || !isStored(laterBlock)) {
       return Optional.empty();
     }
-    Timing earlier = getTransaction(earlierRank).timing();
-    Timing later = getTransaction(laterRank).timing();
+    Timing earlier = blocks.readStamps(earlierBlock, earlierRank);
+    Timing later = blocks.readStamps(laterBlock, laterRank);
     return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later);
   }
 

@@ -1,11 +1,9 @@
 package io.isoproof.history.run;
 
-import io.isoproof.history.ClockSample;
 import io.isoproof.history.TransactionBlock;
-import io.isoproof.history.segment.ClockSamples;
-import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.StreamRange;
 import io.isoproof.history.time.StampMapper;
+import io.isoproof.history.time.TimedSamples;
 import io.isoproof.history.time.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +29,7 @@ final class SampleWindow {
   private final int blockCount;
   private final Timeline timeline;
   private final int blockIndex;
-  private final Map<Integer, ClockSamples> decodedSections = new HashMap<>();
+  private final Map<Integer, BlockSamples> samplesByBlock = new HashMap<>();
 
   private final Set<Integer> exhaustedStreams = new HashSet<>();
 
@@ -74,56 +72,44 @@ final class SampleWindow {
 
   /** Returns a mapper for a stream's starts from {@code minStart} and ends to {@code maxEnd}. */
   StampMapper createMapper(int stream, long minStart, long maxEnd) {
-    List<ClockSample> samples = new ArrayList<>();
+    List<TimedSamples> parts = new ArrayList<>();
     if (timeline.getSpanCount() > 0) {
-      List<ClockSample> own = new ArrayList<>();
-      addSamples(blockIndex, stream, own);
-      searchBlocks(stream, -1, own, sample -> sample.receiveStamp() < minStart)
-          .reversed()
-          .forEach(samples::addAll);
-      samples.addAll(own);
-      searchBlocks(stream, 1, own, sample -> sample.sendStamp() > maxEnd).forEach(samples::addAll);
+      TimedSamples own = loadSamples(blockIndex).streams().get(findStreamIndex(blockIndex, stream));
+      parts.addAll(searchBlocks(stream, -1, own, part -> part.hasReplyBefore(minStart)).reversed());
+      parts.add(own);
+      parts.addAll(searchBlocks(stream, 1, own, part -> part.hasRequestAfter(maxEnd)));
     }
-    return new StampMapper(timeline, samples);
+    return new StampMapper(timeline, stream, parts);
   }
 
   /** Returns the samples of successive blocks in one direction, until one is past the rows. */
-  private List<List<ClockSample>> searchBlocks(
-      int stream, int step, List<ClockSample> own, Predicate<ClockSample> isPastRows) {
-    List<List<ClockSample>> samplesByBlock = new ArrayList<>();
-    boolean found = own.stream().anyMatch(isPastRows);
+  private List<TimedSamples> searchBlocks(
+      int stream, int step, TimedSamples own, Predicate<TimedSamples> isPastRows) {
+    List<TimedSamples> parts = new ArrayList<>();
+    boolean found = isPastRows.test(own);
     int skippedCount = 0;
     for (int index = blockIndex + step;
         !found && index >= 0 && index < blockCount && skippedCount < MAX_SKIPPED_SAMPLES;
         index += step) {
-      if (blocks.get(index).getSummary().findStreamIndex(stream) >= 0) {
-        List<ClockSample> samples = new ArrayList<>();
-        int sampleCount = addSamples(index, stream, samples);
-        samplesByBlock.add(samples);
-        found = samples.stream().anyMatch(isPastRows);
-        skippedCount += Math.max(sampleCount, MIN_BLOCK_COST);
+      int streamIndex = findStreamIndex(index, stream);
+      if (streamIndex >= 0) {
+        BlockSamples samples = loadSamples(index);
+        parts.add(samples.streams().get(streamIndex));
+        found = isPastRows.test(parts.getLast());
+        skippedCount += Math.max(samples.storedCounts().getInt(streamIndex), MIN_BLOCK_COST);
       }
     }
     if (!found && step > 0) {
       exhaustedStreams.add(stream);
     }
-    return samplesByBlock;
+    return parts;
   }
 
-  /** Adds a stream's samples that have a time; returns how many samples it has in the block. */
-  private int addSamples(int index, int stream, List<ClockSample> target) {
-    StoredBlock block = blocks.get(index);
-    ClockSamples section =
-        decodedSections.computeIfAbsent(index, _ -> block.readSection(Segment::readClockSamples));
-    int streamIndex = block.getSummary().findStreamIndex(stream);
-    int first = section.getStreamOffset(streamIndex);
-    int end = section.getStreamOffset(streamIndex + 1);
-    for (int sample = first; sample < end; sample++) {
-      if (timeline.getTime(section.getClock(sample), section.getReading(sample))
-          != Timeline.NO_TIME) {
-        target.add(section.getSample(streamIndex, sample));
-      }
-    }
-    return end - first;
+  private int findStreamIndex(int index, int stream) {
+    return blocks.get(index).getSummary().findStreamIndex(stream);
+  }
+
+  private BlockSamples loadSamples(int index) {
+    return samplesByBlock.computeIfAbsent(index, _ -> blocks.get(index).readSamples(timeline));
   }
 }

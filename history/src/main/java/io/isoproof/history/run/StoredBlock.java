@@ -5,8 +5,10 @@ import static io.isoproof.history.codec.ByteReader.checkBound;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
+import io.isoproof.history.time.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class StoredBlock {
 
   /** The segment whose row order readers have seen. A rebuilt segment has another order. */
   private volatile @Nullable Segment rowSource;
+
+  /** Three neighboring blocks need the same samples at about the same time. */
+  private WeakReference<@Nullable BlockSamples> recentSamples = new WeakReference<>(null);
 
   StoredBlock(Segment original, Function<SegmentSummary, Segment> repair) {
     this.original = original;
@@ -35,6 +40,15 @@ final class StoredBlock {
     } catch (HistoryFormatException _) {
       return reader.apply(getRepairedSegment());
     }
+  }
+
+  synchronized BlockSamples readSamples(Timeline timeline) {
+    BlockSamples samples = recentSamples.get();
+    if (samples == null || !samples.timeline().hasSameSpans(timeline)) {
+      samples = readSection(segment -> BlockSamples.readFrom(segment, timeline));
+      recentSamples = new WeakReference<>(samples);
+    }
+    return samples;
   }
 
   /** Applies a reader of rows, always to the same segment. It may find fewer rows than planned. */

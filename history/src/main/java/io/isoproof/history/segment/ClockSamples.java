@@ -4,44 +4,46 @@ import io.isoproof.history.ClockSample;
 import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ColumnReader;
+import io.isoproof.history.codec.Deltas;
 import io.isoproof.history.codec.ZigZag;
+import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** The clock samples of a segment as columns, grouped by stream index. Immutable. */
+/** The samples of some of a segment's clocks as columns, grouped by stream index. Immutable. */
 public final class ClockSamples {
   private final List<StreamRange> ranges;
   private final List<ClockId> clocks;
+  private final int[] storedOffsets;
   private final int[] streamOffsets;
   private final long[] clockIndexes;
   private final long[] sendStamps;
   private final long[] roundTrips;
   private final long[] readings;
 
-  ClockSamples(SegmentSummary summary, ColumnReader columns) {
+  ClockSamples(SegmentSummary summary, ColumnReader columns, Predicate<ClockId> clockFilter) {
     ranges = summary.ranges();
     clocks = summary.lastSamples().stream().map(ClockId::of).toList();
-    int sampleCount = columns.readCount("sample count");
-    streamOffsets = Offsets.readOffsets(columns, ranges.size(), sampleCount);
-    clockIndexes = columns.readColumn(sampleCount);
-    sendStamps = columns.readColumn(sampleCount);
-    roundTrips = columns.readColumn(sampleCount);
-    readings = columns.readColumn(sampleCount);
-    long[] clockOffsets = new long[clocks.size()];
-    long sendStamp = 0;
-    for (int index = 0; index < sampleCount; index++) {
-      int clock =
-          (int) ByteReader.checkBound("clock index", clockIndexes[index], clockOffsets.length - 1);
-      sendStamp += ZigZag.decode(sendStamps[index]);
-      sendStamps[index] = sendStamp;
-      clockOffsets[clock] += ZigZag.decode(readings[index]);
-      readings[index] = sendStamp + roundTrips[index] + clockOffsets[clock];
-    }
+    int storedCount = columns.readCount("sample count");
+    storedOffsets = Offsets.readOffsets(columns, ranges.size(), storedCount);
+    long[] column = columns.readColumn(storedCount);
+    int[] selected = selectSamples(column, clockFilter);
+    streamOffsets =
+        Arrays.stream(storedOffsets).map(offset -> countBelow(selected, offset)).toArray();
+    clockIndexes = gatherValues(column, selected);
+    Deltas.decodeInPlace(columns.readColumn(storedCount, column), storedCount);
+    sendStamps = gatherValues(column, selected);
+    roundTrips = gatherValues(columns.readColumn(storedCount, column), selected);
+    readings = gatherValues(columns.readColumn(storedCount, column), selected);
+    decodeReadings();
   }
 
-  /** Returns the index of a stream's first sample. {@code streamIndex} may be the stream count. */
-  public int getStreamOffset(int streamIndex) {
-    return streamOffsets[streamIndex];
+  /** Returns the number of a stream's samples in the segment, of all clocks. */
+  public int getStoredCount(int streamIndex) {
+    return storedOffsets[streamIndex + 1] - storedOffsets[streamIndex];
   }
 
   public int getSampleCount() {
@@ -57,17 +59,9 @@ public final class ClockSamples {
     return getSample(streamIndex, index);
   }
 
-  public ClockId getClock(int index) {
-    return clocks.get((int) clockIndexes[index]);
-  }
-
-  public long getReading(int index) {
-    return readings[index];
-  }
-
   /** Returns the sample at {@code index}, which belongs to the stream at {@code streamIndex}. */
-  public ClockSample getSample(int streamIndex, int index) {
-    ClockId clock = getClock(index);
+  private ClockSample getSample(int streamIndex, int index) {
+    ClockId clock = clocks.get((int) clockIndexes[index]);
     return new ClockSample(
         ranges.get(streamIndex).stream(),
         clock.recorder(),
@@ -77,11 +71,20 @@ public final class ClockSamples {
         sendStamps[index] + roundTrips[index]);
   }
 
-  /** Returns one stream's samples in recorded order. */
+  /** Returns one stream's samples in recorded order. The list creates them on access. */
   public List<ClockSample> getSamples(int streamIndex) {
-    return IntStream.range(streamOffsets[streamIndex], streamOffsets[streamIndex + 1])
-        .mapToObj(index -> getSample(streamIndex, index))
-        .toList();
+    return new AbstractList<>() {
+      @Override
+      public int size() {
+        return streamOffsets[streamIndex + 1] - streamOffsets[streamIndex];
+      }
+
+      @Override
+      public ClockSample get(int index) {
+        return getSample(
+            streamIndex, streamOffsets[streamIndex] + Objects.checkIndex(index, size()));
+      }
+    };
   }
 
   /** Returns the samples of all streams, one stream after the other. */
@@ -90,5 +93,42 @@ public final class ClockSamples {
         .mapToObj(this::getSamples)
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** Returns the indexes of the stored samples whose clock passes {@code clockFilter}. */
+  private int[] selectSamples(long[] storedClocks, Predicate<ClockId> clockFilter) {
+    int[] increments = clocks.stream().mapToInt(clock -> clockFilter.test(clock) ? 1 : 0).toArray();
+    int[] selected = new int[storedClocks.length];
+    int count = 0;
+    for (int index = 0; index < storedClocks.length; index++) {
+      selected[count] = index;
+      count +=
+          increments[
+              (int)
+                  ByteReader.checkBound("clock index", storedClocks[index], increments.length - 1)];
+    }
+    return Arrays.copyOf(selected, count);
+  }
+
+  private void decodeReadings() {
+    long[] clockOffsets = new long[clocks.size()];
+    for (int index = 0; index < readings.length; index++) {
+      int clock = (int) clockIndexes[index];
+      clockOffsets[clock] += ZigZag.decode(readings[index]);
+      readings[index] = sendStamps[index] + roundTrips[index] + clockOffsets[clock];
+    }
+  }
+
+  private static int countBelow(int[] ascending, int limit) {
+    int index = Arrays.binarySearch(ascending, limit);
+    return index < 0 ? ~index : index;
+  }
+
+  private static long[] gatherValues(long[] column, int[] indexes) {
+    long[] values = new long[indexes.length];
+    for (int index = 0; index < indexes.length; index++) {
+      values[index] = column[indexes[index]];
+    }
+    return values;
   }
 }

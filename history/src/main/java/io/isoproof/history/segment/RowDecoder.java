@@ -35,6 +35,15 @@ public final class RowDecoder {
    * @throws HistoryFormatException if the segment is corrupt
    */
   public void decodeRows(Segment segment, TransactionBlock target) {
+    decodeSections(segment, target, true);
+  }
+
+  /** As {@link #decodeRows}, but leaves the micro-operations, keys and elements unspecified. */
+  public void decodeRowsWithoutOperations(Segment segment, TransactionBlock target) {
+    decodeSections(segment, target, false);
+  }
+
+  private void decodeSections(Segment segment, TransactionBlock target, boolean withOperations) {
     sectionBuffer = ByteArrays.grow(sectionBuffer, segment.getLength(), 0);
     for (Section section : Section.values()) {
       ColumnReader columns = segment.readSection(section, sectionBuffer);
@@ -43,7 +52,7 @@ public final class RowDecoder {
           columns.reuseBuffer(previousColumns);
         }
         previousColumns = columns;
-        readRows(segment.getSummary(), columns, target);
+        readRows(segment.getSummary(), columns, target, withOperations);
       }
     }
   }
@@ -65,17 +74,28 @@ public final class RowDecoder {
     return (int) batchRowCounts[batchIndex];
   }
 
-  private void readRows(SegmentSummary summary, ColumnReader columns, TransactionBlock target) {
-    target.resize(
-        summary.rowCount(),
-        columns.readCount("micro-operation count"),
-        columns.readCount("key count"),
-        columns.readCount("element count"));
+  private void readRows(
+      SegmentSummary summary,
+      ColumnReader columns,
+      TransactionBlock target,
+      boolean withOperations) {
+    int operationCount = columns.readCount("micro-operation count");
+    int keyCount = columns.readCount("key count");
+    int elementCount = columns.readCount("element count");
+    target.setRowCount(summary.rowCount());
     int streamCount = summary.ranges().size();
     readBatches(columns, summary.rowCount(), streamCount);
-    readHeaders(columns, target);
+    readHeaders(columns, target, operationCount);
     readProcesses(columns, target, streamCount);
     readStamps(columns, target, streamCount);
+    if (withOperations) {
+      target.resize(summary.rowCount(), operationCount, keyCount, elementCount);
+      readOperationColumns(summary, columns, target);
+    }
+  }
+
+  private void readOperationColumns(
+      SegmentSummary summary, ColumnReader columns, TransactionBlock target) {
     readKeyIndexes(columns, target);
     readOperations(columns, target, summary.payloadBytes());
     columns.readColumn(target.getKeyCount(), target.getKeys());
@@ -98,13 +118,12 @@ public final class RowDecoder {
     checkBound("row count", rowCount, row);
   }
 
-  private void readHeaders(ColumnReader columns, TransactionBlock target) {
+  private void readHeaders(ColumnReader columns, TransactionBlock target, int operationCount) {
     int rowCount = target.getRowCount();
     column = columns.readColumn(rowCount, column);
     byte[] outcomes = target.getOutcomes();
     boolean[] sweepFlags = target.getSweepFlags();
     int[] offsets = target.getOperationOffsets();
-    int operationCount = target.getOperationCount();
     long offset = 0;
     offsets[0] = 0;
     for (int row = 0; row < rowCount; row++) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.codec.ColumnReader;
@@ -19,6 +20,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A segment whose summary has been read and verified. Sections are read and verified on each use.
@@ -131,7 +133,12 @@ public final class Segment {
   }
 
   public ClockSamples readClockSamples() {
-    return new ClockSamples(summary, readSection(Section.CLOCKS));
+    return readClockSamples(_ -> true);
+  }
+
+  /** Returns the samples whose clock passes {@code clockFilter}. */
+  public ClockSamples readClockSamples(Predicate<ClockId> clockFilter) {
+    return new ClockSamples(summary, readSection(Section.CLOCKS), clockFilter);
   }
 
   public Pairing readPairing() {

@@ -16,10 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a segment with every recorded field. Immutable. */
+/** The rows of a segment with every recorded field. Any thread may read them. */
 public final class SegmentRows {
-  private final RowDecoder decoder = new RowDecoder();
-  private final TransactionBlock block = new TransactionBlock();
+  private final RowDecoder decoder;
+  private final TransactionBlock block;
   private final List<StreamRange> ranges;
   private final List<String> strings = new ArrayList<>();
   private final long[] invocations;
@@ -29,6 +29,13 @@ public final class SegmentRows {
 
   /** Decodes {@code segment}, or throws {@link io.isoproof.history.HistoryFormatException}. */
   public SegmentRows(Segment segment) {
+    this(segment, new RowDecoder(), new TransactionBlock());
+  }
+
+  /** Creates rows that are valid until {@code decoder} or {@code block} is used again. */
+  public SegmentRows(Segment segment, RowDecoder decoder, TransactionBlock block) {
+    this.decoder = decoder;
+    this.block = block;
     ranges = segment.getSummary().ranges();
     decoder.decodeRows(segment, block);
     WallTimes.decodeWallTimes(segment, block);

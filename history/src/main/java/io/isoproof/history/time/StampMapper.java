@@ -11,7 +11,9 @@ import java.util.Optional;
  * instance.
  */
 public final class StampMapper {
-  private final List<ClockSample> samples;
+  private final Timeline timeline;
+  private final int stream;
+  private final List<TimedSamples> parts;
 
   // Position p describes sample p - 1, between two sentinels. Stamps are running maxima, so both
   // arrays are sorted whatever the input is.
@@ -21,20 +23,24 @@ public final class StampMapper {
   private int startPosition;
   private int endPosition;
 
-  /** Creates a mapper from {@code samples}, in recorded order, all of which have a time. */
-  public StampMapper(Timeline timeline, List<ClockSample> samples) {
-    this.samples = samples;
-    int last = samples.size() + 1;
+  /** Creates a mapper from consecutive {@code parts} of the samples of {@code stream}. */
+  public StampMapper(Timeline timeline, int stream, List<TimedSamples> parts) {
+    this.timeline = timeline;
+    this.stream = stream;
+    this.parts = parts;
+    int last = parts.stream().mapToInt(part -> part.count).sum() + 1;
     sendStamps = new long[last + 1];
     receiveStamps = new long[last + 1];
     times = new long[last + 1];
     sendStamps[0] = receiveStamps[0] = times[0] = Timing.NO_START;
     sendStamps[last] = receiveStamps[last] = times[last] = Timing.NO_END;
-    for (int position = 1; position < last; position++) {
-      ClockSample sample = samples.get(position - 1);
-      sendStamps[position] = Math.max(sendStamps[position - 1], sample.sendStamp());
-      receiveStamps[position] = Math.max(receiveStamps[position - 1], sample.receiveStamp());
-      times[position] = timeline.getTime(sample);
+    int position = 1;
+    for (TimedSamples part : parts) {
+      for (int index = 0; index < part.count; index++, position++) {
+        sendStamps[position] = Math.max(sendStamps[position - 1], part.sendStamps[index]);
+        receiveStamps[position] = Math.max(receiveStamps[position - 1], part.receiveStamps[index]);
+        times[position] = part.times[index];
+      }
     }
   }
 
@@ -55,14 +61,26 @@ public final class StampMapper {
   public Optional<ClockSample> findSampleBefore(long startStamp) {
     return getEarliestStart(startStamp) == Timing.NO_START
         ? Optional.empty()
-        : Optional.of(samples.get(startPosition - 1));
+        : Optional.of(createSample(startPosition - 1));
   }
 
   /** Returns the sample that gives {@link #getLatestEnd}. */
   public Optional<ClockSample> findSampleAfter(long endStamp) {
     return getLatestEnd(endStamp) == Timing.NO_END
         ? Optional.empty()
-        : Optional.of(samples.get(endPosition));
+        : Optional.of(createSample(endPosition));
+  }
+
+  private ClockSample createSample(int sampleIndex) {
+    int index = sampleIndex;
+    for (TimedSamples part : parts) {
+      if (index < part.count) {
+        return timeline.createSample(
+            stream, part.sendStamps[index], part.times[index], part.receiveStamps[index]);
+      }
+      index -= part.count;
+    }
+    throw new IndexOutOfBoundsException(sampleIndex);
   }
 
   /** Returns the last position before the upper sentinel whose stamp is at most {@code stamp}. */

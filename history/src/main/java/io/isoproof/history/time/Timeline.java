@@ -74,6 +74,27 @@ public final class Timeline {
     return NO_TIME;
   }
 
+  /** Returns whether any reading of {@code clock} may have a time. */
+  public boolean usesClock(ClockId clock) {
+    return spansByClock.containsKey(clock);
+  }
+
+  /** Returns the sample for which {@link #getTime} returned {@code time}. */
+  ClockSample createSample(int stream, long sendStamp, long time, long receiveStamp) {
+    Span span =
+        spans.stream()
+            .filter(candidate -> time - candidate.offset() < candidate.high())
+            .findFirst()
+            .orElseThrow();
+    return new ClockSample(
+        stream,
+        span.clock().recorder(),
+        span.clock().incarnation(),
+        sendStamp,
+        time - span.offset(),
+        receiveStamp);
+  }
+
   /** Returns the messages that order two samples, of which {@code earlier} has the lower time. */
   public ClockEvidence.MessageChain buildChain(ClockSample earlier, ClockSample later) {
     long earlierTime = getTime(earlier);

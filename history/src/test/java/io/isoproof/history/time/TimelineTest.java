@@ -45,7 +45,7 @@ class TimelineTest {
 
   @Test
   void aStampEqualToThatOfASampleIsNotOrderedWithIt() {
-    StampMapper mapper = new StampMapper(buildTimeline(), List.of(FROM));
+    StampMapper mapper = createMapper(FROM);
 
     assertThat(mapper.getLatestEnd(9)).isEqualTo(500);
     assertThat(mapper.getLatestEnd(10)).isEqualTo(Timing.NO_END);
@@ -55,7 +55,7 @@ class TimelineTest {
 
   @Test
   void missingStampsStayMissing() {
-    StampMapper mapper = new StampMapper(buildTimeline(), List.of(FROM));
+    StampMapper mapper = createMapper(FROM);
 
     assertThat(mapper.getEarliestStart(Timing.NO_START)).isEqualTo(Timing.NO_START);
     assertThat(mapper.getLatestEnd(Timing.NO_END)).isEqualTo(Timing.NO_END);
@@ -66,5 +66,11 @@ class TimelineTest {
     builder.addSegment(
         0, new SegmentSummary(0, 0, List.of(), LongList.of(), FROM, List.of(), List.of(handovers)));
     return builder.buildTimeline(true);
+  }
+
+  private static StampMapper createMapper(ClockSample sample) {
+    Timeline timeline = buildTimeline();
+    return new StampMapper(
+        timeline, sample.stream(), List.of(new TimedSamples(timeline, List.of(sample))));
   }
 }

@@ -84,7 +84,7 @@ final class WorkloadSampler {
             index -> {
               TransactionBlock block =
                   Objects.requireNonNullElseGet(idleBlocks.poll(), TransactionBlock::new);
-              history.readBlockWithWallTimes(index, block);
+              history.readWallTimes(index, block);
               Map<Long, Interval> counts = countBlock(block, intervalMillis);
               idleBlocks.add(block);
               return counts;
@@ -114,9 +114,17 @@ final class WorkloadSampler {
 
   private static Map<Long, Interval> countBlock(TransactionBlock block, long intervalMillis) {
     Map<Long, Interval> intervals = new HashMap<>();
-    for (int row : listTimedRows(block).toArray()) {
-      Interval interval =
-          intervals.computeIfAbsent(getEndMillis(block, row) / intervalMillis, _ -> new Interval());
+    Interval interval = new Interval();
+    long intervalStart = Long.MAX_VALUE;
+    for (int row = 0; row < block.getRowCount(); row++) {
+      if (block.getWallStartMicros()[row] == Timing.UNKNOWN) {
+        continue;
+      }
+      long endMillis = getEndMillis(block, row);
+      if (endMillis < intervalStart || endMillis >= intervalStart + intervalMillis) {
+        interval = intervals.computeIfAbsent(endMillis / intervalMillis, _ -> new Interval());
+        intervalStart = endMillis / intervalMillis * intervalMillis;
+      }
       interval.countsByOutcome[block.getOutcomes()[row]]++;
       if (block.getLatencyMicros()[row] >= 0) {
         interval.latencies.recordValue(block.getLatencyMicros()[row]);
@@ -136,7 +144,7 @@ final class WorkloadSampler {
 
   private static TransactionBlock readBlock(HistorySource history, int blockIndex) {
     TransactionBlock block = new TransactionBlock();
-    history.readBlockWithWallTimes(blockIndex, block);
+    history.readWallTimes(blockIndex, block);
     return block;
   }
 }

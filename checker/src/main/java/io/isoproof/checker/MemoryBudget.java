@@ -1,0 +1,67 @@
+package io.isoproof.checker;
+
+import io.isoproof.checker.storage.MappedPageLimiter;
+import io.isoproof.checker.storage.MappedPageLimiter.Retention;
+import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.Storage;
+import java.nio.file.Path;
+
+/**
+ * Divides a memory limit among the Java heap, the JVM itself, off-heap state and the mapped pages
+ * of scratch files.
+ *
+ * @param maxHeapBytes the JVM's own heap limit. If it exceeds the heap's share, nothing can bound
+ *     the process, so the JVM and the mapped pages are not deducted from the off-heap state
+ */
+record MemoryBudget(long limitBytes, long maxHeapBytes) {
+  /** A third of this holds a thread's buffers for the largest blocks and pages. */
+  private static final long HEAP_BYTES_PER_THREAD = 128L << 20;
+
+  private static final int INFERENCE_HEAP_PERCENT = 30;
+
+  /** Classes, compiled code and the compilers' arenas. */
+  private static final long JVM_FIXED_BYTES = 176L << 20;
+
+  /** The garbage collector's tables, and each thread's stack and malloc arena. */
+  private static final int JVM_PERCENT_OF_HEAP = 10;
+
+  private static final long MAX_MAPPED_BYTES = 512L << 20;
+
+  /** Summaries get most of this much state before the rest is split evenly. */
+  private static final long SUMMARY_PRIORITY_BYTES = 512L << 20;
+
+  int limitThreadCount(int threadCount) {
+    return Math.clamp(getHeapBytes() / HEAP_BYTES_PER_THREAD, 1, threadCount);
+  }
+
+  /** Returns the heap for decoded blocks, active keys and queued edges. */
+  long getInferenceHeapBytes() {
+    return getHeapBytes() / 100 * INFERENCE_HEAP_PERCENT;
+  }
+
+  Storage createStorage(Path scratchDirectory) {
+    boolean isHardLimit = maxHeapBytes <= getHeapBytes();
+    long jvmBytes = JVM_FIXED_BYTES + getHeapBytes() / 100 * JVM_PERCENT_OF_HEAP;
+    long offHeapBytes = Math.max(0, limitBytes - getHeapBytes() - (isHardLimit ? jvmBytes : 0));
+    long mappedBytes = Math.min(offHeapBytes / 3, MAX_MAPPED_BYTES);
+    long stateBytes = offHeapBytes - (isHardLimit ? mappedBytes : 0);
+    long bulkBytes = Math.max(stateBytes / 5, (stateBytes - SUMMARY_PRIORITY_BYTES) / 2);
+    MappedPageLimiter limiter = new MappedPageLimiter(mappedBytes);
+    Retention summaryRetention = isHardLimit ? Retention.UNLOAD_LAST : Retention.KEEP;
+    return new Storage(
+        new MemoryPool(
+            stateBytes - bulkBytes,
+            scratchDirectory,
+            mapping -> limiter.addMapping(mapping, summaryRetention)),
+        new MemoryPool(
+            bulkBytes,
+            scratchDirectory,
+            mapping -> limiter.addMapping(mapping, Retention.UNLOAD_FIRST)),
+        limiter);
+  }
+
+  /** bin/memory-options.sh limits the heap to the same size. */
+  private long getHeapBytes() {
+    return Math.min(limitBytes / 2, (3L << 30) + limitBytes / 8);
+  }
+}

@@ -1,0 +1,117 @@
+package io.isoproof.checker.storage;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Keeps the mapped pages of scratch files in the resident set below a limit. It measures them,
+ * because one access maps between 4 KiB and 2 MiB, depending on the kernel and the file system.
+ * Unloaded pages stay accessible. Any thread may use an instance.
+ */
+public final class MappedPageLimiter {
+  private static final long MIN_LIMIT_BYTES = 16L << 20;
+  private static final long MEASUREMENT_INTERVAL_NANOS = 200_000;
+  private static final long OVERDUE_NANOS = 2 * MEASUREMENT_INTERVAL_NANOS;
+  private static final String RESIDENT_FIELD = "VmRSS:";
+  private static final String ANONYMOUS_FIELD = "RssAnon:";
+
+  /** What happens to a mapping's pages when the limit is near. */
+  public enum Retention {
+    UNLOAD_FIRST,
+    UNLOAD_LAST,
+    /** The pages do not count toward the limit, and only the kernel reclaims them. */
+    KEEP
+  }
+
+  private record Mapping(MemorySegment segment, Retention retention) {}
+
+  private final long limitBytes;
+  private final Queue<Mapping> mappings = new ConcurrentLinkedQueue<>();
+  private final Lock lock = new ReentrantLock();
+
+  /** The file-backed bytes that do not count: the JVM's own files, and kept mappings. */
+  private final AtomicLong exemptBytes = new AtomicLong();
+
+  private volatile boolean active;
+
+  private volatile long lastMeasurementNanos = System.nanoTime() - MEASUREMENT_INTERVAL_NANOS;
+
+  public MappedPageLimiter(long limitBytes) {
+    this.limitBytes = Math.max(limitBytes, MIN_LIMIT_BYTES);
+  }
+
+  /** Registers a mapping that has not been accessed yet. */
+  public synchronized void addMapping(MemorySegment segment, Retention retention) {
+    if (mappings.isEmpty()) {
+      exemptBytes.set(measureFileBackedBytes());
+    }
+    mappings.add(new Mapping(segment, retention));
+    if (retention == Retention.KEEP) {
+      exemptBytes.addAndGet(segment.byteSize());
+    } else {
+      active = true;
+    }
+  }
+
+  /**
+   * Unloads pages if they fill half of the limit, which leaves the other half for the accesses
+   * between two calls. While a measurement is overdue, callers wait, so that they map no more.
+   */
+  public void limitMappedPages() {
+    long elapsedNanos = active ? System.nanoTime() - lastMeasurementNanos : 0;
+    if (elapsedNanos < MEASUREMENT_INTERVAL_NANOS) {
+      return;
+    }
+    if (elapsedNanos > OVERDUE_NANOS) {
+      lock.lock();
+    } else if (!lock.tryLock()) {
+      return;
+    }
+    try {
+      if (System.nanoTime() - lastMeasurementNanos >= MEASUREMENT_INTERVAL_NANOS) {
+        if (unloadIfNeeded(Retention.UNLOAD_FIRST)) {
+          unloadIfNeeded(Retention.UNLOAD_LAST);
+        }
+        lastMeasurementNanos = System.nanoTime();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the part of this process's resident set that files back, or 0 without procfs. */
+  static long measureFileBackedBytes() {
+    try (InputStream input = new FileInputStream("/proc/self/status")) {
+      String status = new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
+      return parseBytes(status, RESIDENT_FIELD) - parseBytes(status, ANONYMOUS_FIELD);
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private boolean unloadIfNeeded(Retention retention) {
+    if (measureFileBackedBytes() - exemptBytes.get() <= limitBytes / 2) {
+      return false;
+    }
+
+    for (Mapping mapping : mappings) {
+      if (mapping.retention() == retention) {
+        mapping.segment().unload();
+      }
+    }
+    return true;
+  }
+
+  private static long parseBytes(String status, String field) {
+    int start = status.indexOf(field) + field.length();
+    return Long.parseLong(status.substring(start, status.indexOf("kB", start)).strip()) << 10;
+  }
+}

@@ -1,0 +1,110 @@
+package io.isoproof.systemtests;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.INTEGER;
+
+import io.isoproof.benchmarks.check.CheckBenchmark;
+import io.isoproof.systemtests.IsoproofProcess.Result;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Runs check under --memory, on generated histories whose state does not fit. */
+class MemoryLimitTest {
+  private static final Pattern PEAK_MEMORY = Pattern.compile("peak (\\d+) MiB resident");
+
+  @TempDir private static Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"few-keys, 500k, run", "broken-database, 1m, run", "broken-database, 1m, edn"})
+  void wholeProcessStaysWithinTheLimit(String scenario, String transactionCount, String format) {
+    String output = runBenchmark(scenario, transactionCount, "--format=" + format, "--repeats=1");
+
+    assertThat(PEAK_MEMORY.matcher(output).results().map(peak -> Integer.parseInt(peak.group(1))))
+        .singleElement(INTEGER)
+        .isBetween(1, 512);
+  }
+
+  @Test
+  void limitBelowTheMinimumIsRefusedBeforeTheHistoryIsRead() throws Exception {
+    assertInputError(
+        IsoproofProcess.runCommand(directory, "check", "absent.edn", "--memory", "100m"),
+        "--memory must be at least 512m");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--memory=0.5GiB", "@options.txt"})
+  void keyThatOutgrowsTheHeapIsAnInputError(String option) throws Exception {
+    Files.writeString(directory.resolve("options.txt"), "--memory\r\n512m\r\n");
+    Path history = directory.resolve("one-key.edn");
+    try (Writer writer = Files.newBufferedWriter(history)) {
+      for (int first = 0; first < 5_000_000; first += 1000) {
+        String appends =
+            IntStream.range(first, first + 1000)
+                .mapToObj(value -> "[:append 0 " + value + "]")
+                .collect(joining());
+        writer.write("{:type :ok, :process 0, :value [" + appends + "]}\n");
+      }
+    }
+
+    assertInputError(
+        IsoproofProcess.runCommand(directory, "check", history, option),
+        "This history needs more than --memory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run", "edn"})
+  void fullScratchDiskIsAnInputError(String format) throws Exception {
+    String output = runBenchmark("broken-database", "1m", "--format=" + format, "--repeats=0");
+    String history = output.substring(output.lastIndexOf(": ") + 2).strip();
+    ProcessBuilder builder =
+        IsoproofProcess.createBuilder(
+            "check", history, "--memory=512m", "--scratch-directory=disk");
+    String script = "mkdir -p disk && mount -t tmpfs -o size=1m tmpfs disk && exec \"$0\" \"$@\"";
+    builder
+        .command()
+        .addAll(0, List.of("unshare", "--map-root-user", "--mount", "sh", "-c", script));
+
+    try (IsoproofProcess process = IsoproofProcess.startProcess(directory, builder)) {
+      assertInputError(process.awaitResult(), "scratch file in disk", "No space left on device");
+    }
+  }
+
+  private static void assertInputError(Result result, String... expectedTexts) {
+    assertThat(result.standardError()).contains(expectedTexts).doesNotContain("\tat ");
+    assertThat(result.exitCode()).isEqualTo(254);
+  }
+
+  /** Returns the output of the check benchmark, which fails on a wrong answer. */
+  private static String runBenchmark(String scenario, String transactionCount, String... options) {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(
+        List.of(
+            "--scenario=" + scenario,
+            "--transactions=" + transactionCount,
+            "--directory=" + directory,
+            "--launcher=env ISOPROOF_SKIP_BUILD=1 " + IsoproofProcess.HOME.resolve("bin/isoproof"),
+            "--check-options=--memory=512m"));
+    StringWriter output = new StringWriter();
+    int exitCode =
+        new CommandLine(new CheckBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setOut(new PrintWriter(output))
+            .execute(arguments.toArray(String[]::new));
+    assertThat(exitCode).as("%s", output).isZero();
+    return output.toString();
+  }
+}
