@@ -36,6 +36,10 @@ public record WorkloadOptions(
         1, 4, 0.5, 25 * workerCount, KeyDistribution.ZIPF, 0.8, 32, 2, 2_000);
   }
 
+  public WorkloadOptions withLookahead(int newLookahead) {
+    return new WorkloadOptions(minOperationCount, maxOperationCount, readFraction, liveKeyCount, keyDistribution, keySkew, appendsPerKey, newLookahead, timeoutMillis);
+  }
+
   private static void requireRange(String name, Number value, long minimum, long maximum) {
     if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
       throw new IllegalArgumentException(

@@ -1,66 +1,38 @@
 package io.isoproof.benchmarks.overhead;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
-import io.isoproof.recorder.RecordingException;
-import io.isoproof.recorder.RoundTrip;
-import io.isoproof.recorder.StampClock;
-import io.isoproof.recorder.StreamWriter;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.worker.WorkerProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Measures the unlimited rate of the standard workload, repeatedly on one cluster. Each measurement
  * has new streams, and continues the key rotation of the previous one. Owned by one thread.
  */
 final class RateMeter {
+  static final int WORKER_COUNT = 400;
   private static final int STREAM_COUNT = 4;
-  private static final int WORKERS_PER_STREAM = 100;
-  private static final int WARM_UP_SECONDS = 2;
-  private static final long STATUS_TIMEOUT_SECONDS = 60;
+  private static final Duration WARM_UP = Duration.ofMillis(300);
+
+  /** Transactions a second, and the fraction of them that committed. */
+  record Measurement(double rate, double commitFraction) {}
 
   private final DatabasePlugin plugin;
   private final Cluster cluster;
   private final RecorderGroup recorders;
-  private final AtomicLong recordedTotal = new AtomicLong();
-  private final AtomicLong discardedTotal = new AtomicLong();
+  private long invocationTotal;
   private int nextStreamId;
-
-  /** Adds {@code offset} to the invocation totals that {@code target} receives. */
-  private record OffsetListener(StreamWriter.Listener target, long offset)
-      implements StreamWriter.Listener {
-    @Override
-    public void onAcknowledged(long batchCount, long invocationTotal) {
-      target.onAcknowledged(batchCount, invocationTotal + offset);
-    }
-
-    @Override
-    public void onRoundTrip(RoundTrip roundTrip) {
-      target.onRoundTrip(roundTrip);
-    }
-
-    @Override
-    public void onFailed(RecordingException exception) {
-      target.onFailed(exception);
-    }
-  }
 
   RateMeter(DatabasePlugin plugin, Cluster cluster, RecorderGroup recorders) {
     this.plugin = plugin;
@@ -68,96 +40,64 @@ final class RateMeter {
     this.recorders = recorders;
   }
 
-  /** Returns transactions a second over {@code seconds}, after a warm-up. */
-  double measureRate(boolean recording, int seconds)
+  /** Runs the workload for a warm-up and for {@code duration}. */
+  Measurement measureRate(HistorySink sink, int lookahead, Duration duration)
       throws InterruptedException, ExecutionException {
-    try (ExecutorService executor = Executors.newFixedThreadPool(STREAM_COUNT)) {
-      List<Future<Double>> rates = new ArrayList<>();
+    long totalOffset = invocationTotal - sink.getInvocationCount();
+    Map<Integer, WorkerStatus> statuses = new ConcurrentHashMap<>();
+    List<WorkerProcess> processes = new ArrayList<>();
+    try {
       for (int index = 0; index < STREAM_COUNT; index++) {
-        WorkerConfiguration configuration = createConfiguration(nextStreamId++, index);
-        rates.add(executor.submit(() -> measureStreamRate(configuration, recording, seconds)));
+        int streamId = nextStreamId++;
+        processes.add(
+            new WorkerProcess(
+                createConfiguration(streamId, index, lookahead),
+                plugin,
+                (clock, listener) -> sink.openWriter(streamId, clock, listener, totalOffset),
+                status -> statuses.put(streamId, status)));
       }
-      double totalRate = 0;
-      for (Future<Double> rate : rates) {
-        totalRate += rate.get();
-      }
-      return totalRate;
+      double rate = runWorkload(processes, sink, duration);
+      invocationTotal = totalOffset + sink.getInvocationCount();
+      return new Measurement(
+          rate,
+          statuses.values().stream().mapToDouble(WorkerStatus::okCount).sum()
+              / statuses.values().stream().mapToDouble(WorkerStatus::countTransactions).sum());
+    } finally {
+      processes.forEach(WorkerProcess::close);
     }
   }
 
-  private WorkerConfiguration createConfiguration(int streamId, int index) {
-    int totalWorkerCount = STREAM_COUNT * WORKERS_PER_STREAM;
+  /** Returns invocations a second. A worker invokes one transaction for each that it completes. */
+  private static double runWorkload(
+      List<WorkerProcess> processes, HistorySink sink, Duration duration)
+      throws InterruptedException, ExecutionException {
+    processes.forEach(process -> process.submitRequest(new WorkerRequest.Start(0)));
+    Thread.sleep(WARM_UP);
+    long startNanos = System.nanoTime();
+    long startCount = sink.getInvocationCount();
+    Thread.sleep(duration);
+    double rate = (sink.getInvocationCount() - startCount) * 1e9 / (System.nanoTime() - startNanos);
+    processes.forEach(process -> process.submitRequest(new WorkerRequest.Exit()));
+    for (WorkerProcess process : processes) {
+      process.awaitTermination();
+    }
+    return rate;
+  }
+
+  private WorkerConfiguration createConfiguration(int streamId, int index, int lookahead) {
+    int workersPerStream = WORKER_COUNT / STREAM_COUNT;
     return new WorkerConfiguration(
         plugin.getName(),
         List.of(),
         cluster,
         recorders,
         streamId,
-        index * WORKERS_PER_STREAM,
-        WORKERS_PER_STREAM,
-        totalWorkerCount,
+        index * workersPerStream,
+        workersPerStream,
+        WORKER_COUNT,
         0,
         1,
-        WorkloadOptions.createStandard(totalWorkerCount),
+        WorkloadOptions.createStandard(WORKER_COUNT).withLookahead(lookahead),
         ClockFault.NONE);
-  }
-
-  private double measureStreamRate(
-      WorkerConfiguration configuration, boolean recording, int seconds)
-      throws InterruptedException, ExecutionException {
-    BlockingQueue<WorkerStatus> statuses = new LinkedBlockingQueue<>();
-    try (WorkerProcess workers =
-        new WorkerProcess(
-            configuration,
-            plugin,
-            (clock, listener) -> openWriter(recording, configuration.streamId(), clock, listener),
-            statuses::add)) {
-      workers.submitRequest(new WorkerRequest.Start(0));
-      awaitFirstCommit(statuses);
-      WorkerStatus first = awaitStatus(statuses, WARM_UP_SECONDS);
-      long startNanos = System.nanoTime();
-      WorkerStatus last = awaitStatus(statuses, seconds);
-      long elapsedNanos = System.nanoTime() - startNanos;
-      // Keeps the load on until the other streams have ended their measurements.
-      long invocationTotal = awaitStatus(statuses, 1).invocationTotal();
-      if (recording) {
-        recordedTotal.accumulateAndGet(invocationTotal - discardedTotal.get(), Math::max);
-      }
-      workers.submitRequest(new WorkerRequest.Exit());
-      workers.awaitTermination();
-      return (last.countTransactions() - first.countTransactions()) * 1e9 / elapsedNanos;
-    }
-  }
-
-  private StreamWriter openWriter(
-      boolean recording, int streamId, StampClock clock, StreamWriter.Listener listener) {
-    return recording
-        ? StreamWriter.open(
-            recorders, streamId, clock, new OffsetListener(listener, discardedTotal.get()))
-        : new DiscardingWriter(new OffsetListener(listener, recordedTotal.get()), discardedTotal);
-  }
-
-  private static void awaitFirstCommit(BlockingQueue<WorkerStatus> statuses)
-      throws InterruptedException {
-    for (int second = 0; takeStatus(statuses).okCount() == 0; second++) {
-      if (second == STATUS_TIMEOUT_SECONDS) {
-        throw new IllegalStateException("No transaction committed within " + second + " s");
-      }
-    }
-  }
-
-  /** Returns the status that arrives in {@code seconds}. */
-  private static WorkerStatus awaitStatus(BlockingQueue<WorkerStatus> statuses, int seconds)
-      throws InterruptedException {
-    for (int second = 1; second < seconds; second++) {
-      takeStatus(statuses);
-    }
-    return takeStatus(statuses);
-  }
-
-  private static WorkerStatus takeStatus(BlockingQueue<WorkerStatus> statuses)
-      throws InterruptedException {
-    return requireNonNull(
-        statuses.poll(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS), "the workers printed no status");
   }
 }

@@ -1,5 +1,12 @@
 package io.isoproof.benchmarks.overhead;
 
+import java.time.Duration;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.benchmarks.overhead.RateMeter.Measurement;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
@@ -29,15 +36,34 @@ import picocli.CommandLine.Option;
 public final class RecordingCostBenchmark implements Callable<Integer> {
   private static final int NODE_COUNT = 9;
   private static final int RECORDER_COUNT = 3;
-  private static final int COMPILATION_SECONDS = 20;
+  private static final Duration COMPILATION_TIME = Duration.ofSeconds(20);
+  private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(1);
 
-  @Option(names = "--rounds", description = "Measurements of each kind. Default: ${DEFAULT-VALUE}.")
-  int roundCount = 3;
+  /** One configuration, with its measurement from each round. */
+  private record Series(HistorySink sink, int lookahead, List<Measurement> measurements) {
+    Series(HistorySink sink, int lookahead) {
+      this(sink, lookahead, new ArrayList<>());
+    }
 
-  @Option(
-      names = "--seconds",
-      description = "The length of each measurement. Default: ${DEFAULT-VALUE}.")
-  int seconds = 6;
+    double[] getRates() {
+      return measurements.stream().mapToDouble(Measurement::rate).toArray();
+    }
+
+    String formatMeans() {
+      return String.format(Locale.ROOT, "%.0f txn/s (%.1f%% committed)",
+          measurements.stream().collect(Collectors.averagingDouble(Measurement::rate)),
+          100 * measurements.stream().collect(Collectors.averagingDouble(Measurement::commitFraction)));
+    }
+  }
+
+  @Option(names = "--rounds", description = "One-second measurements of each kind. Default: ${DEFAULT-VALUE}.")
+  int roundCount = 40;
+
+  @Option(names = "--lookaheads", split = ",", description = "The lookaheads to compare. Default: ${DEFAULT-VALUE}.")
+  int[] lookaheads = {WorkloadOptions.createStandard(RateMeter.WORKER_COUNT).lookahead()};
+
+  @Option(names = "--recorder-directory", description = "Where the recorders store their files. A tmpfs removes their load from the database's disk.")
+  Path recorderParentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--first-port", description = "The first node's port. Default: ${DEFAULT-VALUE}.")
   int firstPort = 17_100;
@@ -47,37 +73,60 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Path directory = Files.createTempDirectory("isoproof-recording-cost");
+    Path recorderDirectory = Files.createTempDirectory(recorderParentDirectory, "isoproof-recorders");
     Cluster cluster = createCluster();
     List<Process> nodes = new ArrayList<>();
     try (RecorderProcesses recorders =
         new RecorderProcesses(
-            directory,
+            recorderDirectory,
             RECORDER_COUNT,
             RecorderConfiguration.UNLIMITED_BYTES,
             RecorderConfiguration.JAVA_OPTIONS)) {
       for (Node node : cluster.nodes()) {
         nodes.add(startNode(cluster, node, Files.createDirectory(directory.resolve(node.name()))));
       }
-      compareRates(new RateMeter(plugin, cluster, recorders.getGroup()));
+      compareRates(cluster, recorders.getGroup());
       return 0;
     } finally {
       nodes.forEach(node -> node.destroyForcibly().onExit().join());
       DurableFiles.deleteRecursively(directory);
+      DurableFiles.deleteRecursively(recorderDirectory);
     }
   }
 
-  private void compareRates(RateMeter meter) throws InterruptedException, ExecutionException {
-    meter.measureRate(true, COMPILATION_SECONDS);
-    for (int round = 1; round <= roundCount; round++) {
-      double discardingRate = meter.measureRate(false, seconds);
-      double recordingRate = meter.measureRate(true, seconds);
+  private void compareRates(Cluster cluster, RecorderGroup group) throws InterruptedException, ExecutionException {
+    RateMeter meter = new RateMeter(plugin, cluster, group);
+    List<Series> recording = createSeries(HistorySink.createRecording(group));
+    List<Series> discarding = createSeries(HistorySink.createDiscarding());
+    Measurement first = meter.measureRate(recording.getFirst().sink(), lookaheads[0], COMPILATION_TIME);
+    if (!(first.commitFraction() > 0)) {
+      throw new IllegalStateException("No transaction committed within " + COMPILATION_TIME.toSeconds() + " s");
+    }
+    runRounds(meter, Stream.concat(recording.stream(), discarding.stream()).toList());
+    for (int index = 0; index < lookaheads.length; index++) {
       System.out.printf(
-          Locale.ROOT,
-          "round %d: %.0f txn/s without recording, %.0f with it, cost %.1f%%%n",
-          round,
-          discardingRate,
-          recordingRate,
-          100 * (1 - recordingRate / discardingRate));
+          "lookahead %d: %s without recording, %s with it, cost %s%n",
+          lookaheads[index],
+          discarding.get(index).formatMeans(),
+          recording.get(index).formatMeans(),
+          RateLoss.estimateFromPairs(discarding.get(index).getRates(), recording.get(index).getRates()));
+    }
+  }
+
+  private List<Series> createSeries(HistorySink sink) {
+    return IntStream.of(lookaheads).mapToObj(lookahead -> new Series(sink, lookahead)).toList();
+  }
+
+  /** Each round has a random order, so that the store's periodic work favours no series. */
+  private void runRounds(RateMeter meter, List<Series> allSeries) throws InterruptedException, ExecutionException {
+    List<Series> order = new ArrayList<>(allSeries);
+    for (int round = 1; round <= roundCount; round++) {
+      Collections.shuffle(order);
+      for (Series series : order) {
+        series.measurements().add(meter.measureRate(series.sink(), series.lookahead(), MEASUREMENT_TIME));
+      }
+      System.err.printf("round %d: %s txn/s%n", round,
+          allSeries.stream().map(series -> Math.round(series.measurements().getLast().rate())).toList());
     }
   }
 

@@ -6,8 +6,9 @@ import java.time.Duration;
  * The size of a {@link RecordingLoad}.
  *
  * @param rate transactions a second over all streams, or {@link #UNLIMITED_RATE}
+ * @param initialCount transactions that are recorded as fast as possible before {@code rate} applies
  */
-public record LoadOptions(int streamCount, long rate) {
+public record LoadOptions(int streamCount, long rate, long initialCount) {
   public static final long UNLIMITED_RATE = 0;
   private static final int WORKER_COUNT = 400;
   private static final int LIVE_KEYS_PER_WORKER = 25;
@@ -17,6 +18,10 @@ public record LoadOptions(int streamCount, long rate) {
       throw new IllegalArgumentException(
           "expected streamCount >= 1 and rate >= 0, got " + streamCount + " and " + rate);
     }
+  }
+
+  public LoadOptions(int streamCount, long rate) {
+    this(streamCount, rate, 0);
   }
 
   int getWorkersPerStream() {

@@ -28,7 +28,7 @@ public final class RecorderProcesses implements AutoCloseable {
   private final Path runDirectory;
   private final RecorderGroup group;
   private final long maxBytes;
-  private final List<String> javaOptions;
+  private final LaunchOptions launch;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
   private final Thread shutdownHook = new Thread(this::killAll);
 
@@ -36,16 +36,20 @@ public final class RecorderProcesses implements AutoCloseable {
   public RecorderProcesses(
       Path runDirectory, int recorderCount, long maxBytes, List<String> javaOptions)
       throws IOException {
+    this(runDirectory, recorderCount, maxBytes, new LaunchOptions(javaOptions, null, null));
+  }
+
+  RecorderProcesses(Path runDirectory, int recorderCount, long maxBytes, LaunchOptions launch) throws IOException {
     this.runDirectory = Files.createDirectories(runDirectory);
     this.maxBytes = maxBytes;
-    this.javaOptions = javaOptions;
+    this.launch = launch;
     Set<String> addresses = new LinkedHashSet<>();
     while (addresses.size() < recorderCount) {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
         addresses.add(HOST + ":" + socket.getLocalPort());
       }
     }
-    group = new RecorderGroup(RUN_ID, List.copyOf(addresses), null);
+    group = new RecorderGroup(RUN_ID, List.copyOf(addresses), launch.credentialsDirectory());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (int index = 0; index < recorderCount; index++) {
       startRecorder(index);
@@ -70,7 +74,7 @@ public final class RecorderProcesses implements AutoCloseable {
     Path outputFile = runDirectory.resolve("recorder-" + index + ".txt");
     processes.put(
         index,
-        new ProcessBuilder(JavaCommand.createCommand(javaOptions, configuration.toArguments()))
+        new ProcessBuilder(launch.createCommand(index, launch.javaOptions(), configuration.toArguments()))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()))
             .start());

@@ -1,5 +1,8 @@
 package io.isoproof.benchmarks.recording;
 
+import java.io.IOException;
+import java.time.Instant;
+import io.isoproof.transport.CredentialsGenerator;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -29,6 +32,7 @@ import picocli.CommandLine.Option;
     footer = {
       "  benchmark recording --rate 50000",
       "  benchmark recording --rate 0 --seconds 20",
+      "  benchmark recording --first-core 0 --tls --live-checker --fail-minority",
       "  benchmark recording --addresses a:7400,b:7400,c:7400 --credentials tls"
     })
 public final class RecordingBenchmark implements Callable<Integer> {
@@ -52,6 +56,21 @@ public final class RecordingBenchmark implements Callable<Integer> {
   @Option(names = "--java-options", split = " ", description = "JVM options of local recorders.")
   private List<String> javaOptions = new ArrayList<>(RecorderConfiguration.JAVA_OPTIONS);
 
+  @Option(names = "--initial-transactions", description = "Transactions to record as fast as possible before the warm-up.")
+  private long initialCount;
+
+  @Option(names = "--first-core", description = "Confines each local recorder to one core, from this core upward.")
+  private @Nullable Integer firstCore;
+
+  @Option(names = "--tls", description = "Uses mutual TLS with local recorders.")
+  private boolean usesTls;
+
+  @Option(names = "--live-checker", description = "Runs the live checker on the cores of the last local recorder.")
+  private boolean runsLiveChecker;
+
+  @Option(names = "--fail-minority", description = "Kills a minority of the local recorders, and restarts them with empty disks.")
+  private boolean failsMinority;
+
   @Option(names = "--directory", description = "Keeps the run in this new directory.")
   private @Nullable Path directory;
 
@@ -70,7 +89,7 @@ public final class RecordingBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (!addresses.isEmpty()) {
-      recordRun(new RecorderGroup(RecorderProcesses.RUN_ID, addresses, credentialsDirectory));
+      recordRun(new RecorderGroup(RecorderProcesses.RUN_ID, addresses, credentialsDirectory), null);
       return 0;
     }
     Path runDirectory =
@@ -88,29 +107,36 @@ public final class RecordingBenchmark implements Callable<Integer> {
 
   private boolean recordAndVerifyLocally(Path runDirectory) throws Exception {
     WorkerDigests.Total expected;
+    long startNanos = System.nanoTime();
+    LaunchOptions launch = new LaunchOptions(javaOptions, usesTls ? generateCredentials(runDirectory) : null, firstCore);
     try (RecorderProcesses recorders =
         new RecorderProcesses(
-            runDirectory, recorderCount, RecorderConfiguration.UNLIMITED_BYTES, javaOptions)) {
-      expected = recordRun(recorders.getGroup());
+            runDirectory, recorderCount, RecorderConfiguration.UNLIMITED_BYTES, launch);
+        var _ = runsLiveChecker ? new LiveCheckerProcess(runDirectory.resolve("checker"), launch, recorders, recorderCount - 1) : null) {
+      expected = recordRun(recorders.getGroup(), failsMinority ? new MinorityFailure(recorders, runDirectory) : null);
       System.out.printf(
           "cores used by each recorder, start included: %.2f%n",
-          recorders.getCpuTime().toMillis()
-              / 1e3
-              / recorderCount
-              / (warmupSeconds + measuredSeconds));
+(double) recorders.getCpuTime().toNanos() / recorderCount / (System.nanoTime() - startNanos));
     }
     boolean isEqual = DigestCommand.printDigest(runDirectory).equals(Optional.of(expected));
     System.out.println(isEqual ? "the history equals the clients' record" : "MISMATCH");
     return isEqual;
   }
 
-  private WorkerDigests.Total recordRun(RecorderGroup group) throws Exception {
+  private static String generateCredentials(Path runDirectory) throws IOException {
+    Path credentials = runDirectory.resolve("credentials");
+    CredentialsGenerator.generateCredentials(credentials, Instant.now().plus(Duration.ofDays(1)));
+    return credentials.toString();
+  }
+
+  private WorkerDigests.Total recordRun(RecorderGroup group, @Nullable MinorityFailure failure) throws Exception {
     try (ControlClient control = ControlClient.open(group)) {
       control.acquireEpoch(TIMEOUT).get();
       WorkerDigests.Total expected;
-      try (RecordingLoad load = new RecordingLoad(group, new LoadOptions(streamCount, rate))) {
+      try (RecordingLoad load = new RecordingLoad(group, new LoadOptions(streamCount, rate, initialCount))) {
+        load.awaitCompletions(initialCount);
         Thread.sleep(Duration.ofSeconds(warmupSeconds));
-        measureLoad(load, control);
+        measureLoad(load, control, failure);
         expected = load.finish(TIMEOUT);
       }
       long startNanos = System.nanoTime();
@@ -129,7 +155,7 @@ public final class RecordingBenchmark implements Callable<Integer> {
     }
   }
 
-  private void measureLoad(RecordingLoad load, ControlClient control) throws Exception {
+  private void measureLoad(RecordingLoad load, ControlClient control, @Nullable MinorityFailure failure) throws Exception {
     load.takeStatistics();
     long startNanos = System.nanoTime();
     long startCount = load.getCompletionCount();
@@ -145,6 +171,9 @@ public final class RecordingBenchmark implements Callable<Integer> {
           load.getCompletionCount() - startCount,
           interval,
           statuses.get().stream().map(RecorderStatus::state).toList());
+      if (failure != null) {
+        failure.advanceTo(second, statuses.get());
+      }
     }
     System.out.printf(
         "%.0f transactions/s; %s%n",

@@ -40,6 +40,13 @@ public final class RecordingLoad implements AutoCloseable {
     return streams.stream().mapToLong(StreamLoad::getCompletionCount).sum();
   }
 
+  /** Waits until {@code count} transactions have completed or a stream has failed. */
+  void awaitCompletions(long count) throws InterruptedException {
+    while (getCompletionCount() < count && tasks.stream().noneMatch(Future::isDone)) {
+      Thread.sleep(10);
+    }
+  }
+
   /** Combines the statistics of all streams since the previous call. */
   public WriterStatistics takeStatistics() {
     return streams.stream()

@@ -1,0 +1,52 @@
+package io.isoproof.benchmarks.recording;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.config.TestFileParser;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A live checker that follows one recorder on that recorder's cores. Confined to one thread. */
+final class LiveCheckerProcess implements AutoCloseable {
+  /** The heap that an agent gives the checker on a machine with 4 GiB. */
+  private static final List<String> JAVA_OPTIONS =
+      List.of("-XX:+UseParallelGC", "-Xmx2g", "-XX:MaxNewSize=256m");
+
+  private final Process process;
+
+  /** Starts the checker in the new {@code directory}, which links to the recorder's files. */
+  LiveCheckerProcess(Path directory, LaunchOptions launch, RecorderProcesses recorders, int index)
+      throws IOException {
+    Files.createSymbolicLink(
+        Files.createDirectories(directory.resolve(RunLayout.RECORDERS_DIRECTORY)).resolve("r"),
+        recorders.getDirectory(index).toAbsolutePath());
+    process =
+        new ProcessBuilder(
+                launch.createCommand(index, JAVA_OPTIONS, List.of("follow", directory.toString())))
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    TestConfiguration configuration = new TestFileParser().parseTestFile(null).configuration();
+    Writer input = process.outputWriter(UTF_8);
+    input.write(Json.MAPPER.writeValueAsString(configuration) + "\n");
+    input.flush();
+  }
+
+  @Override
+  public void close() {
+    if (!process.isAlive()) {
+      throw new IllegalStateException("The live checker exited with code " + process.exitValue());
+    }
+    process
+        .info()
+        .totalCpuDuration()
+        .ifPresent(time -> System.out.printf("live checker: %.1f s of CPU%n", time.toMillis() / 1e3));
+    process.destroyForcibly().onExit().join();
+  }
+}
