@@ -37,7 +37,16 @@ public record WorkloadOptions(
   }
 
   public WorkloadOptions withLookahead(int newLookahead) {
-    return new WorkloadOptions(minOperationCount, maxOperationCount, readFraction, liveKeyCount, keyDistribution, keySkew, appendsPerKey, newLookahead, timeoutMillis);
+    return new WorkloadOptions(
+        minOperationCount,
+        maxOperationCount,
+        readFraction,
+        liveKeyCount,
+        keyDistribution,
+        keySkew,
+        appendsPerKey,
+        newLookahead,
+        timeoutMillis);
   }
 
   private static void requireRange(String name, Number value, long minimum, long maximum) {

@@ -1,31 +1,31 @@
 package io.isoproof.benchmarks.overhead;
 
-import java.time.Duration;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.isoproof.recorder.RecorderGroup;
-import io.isoproof.workload.WorkloadOptions;
-import io.isoproof.benchmarks.overhead.RateMeter.Measurement;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.Plugins;
+import io.isoproof.benchmarks.overhead.RateMeter.Measurement;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
 import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -50,19 +50,31 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
     }
 
     String formatMeans() {
-      return String.format(Locale.ROOT, "%.0f txn/s (%.1f%% committed)",
+      return String.format(
+          Locale.ROOT,
+          "%.0f txn/s (%.1f%% committed)",
           measurements.stream().collect(Collectors.averagingDouble(Measurement::rate)),
-          100 * measurements.stream().collect(Collectors.averagingDouble(Measurement::commitFraction)));
+          100
+              * measurements.stream()
+                  .collect(Collectors.averagingDouble(Measurement::commitFraction)));
     }
   }
 
-  @Option(names = "--rounds", description = "One-second measurements of each kind. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--rounds",
+      description = "One-second measurements of each kind. Default: ${DEFAULT-VALUE}.")
   int roundCount = 40;
 
-  @Option(names = "--lookaheads", split = ",", description = "The lookaheads to compare. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--lookaheads",
+      split = ",",
+      description = "The lookaheads to compare. Default: ${DEFAULT-VALUE}.")
   int[] lookaheads = {WorkloadOptions.createStandard(RateMeter.WORKER_COUNT).lookahead()};
 
-  @Option(names = "--recorder-directory", description = "Where the recorders store their files. A tmpfs removes their load from the database's disk.")
+  @Option(
+      names = "--recorder-directory",
+      description =
+          "Where the recorders store their files. A tmpfs removes their load from the database's disk.")
   Path recorderParentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--first-port", description = "The first node's port. Default: ${DEFAULT-VALUE}.")
@@ -73,7 +85,8 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Path directory = Files.createTempDirectory("isoproof-recording-cost");
-    Path recorderDirectory = Files.createTempDirectory(recorderParentDirectory, "isoproof-recorders");
+    Path recorderDirectory =
+        Files.createTempDirectory(recorderParentDirectory, "isoproof-recorders");
     Cluster cluster = createCluster();
     List<Process> nodes = new ArrayList<>();
     try (RecorderProcesses recorders =
@@ -94,13 +107,16 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
     }
   }
 
-  private void compareRates(Cluster cluster, RecorderGroup group) throws InterruptedException, ExecutionException {
+  private void compareRates(Cluster cluster, RecorderGroup group)
+      throws InterruptedException, ExecutionException {
     RateMeter meter = new RateMeter(plugin, cluster, group);
     List<Series> recording = createSeries(HistorySink.createRecording(group));
     List<Series> discarding = createSeries(HistorySink.createDiscarding());
-    Measurement first = meter.measureRate(recording.getFirst().sink(), lookaheads[0], COMPILATION_TIME);
+    Measurement first =
+        meter.measureRate(recording.getFirst().sink(), lookaheads[0], COMPILATION_TIME);
     if (!(first.commitFraction() > 0)) {
-      throw new IllegalStateException("No transaction committed within " + COMPILATION_TIME.toSeconds() + " s");
+      throw new IllegalStateException(
+          "No transaction committed within " + COMPILATION_TIME.toSeconds() + " s");
     }
     runRounds(meter, Stream.concat(recording.stream(), discarding.stream()).toList());
     for (int index = 0; index < lookaheads.length; index++) {
@@ -109,7 +125,8 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
           lookaheads[index],
           discarding.get(index).formatMeans(),
           recording.get(index).formatMeans(),
-          RateLoss.estimateFromPairs(discarding.get(index).getRates(), recording.get(index).getRates()));
+          RateLoss.estimateFromPairs(
+              discarding.get(index).getRates(), recording.get(index).getRates()));
     }
   }
 
@@ -118,15 +135,22 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   }
 
   /** Each round has a random order, so that the store's periodic work favours no series. */
-  private void runRounds(RateMeter meter, List<Series> allSeries) throws InterruptedException, ExecutionException {
+  private void runRounds(RateMeter meter, List<Series> allSeries)
+      throws InterruptedException, ExecutionException {
     List<Series> order = new ArrayList<>(allSeries);
     for (int round = 1; round <= roundCount; round++) {
       Collections.shuffle(order);
       for (Series series : order) {
-        series.measurements().add(meter.measureRate(series.sink(), series.lookahead(), MEASUREMENT_TIME));
+        series
+            .measurements()
+            .add(meter.measureRate(series.sink(), series.lookahead(), MEASUREMENT_TIME));
       }
-      System.err.printf("round %d: %s txn/s%n", round,
-          allSeries.stream().map(series -> Math.round(series.measurements().getLast().rate())).toList());
+      System.err.printf(
+          "round %d: %s txn/s%n",
+          round,
+          allSeries.stream()
+              .map(series -> Math.round(series.measurements().getLast().rate()))
+              .toList());
     }
   }
 

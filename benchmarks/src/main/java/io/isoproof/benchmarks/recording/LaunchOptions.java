@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 record LaunchOptions(
     List<String> javaOptions, @Nullable String credentialsDirectory, @Nullable Integer firstCore) {
   /**
-   * Returns the command of a JVM on the cores of recorder {@code index}. A pinned JVM has a session of its own, as under an agent, because Linux divides a core between sessions first.
+   * Returns the command of a JVM on the cores of recorder {@code index}. A pinned JVM has a session
+   * of its own, as under an agent, because Linux divides a core between sessions first.
    */
   List<String> createCommand(int index, List<String> options, List<String> arguments) {
     List<String> command = new ArrayList<>();

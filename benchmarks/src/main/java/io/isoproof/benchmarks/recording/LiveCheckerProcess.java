@@ -46,7 +46,8 @@ final class LiveCheckerProcess implements AutoCloseable {
     process
         .info()
         .totalCpuDuration()
-        .ifPresent(time -> System.out.printf("live checker: %.1f s of CPU%n", time.toMillis() / 1e3));
+        .ifPresent(
+            time -> System.out.printf("live checker: %.1f s of CPU%n", time.toMillis() / 1e3));
     process.destroyForcibly().onExit().join();
   }
 }

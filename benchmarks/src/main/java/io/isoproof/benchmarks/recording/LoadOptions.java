@@ -6,7 +6,8 @@ import java.time.Duration;
  * The size of a {@link RecordingLoad}.
  *
  * @param rate transactions a second over all streams, or {@link #UNLIMITED_RATE}
- * @param initialCount transactions that are recorded as fast as possible before {@code rate} applies
+ * @param initialCount transactions that are recorded as fast as possible before {@code rate}
+ *     applies
  */
 public record LoadOptions(int streamCount, long rate, long initialCount) {
   public static final long UNLIMITED_RATE = 0;

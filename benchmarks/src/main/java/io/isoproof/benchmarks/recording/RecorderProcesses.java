@@ -1,6 +1,5 @@
 package io.isoproof.benchmarks.recording;
 
-import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -39,7 +38,8 @@ public final class RecorderProcesses implements AutoCloseable {
     this(runDirectory, recorderCount, maxBytes, new LaunchOptions(javaOptions, null, null));
   }
 
-  RecorderProcesses(Path runDirectory, int recorderCount, long maxBytes, LaunchOptions launch) throws IOException {
+  RecorderProcesses(Path runDirectory, int recorderCount, long maxBytes, LaunchOptions launch)
+      throws IOException {
     this.runDirectory = Files.createDirectories(runDirectory);
     this.maxBytes = maxBytes;
     this.launch = launch;
@@ -74,7 +74,8 @@ public final class RecorderProcesses implements AutoCloseable {
     Path outputFile = runDirectory.resolve("recorder-" + index + ".txt");
     processes.put(
         index,
-        new ProcessBuilder(launch.createCommand(index, launch.javaOptions(), configuration.toArguments()))
+        new ProcessBuilder(
+                launch.createCommand(index, launch.javaOptions(), configuration.toArguments()))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()))
             .start());

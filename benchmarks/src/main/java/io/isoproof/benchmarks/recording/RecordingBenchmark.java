@@ -1,17 +1,17 @@
 package io.isoproof.benchmarks.recording;
 
-import java.io.IOException;
-import java.time.Instant;
-import io.isoproof.transport.CredentialsGenerator;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.transport.CredentialsGenerator;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -56,19 +56,27 @@ public final class RecordingBenchmark implements Callable<Integer> {
   @Option(names = "--java-options", split = " ", description = "JVM options of local recorders.")
   private List<String> javaOptions = new ArrayList<>(RecorderConfiguration.JAVA_OPTIONS);
 
-  @Option(names = "--initial-transactions", description = "Transactions to record as fast as possible before the warm-up.")
+  @Option(
+      names = "--initial-transactions",
+      description = "Transactions to record as fast as possible before the warm-up.")
   private long initialCount;
 
-  @Option(names = "--first-core", description = "Confines each local recorder to one core, from this core upward.")
+  @Option(
+      names = "--first-core",
+      description = "Confines each local recorder to one core, from this core upward.")
   private @Nullable Integer firstCore;
 
   @Option(names = "--tls", description = "Uses mutual TLS with local recorders.")
   private boolean usesTls;
 
-  @Option(names = "--live-checker", description = "Runs the live checker on the cores of the last local recorder.")
+  @Option(
+      names = "--live-checker",
+      description = "Runs the live checker on the cores of the last local recorder.")
   private boolean runsLiveChecker;
 
-  @Option(names = "--fail-minority", description = "Kills a minority of the local recorders, and restarts them with empty disks.")
+  @Option(
+      names = "--fail-minority",
+      description = "Kills a minority of the local recorders, and restarts them with empty disks.")
   private boolean failsMinority;
 
   @Option(names = "--directory", description = "Keeps the run in this new directory.")
@@ -108,15 +116,26 @@ public final class RecordingBenchmark implements Callable<Integer> {
   private boolean recordAndVerifyLocally(Path runDirectory) throws Exception {
     WorkerDigests.Total expected;
     long startNanos = System.nanoTime();
-    LaunchOptions launch = new LaunchOptions(javaOptions, usesTls ? generateCredentials(runDirectory) : null, firstCore);
+    LaunchOptions launch =
+        new LaunchOptions(
+            javaOptions, usesTls ? generateCredentials(runDirectory) : null, firstCore);
     try (RecorderProcesses recorders =
-        new RecorderProcesses(
-            runDirectory, recorderCount, RecorderConfiguration.UNLIMITED_BYTES, launch);
-        var _ = runsLiveChecker ? new LiveCheckerProcess(runDirectory.resolve("checker"), launch, recorders, recorderCount - 1) : null) {
-      expected = recordRun(recorders.getGroup(), failsMinority ? new MinorityFailure(recorders, runDirectory) : null);
+            new RecorderProcesses(
+                runDirectory, recorderCount, RecorderConfiguration.UNLIMITED_BYTES, launch);
+        var _ =
+            runsLiveChecker
+                ? new LiveCheckerProcess(
+                    runDirectory.resolve("checker"), launch, recorders, recorderCount - 1)
+                : null) {
+      expected =
+          recordRun(
+              recorders.getGroup(),
+              failsMinority ? new MinorityFailure(recorders, runDirectory) : null);
       System.out.printf(
           "cores used by each recorder, start included: %.2f%n",
-(double) recorders.getCpuTime().toNanos() / recorderCount / (System.nanoTime() - startNanos));
+          (double) recorders.getCpuTime().toNanos()
+              / recorderCount
+              / (System.nanoTime() - startNanos));
     }
     boolean isEqual = DigestCommand.printDigest(runDirectory).equals(Optional.of(expected));
     System.out.println(isEqual ? "the history equals the clients' record" : "MISMATCH");
@@ -129,11 +148,13 @@ public final class RecordingBenchmark implements Callable<Integer> {
     return credentials.toString();
   }
 
-  private WorkerDigests.Total recordRun(RecorderGroup group, @Nullable MinorityFailure failure) throws Exception {
+  private WorkerDigests.Total recordRun(RecorderGroup group, @Nullable MinorityFailure failure)
+      throws Exception {
     try (ControlClient control = ControlClient.open(group)) {
       control.acquireEpoch(TIMEOUT).get();
       WorkerDigests.Total expected;
-      try (RecordingLoad load = new RecordingLoad(group, new LoadOptions(streamCount, rate, initialCount))) {
+      try (RecordingLoad load =
+          new RecordingLoad(group, new LoadOptions(streamCount, rate, initialCount))) {
         load.awaitCompletions(initialCount);
         Thread.sleep(Duration.ofSeconds(warmupSeconds));
         measureLoad(load, control, failure);
@@ -155,7 +176,9 @@ public final class RecordingBenchmark implements Callable<Integer> {
     }
   }
 
-  private void measureLoad(RecordingLoad load, ControlClient control, @Nullable MinorityFailure failure) throws Exception {
+  private void measureLoad(
+      RecordingLoad load, ControlClient control, @Nullable MinorityFailure failure)
+      throws Exception {
     load.takeStatistics();
     long startNanos = System.nanoTime();
     long startCount = load.getCompletionCount();

@@ -70,7 +70,9 @@ final class StreamLoad implements StreamWriter.Listener {
         throw failure;
       }
       long dueCount =
-          completionCount * options.streamCount() < options.initialCount() ? MAX_BATCH_INVOCATIONS : (long) ((tick + 1) * invocationsPerBatch) - (long) (tick * invocationsPerBatch);
+          completionCount * options.streamCount() < options.initialCount()
+              ? MAX_BATCH_INVOCATIONS
+              : (long) ((tick + 1) * invocationsPerBatch) - (long) (tick * invocationsPerBatch);
       sendBatch(isStopped.getAsBoolean() ? 0 : dueCount);
     }
   }
