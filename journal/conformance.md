@@ -19,6 +19,10 @@ The fault spares new connections. Otherwise a driver's retry could not connect, 
 
 Delaying requests is a fault of its own. A client that reads the key back after a timeout, and reports a failure if the element is absent, passes both reply faults.
 
+That fault alone left `late-commit` vacuous on the SQL plugins: it passed with "0 of 0" on PostgreSQL, and had 1 case on MariaDB. Both plugins set the server's idle-transaction timeout to the client's timeout, so the server aborts just before the delayed commit arrives. Releasing the commit slightly before the timeout was rejected on paper, because it would then no longer be late. After four empty rounds, the proxy now closes the client's side at once and delivers the held commit when all clients have reported. That gave 3 cases on PostgreSQL; MariaDB had 2 and Galera 4, one run each.
+
+A check without any case now prints `SKIP`. That showed a second vacuous pass: in four rounds of `connection-loss` on MongoDB, no transaction committed despite an error. `UNKNOWN` was rejected, because a correct plugin could then never exit with 0.
+
 ## Reaching the driver
 
 Giving the plugin the proxy's addresses needs no privilege, but a driver that discovers the cluster then bypasses the proxy. So managed nodes run in a private network, where nftables translates their own addresses. Where that is impossible and no data was affected, the result is `UNKNOWN`, never a pass.

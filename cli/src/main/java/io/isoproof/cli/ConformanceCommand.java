@@ -135,7 +135,7 @@ final class ConformanceCommand implements Callable<Integer> {
     output.printf("%d of %d checks passed%n", passedCount, statuses.size());
 
     return switch (Collections.max(statuses)) {
-      case PASS -> ExitCode.VALID;
+      case PASS, SKIP -> ExitCode.VALID;
       case UNKNOWN -> ExitCode.UNKNOWN;
       case FAIL -> ExitCode.INVALID;
     };

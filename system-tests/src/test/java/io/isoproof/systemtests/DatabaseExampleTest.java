@@ -71,6 +71,7 @@ class DatabaseExampleTest {
             directory, "conformance", resolveExample(example), "--set=database.nodes=3");
 
     assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(result.standardOutput()).containsPattern("PASS +late-commit +0 of [1-9]");
   }
 
   @Test

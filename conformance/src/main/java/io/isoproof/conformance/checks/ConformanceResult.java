@@ -11,6 +11,8 @@ public record ConformanceResult(String checkName, Status status, String detail) 
   /** Whether the plugin keeps the checked part of its contract. */
   public enum Status {
     PASS,
+    /** The faults took effect, but never led to the case that the check examines. */
+    SKIP,
     /** The check could not produce the situation that it tests. */
     UNKNOWN,
     FAIL

@@ -58,17 +58,18 @@ final class FaultChecks {
     listener.accept(
         checkClassification(
             "timeout",
-            ProxyFault.REPLY_LOSS,
+            List.of(ProxyFault.REPLY_LOSS),
             "A timeout after the commit was sent is indeterminate."));
     listener.accept(
         checkClassification(
             "connection-loss",
-            ProxyFault.CONNECTION_LOSS,
+            List.of(ProxyFault.CONNECTION_LOSS),
             "A connection error after the commit was sent is indeterminate."));
     listener.accept(
         checkClassification(
             "late-commit",
-            ProxyFault.REQUEST_DELAY,
+            // A server may abort an idle transaction before the client times out.
+            List.of(ProxyFault.REQUEST_DELAY, ProxyFault.DISCONNECTED_REQUEST_DELAY),
             "A commit that was sent can arrive after any timeout, rollback or read, so it is indeterminate."));
     listener.accept(
         checkObservations(
@@ -109,25 +110,35 @@ final class FaultChecks {
                     .formatted(permanentErrors.size(), permanentErrors.getFirst())));
   }
 
-  /** Repeats {@code fault} until a transaction commits although its client sees an error. */
-  private ConformanceResult checkClassification(String checkName, ProxyFault fault, String remedy)
-      throws Exception {
-    List<Observation> faultObservations = new ArrayList<>();
-    long unacknowledgedCount = 0;
-    for (int round = 0;
-        round < MAX_ROUND_COUNT && unacknowledgedCount == 0 && !proxyBypassed;
-        round++) {
-      faultObservations.addAll(observeRound(fault));
-      unacknowledgedCount =
-          faultObservations.stream().filter(Observation::isUnacknowledgedCommit).count();
+  private ConformanceResult checkClassification(
+      String checkName, List<ProxyFault> faults, String remedy) throws Exception {
+    List<Observation> commits = observeUnacknowledgedCommits(faults);
+    if (commits.isEmpty() && !proxyBypassed) {
+      return new ConformanceResult(
+          checkName,
+          Status.SKIP,
+          "does not apply: in %d rounds, no transaction committed despite an error"
+              .formatted(faults.size() * MAX_ROUND_COUNT));
     }
-    observations.addAll(faultObservations);
     return checkObservations(
         checkName,
-        faultObservations.stream().filter(Observation::isUnacknowledgedCommit).toList(),
+        commits,
         seen -> seen.attempt().errorOutcome() == ErrorOutcome.FAILED,
         "that committed despite an error were reported as definite failures",
         remedy);
+  }
+
+  /** Repeats each fault in turn until a transaction commits although its client sees an error. */
+  private List<Observation> observeUnacknowledgedCommits(List<ProxyFault> faults) throws Exception {
+    List<Observation> commits = List.of();
+    for (ProxyFault fault : faults) {
+      for (int round = 0; round < MAX_ROUND_COUNT && commits.isEmpty() && !proxyBypassed; round++) {
+        List<Observation> roundObservations = observeRound(fault);
+        observations.addAll(roundObservations);
+        commits = roundObservations.stream().filter(Observation::isUnacknowledgedCommit).toList();
+      }
+    }
+    return commits;
   }
 
   private List<Observation> observeRound(ProxyFault fault) throws Exception {

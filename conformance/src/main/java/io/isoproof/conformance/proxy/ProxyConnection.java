@@ -52,7 +52,7 @@ final class ProxyConnection implements Closeable {
   }
 
   private synchronized boolean admitReply() throws IOException {
-    if (fault == null || fault == ProxyFault.REQUEST_DELAY) {
+    if (fault == null || fault.delaysRequests()) {
       return true;
     }
     affected = true;
@@ -62,8 +62,11 @@ final class ProxyConnection implements Closeable {
     return false;
   }
 
-  private synchronized void awaitRequestAdmission() throws InterruptedException {
-    while (fault == ProxyFault.REQUEST_DELAY) {
+  private synchronized void awaitRequestAdmission() throws IOException, InterruptedException {
+    if (fault == ProxyFault.DISCONNECTED_REQUEST_DELAY) {
+      client.close();
+    }
+    while (fault != null && fault.delaysRequests()) {
       affected = true;
       wait();
     }

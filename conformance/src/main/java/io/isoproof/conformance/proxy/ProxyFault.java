@@ -7,5 +7,11 @@ public enum ProxyFault {
   /** Delivers requests, and closes the connection instead of delivering the next reply. */
   CONNECTION_LOSS,
   /** Delivers requests only once the fault is healed. */
-  REQUEST_DELAY
+  REQUEST_DELAY,
+  /** Closes the client's side at its next request, and delivers that once the fault is healed. */
+  DISCONNECTED_REQUEST_DELAY;
+
+  boolean delaysRequests() {
+    return this == REQUEST_DELAY || this == DISCONNECTED_REQUEST_DELAY;
+  }
 }

@@ -47,6 +47,12 @@ class ConformanceSuiteTest {
         .contains("timeout", "connection-loss", "late-commit", "retries");
   }
 
+  @Test
+  void skipsTheClassificationChecksOfAClientThatReportsNoError() throws IOException {
+    assertThat(selectNames(runChecks(Mistake.SWALLOWED_ERROR), Status.SKIP))
+        .containsExactly("timeout", "connection-loss", "late-commit");
+  }
+
   private static List<ConformanceResult> runChecks(Mistake mistake) throws IOException {
     List<ConformanceResult> results = new ArrayList<>();
     try (ListServer server = new ListServer()) {

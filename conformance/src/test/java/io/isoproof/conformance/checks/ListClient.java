@@ -44,6 +44,9 @@ final class ListClient implements Client {
     socket = new Socket(node.host(), node.port());
     socket.setSoTimeout((int) timeout.toMillis());
     input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    if (mistake == Mistake.ABSENCE_AS_FAILURE_WITH_IDLE_TIMEOUT) {
+      sendCommand("idle-timeout " + timeout.toMillis() * 4 / 5);
+    }
   }
 
   String sendCommand(String command) throws IOException {
@@ -120,6 +123,7 @@ final class ListClient implements Client {
           case TIMEOUT_AS_FAILURE -> timedOut;
           case CONNECTION_LOSS_AS_FAILURE -> error instanceof EOFException;
           case ABSENCE_AFTER_TIMEOUT_AS_FAILURE -> timedOut && isAbsent(transaction);
+          case ABSENCE_AS_FAILURE_WITH_IDLE_TIMEOUT -> isAbsent(transaction);
           default -> false;
         };
     return misclassified || !transaction.isCommitSent()

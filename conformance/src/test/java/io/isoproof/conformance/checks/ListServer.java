@@ -34,10 +34,17 @@ final class ListServer implements AutoCloseable {
       BufferedReader input =
           new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       Map<String, String> uncommitted = new HashMap<>();
+      int idleTimeoutMillis = 0;
       for (String line = input.readLine(); line != null; line = input.readLine()) {
-        socket
-            .getOutputStream()
-            .write((executeCommand(line.split(" ", -1), uncommitted) + "\n").getBytes(UTF_8));
+        String[] words = line.split(" ", -1);
+        String reply = "";
+        if (words[0].equals("idle-timeout")) {
+          idleTimeoutMillis = Integer.parseInt(words[1]);
+        } else {
+          reply = executeCommand(words, uncommitted);
+        }
+        socket.getOutputStream().write((reply + "\n").getBytes(UTF_8));
+        socket.setSoTimeout(uncommitted.isEmpty() ? 0 : idleTimeoutMillis);
       }
     } catch (IOException _) {
       // The open transaction is rolled back.

@@ -6,6 +6,8 @@ enum Mistake {
   TIMEOUT_AS_FAILURE("timeout late-commit"),
   CONNECTION_LOSS_AS_FAILURE("connection-loss"),
   ABSENCE_AFTER_TIMEOUT_AS_FAILURE("late-commit"),
+  /** The server aborts a transaction that is idle for almost the client's timeout. */
+  ABSENCE_AS_FAILURE_WITH_IDLE_TIMEOUT("late-commit"),
   DRIVER_RETRY("retries"),
   AUTO_COMMIT("atomicity"),
   SWALLOWED_ERROR("acknowledgement"),
