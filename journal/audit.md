@@ -31,7 +31,7 @@ The audit first asserted the run's exit code, which hid the broken promise behin
 
 Single failures showed no violation. Both wrong verdicts needed an outage of all processes, and both were suspected from reading the code before any check covered them.
 
-1. **A database that lost all its data was valid**, with 1,636 of 1,642 appends unread. No message chain crosses the outage, so no append provably preceded the sweep, and the checker dropped them silently. It now gives `unknown`. `invalid` would need a new kind of evidence in proofs: that a recorder held the completion before the sweep began.
+1. **A database that lost all its data was valid**, with 1,636 of 1,642 appends unread. No message chain crosses the outage, so no append provably preceded the sweep, and the checker dropped them silently. The first fix gave `unknown`. [Relayed readings](real-time-timeline.md#crossing-an-outage-of-all-processes) now prove the loss.
 2. **The sweep skipped 278 keys.** Recorders saved their invocation counts every 30 s and otherwise relearned them from live workers. Without those, the total fell, and the sweep derives its keys from the total.
 3. **Low disk space always gave `unknown`.** The coordinator skipped the sweep, although recorders accept batches for seven eighths of the remaining space. The test had been changed to expect that; it expects a valid run again.
 

@@ -23,6 +23,26 @@ Only the last was built.
 Spans are open intervals and all comparisons are strict. A frozen clock gives equal readings before
 and after a handover.
 
+## Crossing an outage of all processes
+
+If all workers and all recorders die together, no stream has samples of both an old and a new clock.
+A database that had lost appends from before the outage then got `unknown` (`LostWriteTest`).
+
+| Option | Why not |
+|---|---|
+| A recorder's later incarnation follows its earlier one | Unsound: a replaced machine may still be running |
+| The coordinator samples the clocks too | It can die in the same outage |
+| New evidence in proofs: a recorder held the completion before the read | Orders even a killed process's last 10 ms, but needs a new proof version, and gives no times for the timeline |
+| **A recorder relays the last readings on its disk to each new stream** | |
+
+A relayed reading is a message from the old clock to the new stream, which a disk delayed. A chain uses
+only the receive stamp of a handover's first sample, so neither the binary format nor the verifiers changed.
+An ordinary handover could not carry it, because the timeline leaves a clock at its first handover, and a
+recorder also relays old readings of clocks that still run.
+
+Every faulty run of the simulation below now includes such an outage. In 300 seeds no order was false,
+and no time depended on segment boundaries.
+
 ## Evidence
 
 `RealTimeSimulationTest` runs the real sampler, encoder and reader under clocks that start 80 ms

@@ -1,7 +1,9 @@
 package io.isoproof.recorder;
 
+import io.isoproof.history.ClockSample;
 import io.isoproof.recorder.network.NetworkStreamWriter;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The only writer of one append-only stream. It sends each batch to every recorder and retries
@@ -23,6 +25,15 @@ public interface StreamWriter extends AutoCloseable {
      * idle writer probes each recorder every 100 ms, or less often in runs of over 200 writers.
      */
     default void onRoundTrip(RoundTrip roundTrip) {}
+
+    /**
+     * A recorder sent the last sample of each clock that its disk held when it started. Called once
+     * for each recorder that answers.
+     *
+     * @param localReceiveNanos the writer's clock after the samples arrived
+     */
+    default void onStoredSamples(
+        int recorderIndex, List<ClockSample> samples, long localReceiveNanos) {}
 
     /** No further batch will be acknowledged. A missing majority is not a failure. */
     void onFailed(RecordingException exception);

@@ -5,17 +5,40 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.isoproof.coordinator.log.ControlRecord;
 import io.isoproof.coordinator.status.RunOutcome;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A line on the standard input or output of the live checker, after its {@code TestConfiguration}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
+  @JsonSubTypes.Type(CheckerMessage.ListIncompleteKeys.class),
+  @JsonSubTypes.Type(CheckerMessage.IncompleteKeys.class),
   @JsonSubTypes.Type(CheckerMessage.FinishCheck.class),
   @JsonSubTypes.Type(CheckerMessage.AnomalyProven.class),
   @JsonSubTypes.Type(CheckerMessage.CheckFinished.class)
 })
 public sealed interface CheckerMessage {
+  /**
+   * Input: requests one page of the swept keys that have a committed append which no read of the
+   * sweep returned. It is repeated until answered, and any later input replaces it.
+   *
+   * @param batchCounts by worker stream, the batches that the checker must analyze first. They may
+   *     decrease in a repetition
+   * @param cursor 0 for the first page, and then {@link IncompleteKeys#nextCursor}
+   */
+  record ListIncompleteKeys(long requestId, Map<Integer, Long> batchCounts, int cursor)
+      implements CheckerMessage {}
+
+  /**
+   * Output: the answer to {@link ListIncompleteKeys}.
+   *
+   * @param nextCursor null on the last page
+   */
+  record IncompleteKeys(long requestId, List<Long> keys, @Nullable Integer nextCursor)
+      implements CheckerMessage {}
+
   /**
    * Input: recording has ended. Each one is answered with {@link CheckFinished}.
    *

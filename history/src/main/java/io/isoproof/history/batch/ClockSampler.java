@@ -3,7 +3,9 @@ package io.isoproof.history.batch;
 import io.isoproof.history.ClockSample;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Selects which of a stream's round trips are recorded, and records a {@link Handover} when one
@@ -25,6 +27,9 @@ public final class ClockSampler {
 
   private final BatchEncoder encoder;
   private final List<ClockState> clocks = new ArrayList<>();
+  private final Map<Integer, Relay> pendingRelaysByRecorder = new HashMap<>();
+
+  private record Relay(List<ClockSample> storedSamples, long receiveStamp) {}
 
   /** The most recent recorded samples of one recorder incarnation, oldest first. */
   private static final class ClockState {
@@ -57,10 +62,29 @@ public final class ClockSampler {
       return;
     }
     encoder.addClockSample(sample);
+    addRelayedHandoversTo(sample);
     clock.stopped = false;
     clock.samples.addLast(sample);
     if (clock.samples.size() == HANDOVER_SAMPLE_COUNT) {
       addHandoversTo(clock.samples.removeFirst());
+    }
+  }
+
+  /**
+   * Records a handover from each of {@code storedSamples}, which {@code recorder} sent from its
+   * disk, to that recorder's next sample.
+   */
+  public void offerStoredSamples(int recorder, List<ClockSample> storedSamples, long receiveStamp) {
+    pendingRelaysByRecorder.put(recorder, new Relay(storedSamples, receiveStamp));
+  }
+
+  private void addRelayedHandoversTo(ClockSample successor) {
+    Relay relay = pendingRelaysByRecorder.get(successor.recorder());
+    if (relay != null && relay.receiveStamp() < successor.sendStamp()) {
+      pendingRelaysByRecorder.remove(successor.recorder());
+      for (ClockSample stored : relay.storedSamples()) {
+        encoder.addHandover(Handover.createRelayed(stored, relay.receiveStamp(), successor));
+      }
     }
   }
 

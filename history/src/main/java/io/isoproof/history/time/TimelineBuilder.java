@@ -38,6 +38,10 @@ public final class TimelineBuilder {
       Comparator.comparingLong((Handover exit) -> exit.from().reading())
           .thenComparingInt(exit -> exit.from().stream());
 
+  private static final Comparator<Handover> RELAY_ORDER =
+      Comparator.comparingLong((Handover exit) -> exit.to().reading())
+          .thenComparing(EXIT_ORDER.reversed());
+
   private final SampleReader sampleReader;
   private final Map<ClockId, ClockState> clocks = new HashMap<>();
   private final List<Timeline.Span> closedSpans = new ArrayList<>();
@@ -48,6 +52,7 @@ public final class TimelineBuilder {
 
   private static final class ClockState {
     final PriorityQueue<Handover> handovers = new PriorityQueue<>(EXIT_ORDER);
+    final List<Handover> relayedHandovers = new ArrayList<>();
     @Nullable ClockSample lastSample;
     int lastSegmentIndex;
 
@@ -82,7 +87,8 @@ public final class TimelineBuilder {
       }
     }
     for (Handover handover : summary.handovers()) {
-      getClockState(ClockId.of(handover.from())).handovers.add(handover);
+      ClockState clock = getClockState(ClockId.of(handover.from()));
+      (handover.isRelayed() ? clock.relayedHandovers : clock.handovers).add(handover);
     }
   }
 
@@ -124,7 +130,8 @@ public final class TimelineBuilder {
     }
     Handover recorded = handovers.peek();
     if (recorded == null) {
-      return deriveExit(span);
+      Handover derived = deriveExit(span);
+      return derived != null ? derived : findRelayedExit(span, complete);
     }
     return complete || getRemainingMicros(recorded.to()) > OUTLIVE_MICROS ? recorded : null;
   }
@@ -159,6 +166,32 @@ public final class TimelineBuilder {
       }
     }
     return exits.stream().max(EXIT_ORDER).orElse(null);
+  }
+
+  /**
+   * Returns a link through a recorder's disk, which is the only kind if all workers and all
+   * recorders died together. The lowest stream started first, so it selects the next clock.
+   */
+  private @Nullable Handover findRelayedExit(Timeline.Span span, boolean complete) {
+    List<Handover> exits =
+        getClockState(span.clock()).relayedHandovers.stream()
+            .filter(exit -> isUsableExit(span, exit) && leavesStoppedClock(exit, complete))
+            .toList();
+    return exits.stream()
+        .map(Handover::to)
+        .min(Comparator.comparingInt(ClockSample::stream).thenComparingInt(ClockSample::recorder))
+        .flatMap(
+            next -> exits.stream().filter(exit -> exit.to().hasSameClock(next)).min(RELAY_ORDER))
+        .orElse(null);
+  }
+
+  /**
+   * A recorder also relays old readings of clocks that still run, which must not end their span.
+   */
+  private boolean leavesStoppedClock(Handover exit, boolean complete) {
+    long skippedMicros = getRemainingMicros(exit.from());
+    return skippedMicros < UNSETTLED_MICROS
+        && getRemainingMicros(exit.to()) > skippedMicros + (complete ? 0 : UNSETTLED_MICROS);
   }
 
   private static boolean isUsableExit(Timeline.Span span, Handover exit) {

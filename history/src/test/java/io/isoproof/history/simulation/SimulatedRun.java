@@ -6,7 +6,10 @@ import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.BatchDecoder;
 import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.batch.BatchVisitor;
+import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.batch.ClockSampler;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
@@ -16,10 +19,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -42,6 +47,7 @@ public final class SimulatedRun {
   private final List<Batch> batches = new ArrayList<>();
   private final Map<String, Execution> executions = new LinkedHashMap<>();
   private final Map<String, List<MicroOperation>> openInvocations = new HashMap<>();
+  private final Map<ClockId, ClockSample> lastRecordedSamples = new LinkedHashMap<>();
   private long now;
   private long eventCount;
   private long nextValue = 1;
@@ -77,6 +83,7 @@ public final class SimulatedRun {
     final long incarnation = random.nextLong();
     final int inboundDelay = random.nextInt(50, 2_000);
     final int outboundDelay = random.nextInt(50, 2_000);
+    final List<ClockSample> storedSamples = List.copyOf(lastRecordedSamples.values());
   }
 
   private final class WorkerProcess extends Host {
@@ -84,6 +91,7 @@ public final class SimulatedRun {
     final BatchEncoder encoder = new BatchEncoder();
     final ClockSampler sampler = new ClockSampler(encoder);
     final List<Runnable> unsentEffects = new ArrayList<>();
+    final Set<Integer> queriedRecorders = new HashSet<>();
     long batchCount;
     boolean stopping;
 
@@ -142,7 +150,7 @@ public final class SimulatedRun {
 
     void sendBatches() {
       if (encoder.getByteCount() > 0) {
-        batches.add(new Batch(stream, batchCount++, encoder.finishBatch()));
+        recordBatch(new Batch(stream, batchCount++, encoder.finishBatch()));
         unsentEffects.forEach(Runnable::run);
         unsentEffects.clear();
       }
@@ -159,13 +167,17 @@ public final class SimulatedRun {
             long reading = recorder.clock.readMicros(now);
             runAfter(
                 recorder.outboundDelay + random.nextLong(300),
-                () -> receiveReply(index, recorder.incarnation, sendStamp, reading));
+                () -> receiveReply(index, recorder, sendStamp, reading));
           });
     }
 
-    void receiveReply(int index, long incarnation, long sendStamp, long reading) {
+    void receiveReply(int index, Recorder recorder, long sendStamp, long reading) {
+      long receiveStamp = clock.readMicros(now);
       sampler.offerSample(
-          new ClockSample(stream, index, incarnation, sendStamp, reading, clock.readMicros(now)));
+          new ClockSample(stream, index, recorder.incarnation, sendStamp, reading, receiveStamp));
+      if (queriedRecorders.add(index)) {
+        sampler.offerStoredSamples(index, recorder.storedSamples, receiveStamp);
+      }
     }
 
     String getId(Invocation invocation) {
@@ -227,6 +239,15 @@ public final class SimulatedRun {
     recorders.set(index, new Recorder());
   }
 
+  /** Kills every worker process and recorder, and later starts the recorders and new processes. */
+  public void restartAllProcesses(long outageMillis, int streamCount) {
+    IntStream.range(0, processes.size()).forEach(this::killProcess);
+    IntStream.range(0, recorders.size()).forEach(this::killRecorder);
+    advanceMillis(outageMillis);
+    IntStream.range(0, recorders.size()).forEach(this::restartRecorder);
+    IntStream.range(0, streamCount).forEach(_ -> startProcess());
+  }
+
   public void pauseRecorder(int index, long millis) {
     recorders.get(index).resumeTime = now + millis * 1000;
   }
@@ -270,6 +291,19 @@ public final class SimulatedRun {
   /** Returns the requests of the invocations that were sent but never completed, by ID. */
   public Map<String, List<MicroOperation>> getOpenInvocations() {
     return openInvocations;
+  }
+
+  private void recordBatch(Batch batch) {
+    batches.add(batch);
+    BatchVisitor sampleCollector =
+        new BatchVisitor() {
+          @Override
+          public void visitClockSample(ClockSample sample) {
+            lastRecordedSamples.merge(
+                ClockId.of(sample), sample, (last, added) -> added.isAfter(last) ? added : last);
+          }
+        };
+    new BatchDecoder().decodeBatch(batch, sampleCollector);
   }
 
   private void schedule(long delay, Runnable action) {

@@ -137,6 +137,46 @@ class RealTimeSimulationTest {
     assertThatFirstPrecedesLast(run);
   }
 
+  @Test
+  void ordersEachPeriodBetweenOutagesOfAllProcesses() throws IOException {
+    SimulatedRun run = new SimulatedRun(5, 2, 3, false);
+    for (int outage = 0; outage < 3; outage++) {
+      run.advanceMillis(800);
+      run.restartAllProcesses(200, 2);
+    }
+    run.advanceMillis(800);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      // No sample precedes the first transactions of a period, or follows its last ones.
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> interval.trueStart() % 1_000_000 > STALENESS_MICROS)
+              .filter(interval -> interval.trueEnd() % 1_000_000 < 800_000 - STALENESS_MICROS)
+              .toList();
+      assertThat(intervals).hasSizeGreaterThan(500);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
+  @Test
+  void relayedReadingOfARunningClockRemovesNoOrder() throws IOException {
+    SimulatedRun run = new SimulatedRun(6, 2, 3, false);
+    for (int recorder = 0; recorder < 3; recorder++) {
+      run.advanceMillis(500);
+      run.restartRecorder(recorder);
+    }
+    run.advanceMillis(500);
+    run.startProcess();
+    run.advanceMillis(500);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      assertThat(countMissedOrders(getIntervals(run, TimedRow.readRows(history)), STALENESS_MICROS))
+          .isZero();
+    }
+  }
+
   private void assertThatFirstPrecedesLast(SimulatedRun run) throws IOException {
     run.advanceMillis(1_500);
     run.finishRun();
@@ -148,6 +188,11 @@ class RealTimeSimulationTest {
   private static SimulatedRun simulateFaultyRun(long seed) {
     SimulatedRun run = new SimulatedRun(seed, 3, seed % 2 == 0 ? 3 : 5, true);
     for (int step = 0; step < 16; step++) {
+      run.advanceMillis(400);
+      run.applyRandomFault();
+    }
+    run.restartAllProcesses(seed % 3 * 10, 2);
+    for (int step = 0; step < 3; step++) {
       run.advanceMillis(400);
       run.applyRandomFault();
     }

@@ -12,13 +12,15 @@ import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.Quorums;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -74,6 +76,12 @@ public final class NetworkControlClient implements ControlClient {
   }
 
   @Override
+  public CompletableFuture<Map<Integer, Long>> getWorkerStreamLengths(Duration timeout) {
+    return startOperation(
+        "reading the stream lengths", timeout, () -> requestLengthsFromMajority(timeout));
+  }
+
+  @Override
   public void close() {
     loop.close();
   }
@@ -81,10 +89,30 @@ public final class NetworkControlClient implements ControlClient {
   private CompletableFuture<RecorderStatus> requestStatus(int index, Duration timeout) {
     return loop.getLinks()
         .get(index)
-        .getConnection()
-        .thenCompose(connection -> connection.sendRequest(new GetStatus(), timeout))
-        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .sendRequest(new GetStatus(), timeout)
         .exceptionally(_ -> RecorderStatus.createUnreachable(index));
+  }
+
+  /** Returns the maximum length of each stream among the first majority of active recorders. */
+  private CompletableFuture<Map<Integer, Long>> requestLengthsFromMajority(Duration timeout) {
+    CompletableFuture<Map<Integer, Long>> result = new CompletableFuture<>();
+    Map<Integer, Long> maxLengths = new ConcurrentHashMap<>();
+    AtomicInteger missingReplyCount =
+        new AtomicInteger(Quorums.getMajoritySize(loop.getLinks().size()));
+    for (RecorderLink link : loop.getLinks()) {
+      var _ =
+          link.sendRequest(new GetWorkerStreamLengths(), timeout)
+              .thenAccept(
+                  reply -> {
+                    reply
+                        .lengths()
+                        .forEach((stream, length) -> maxLengths.merge(stream, length, Math::max));
+                    if (reply.active() && missingReplyCount.decrementAndGet() == 0) {
+                      result.complete(Map.copyOf(maxLengths));
+                    }
+                  });
+    }
+    return result;
   }
 
   private static Takeover decodeRecords(ControlSession.Acquisition acquisition) {

@@ -14,6 +14,8 @@ import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.recorder.writer.BufferLimits;
 import io.isoproof.recorder.writer.QuorumWriter;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +23,14 @@ import org.slf4j.LoggerFactory;
 /** A {@link QuorumWriter} on an event loop of its own. The counters are guarded by {@code this}. */
 public final class NetworkStreamWriter implements StreamWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkStreamWriter.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final ProtocolLoop loop;
   private final QuorumWriter writer;
   private final Listener listener;
   private final LatencyTracker latencies = new LatencyTracker();
+  private final StampClock clock;
+  private final Set<Integer> queriedRecorders = ConcurrentHashMap.newKeySet();
   private long appendedCount;
   private long acknowledgedCount;
 
@@ -35,6 +40,7 @@ public final class NetworkStreamWriter implements StreamWriter {
       throw new IllegalArgumentException("streamId must be at least 0, got " + streamId);
     }
     this.listener = listener;
+    this.clock = clock;
     loop = new ProtocolLoop(group);
     InjectedDelays delays = new InjectedDelays(loop, clock.getFault());
     writer =
@@ -86,6 +92,25 @@ public final class NetworkStreamWriter implements StreamWriter {
     notifyAll();
   }
 
+  /** After a failure, the recorder's next reply repeats the request. */
+  private void requestStoredSamples(int recorderIndex) {
+    var _ =
+        loop.getLinks()
+            .get(recorderIndex)
+            .sendRequest(new GetStoredSamples(), REQUEST_TIMEOUT)
+            .whenComplete(
+                (reply, error) -> {
+                  if (error == null) {
+                    loop.execute(
+                        () ->
+                            listener.onStoredSamples(
+                                recorderIndex, reply.samples(), clock.readNanos()));
+                  } else {
+                    queriedRecorders.remove(recorderIndex);
+                  }
+                });
+  }
+
   private void reportFailure(Throwable cause) {
     synchronized (this) {
       notifyAll();
@@ -110,6 +135,9 @@ public final class NetworkStreamWriter implements StreamWriter {
     @Override
     public void onRoundTrip(RoundTrip roundTrip) {
       listener.onRoundTrip(roundTrip);
+      if (queriedRecorders.add(roundTrip.recorderIndex())) {
+        requestStoredSamples(roundTrip.recorderIndex());
+      }
     }
 
     @Override

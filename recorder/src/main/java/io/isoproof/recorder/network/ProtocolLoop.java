@@ -1,7 +1,6 @@
 package io.isoproof.recorder.network;
 
 import io.isoproof.recorder.RecorderGroup;
-import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.protocol.Message;
@@ -25,7 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,11 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
       throw new UncheckedIOException(e.getMessage(), e);
     }
     eventLoop = transport.getEventLoops().next();
-    protocol = new Protocol("recorder/" + group.runId(), List.of(GetStatus.class), IDLE_TIMEOUT);
+    protocol =
+        new Protocol(
+            "recorder/" + group.runId(),
+            List.of(GetStatus.class, GetWorkerStreamLengths.class, GetStoredSamples.class),
+            IDLE_TIMEOUT);
     links =
         group.addresses().stream()
             .map(address -> new RecorderLink(address, eventLoop, this::connect))
@@ -83,7 +86,7 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
   }
 
   /** Accepts connections whose messages go to the machine, until this loop is closed. */
-  void listen(String address, Supplier<RecorderStatus> getStatus) throws IOException {
+  void listen(String address, Function<Request<?>, Object> requestHandler) throws IOException {
     transport.listen(
         Addresses.parse(address),
         protocol,
@@ -100,7 +103,8 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
 
           @Override
           public Object onRequest(Connection connection, Request<?> request) {
-            return CompletableFuture.supplyAsync(getStatus, eventLoop).join();
+            return CompletableFuture.supplyAsync(() -> requestHandler.apply(request), eventLoop)
+                .join();
           }
         });
   }

@@ -4,11 +4,13 @@ import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
+import io.isoproof.transport.Request;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,9 +45,11 @@ final class RecorderLink implements Endpoint {
     }
   }
 
-  /** Returns the latest connection attempt. */
-  CompletableFuture<Connection> getConnection() {
-    return attempt;
+  /** Sends {@code request} when the latest connection attempt has succeeded. */
+  <R> CompletableFuture<R> sendRequest(Request<R> request, Duration timeout) {
+    return attempt
+        .thenCompose(opened -> opened.sendRequest(request, timeout))
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   void reconnectIfLost() {

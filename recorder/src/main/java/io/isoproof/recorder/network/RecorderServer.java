@@ -102,7 +102,18 @@ public final class RecorderServer implements AutoCloseable {
     loop.scheduleRepeatedly(StateMachine.TICK_INTERVAL, store::measureSpace);
     loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFile);
     loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> logStateChange(replica.getStatus()));
-    loop.listen(group.addresses().get(index), replica::getStatus);
+    GetStoredSamples.Reply storedSamples = new GetStoredSamples.Reply(store.listStoredSamples());
+    loop.listen(
+        group.addresses().get(index),
+        request ->
+            switch (request) {
+              case GetStatus _ -> replica.getStatus();
+              case GetWorkerStreamLengths _ ->
+                  new GetWorkerStreamLengths.Reply(
+                      replica.isActive(), replica.getWorkerStreamLengths());
+              case GetStoredSamples _ -> storedSamples;
+              default -> throw new IllegalArgumentException("unsupported request " + request);
+            });
   }
 
   private void executeInBackground(Supplier<Runnable> task) {

@@ -17,6 +17,7 @@ import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.StreamIds;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -109,6 +110,12 @@ public final class Replica implements StateMachine {
       summaryRecipients.forEach(recipient -> recipient.send(summary));
       summaryRecipients.clear();
     }
+  }
+
+  public Map<Integer, Long> getWorkerStreamLengths() {
+    Map<Integer, Long> lengths = storage.getLengths().toMap();
+    lengths.keySet().removeIf(StreamIds::isControl);
+    return lengths;
   }
 
   public RecorderStatus getStatus() {

@@ -24,11 +24,14 @@ final class DirectoryLoader {
   private final Disk disk;
   private final FileCatalog catalog;
   private final InvocationCounter invocations;
+  private final StoredSamples samples;
 
-  DirectoryLoader(Disk disk, FileCatalog catalog, InvocationCounter invocations) {
+  DirectoryLoader(
+      Disk disk, FileCatalog catalog, InvocationCounter invocations, StoredSamples samples) {
     this.invocations = invocations;
     this.disk = disk;
     this.catalog = catalog;
+    this.samples = samples;
   }
 
   void loadFiles() {
@@ -61,6 +64,7 @@ final class DirectoryLoader {
     try {
       Segment segment = new Segment(header, byteCount);
       invocations.addSegment(segment);
+      samples.addSegment(segment);
       catalog.put(new DataFile(number, true, StreamRanges.of(segment), byteCount));
     } catch (HistoryFormatException e) {
       LOGGER.warn("{} is damaged: {}", name, e.getMessage());
@@ -72,6 +76,7 @@ final class DirectoryLoader {
     String name = RunLayout.getLogName(number);
     LogFormat.Scan scan = LogFormat.scanLog(bytes);
     scan.batches().forEach(invocations::addBatch);
+    scan.batches().forEach(samples::addBatch);
     List<List<Batch>> runs = splitAtGaps(scan.batches());
     if (scan.condition() == LogFormat.Condition.CORRUPT || runs.size() > 1) {
       LOGGER.warn("{} is damaged; its first {} bytes are valid", name, scan.validLength());

@@ -1,5 +1,6 @@
 package io.isoproof.recorder.storage;
 
+import io.isoproof.history.ClockSample;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
@@ -35,6 +36,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final Scrubber scrubber;
   private final StreamIndex index = new StreamIndex();
   private final InvocationCounter invocations = new InvocationCounter();
+  private final StoredSamples storedSamples = new StoredSamples();
   private int listedFileCount;
 
   /**
@@ -58,13 +60,18 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   private void loadDirectory() {
-    new DirectoryLoader(disk, catalog, invocations).loadFiles();
+    new DirectoryLoader(disk, catalog, invocations, storedSamples).loadFiles();
     catalog.getFiles().forEach(file -> index.addRanges(file.ranges()));
     if (!getState().complete() || countMissing(membershipFile.readLengths()) > 0) {
       stateFile.markDamaged();
     }
     measureSpace();
     space.createReserve();
+  }
+
+  /** Returns the last sample of each recent clock, as of this incarnation's start. */
+  public List<ClockSample> listStoredSamples() {
+    return storedSamples.listSamples();
   }
 
   /** Compacts the logs of earlier incarnations. Call it once, before the first append. */

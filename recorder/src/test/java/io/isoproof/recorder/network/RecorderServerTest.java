@@ -108,6 +108,20 @@ final class RecorderServerTest {
   }
 
   @Test
+  void streamLengthsCoverAcknowledgedBatchesAndNeedAMajority() throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    control.appendRecord("{}", TIMEOUT).get();
+    assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+
+    assertThat(control.getWorkerStreamLengths(TIMEOUT).get()).isEqualTo(Map.of(7, 100L));
+
+    servers.remove(0).close();
+    servers.remove(1).close();
+    assertFails(control.getWorkerStreamLengths(SHORT_TIMEOUT), Reason.NO_MAJORITY);
+  }
+
+  @Test
   void takeoverReadsEarlierRecordsAndFencesTheirWriter() throws Exception {
     startAllServers();
     control.acquireEpoch(TIMEOUT).get();

@@ -157,6 +157,12 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   }
 
   @Override
+  public synchronized void onStoredSamples(
+      int recorderIndex, List<ClockSample> samples, long localReceiveNanos) {
+    clockSampler.offerStoredSamples(recorderIndex, samples, toMicros(localReceiveNanos));
+  }
+
+  @Override
   public void onFailed(RecordingException exception) {
     failureHandler.accept(exception);
   }
