@@ -57,6 +57,37 @@ With two outstanding requests a follower, nine VMs gave 42,000 a second at a med
 starts a follower's append only after the previous one is synced, so a larger window alone would just
 queue. `78c2804` widened the window to six and made followers merge queued requests into one fsync.
 
+## 400 workers on separate VMs
+
+Nine 4-core VMs gave 25,000 to 44,000 a second, depending on which one led. The leader's cores were
+half idle, and the slowest leader waited for its host a quarter of the time: each wake-up of an idle
+virtual CPU goes through the host's scheduler.
+
+An uncommitted build reread its settings from a file, so that one run with one leader could change
+them every 10 s. Figures are medians of one-second rates, in thousands. The first pass began while the
+JIT compiler was still warming up, so only neighbouring rows compare.
+
+| Pass | Setting | Rate |
+|---|---|---|
+| 1 | Batches 1 ms apart, 8 in flight | 40 |
+| 1 | The same, and aborts are reported before replication (**chosen**, `b68af8e`) | 45 |
+| 1 | 2 ms apart | 49 |
+| 1 | 0.5 ms apart, 2 or 3 in flight | 48, 50 |
+| 2 | The chosen setting | 49 |
+| 2 | 0.5 ms apart, 3 in flight | 47 |
+| 2 | 3 in flight, background followers served every 40 ms | 45 |
+| 2 | The chosen setting, with `guest_halt_poll_ns` at 1.5 ms instead of 0 | 60 |
+| 2 | 0.5 ms apart, 3 in flight, with halt polling | 59 |
+
+A fifth of the transactions abort, and each used to wait for the commits in its request. The abort
+notice is written but not flushed, so it shares the next reply's packet. Batch settings made no
+difference once the JVMs were warm. Halt polling is a setting of the guest kernel, which trades idle
+CPU time for wake-up latency; the deployment page mentions it.
+
+**Wrong guess:** that these two were enough. With the same settings and another leader the rate was
+45,000, because round trips between the VMs ranged from 0.8 to 3.7 ms. The night therefore ran on the
+14 closest of 26 machines.
+
 ## Ratis defaults that had to change
 
 | Default | Problem | Now |
