@@ -5,17 +5,14 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.InferenceSettings;
+import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
-import io.isoproof.proof.Claim;
 import io.isoproof.proof.Proof;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -24,12 +21,8 @@ import java.util.Set;
 final class CheckPipeline implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
 
-  /** A live check waits this many times the duration of a search before it starts the next one. */
-  private static final int SEARCH_PAUSE_FACTOR = 8;
-
   private final HistorySource history;
   private final CheckOptions options;
-  private final Tuning tuning;
   private final AnomalyPolicy policy;
   private final WorkerPool pool;
   private final Storage storage;
@@ -37,13 +30,11 @@ final class CheckPipeline implements AutoCloseable {
   private final Inference inference;
   private final CycleSearch search;
   private final ProofCollector collector;
-  private final Set<Claim> reportedClaims = new HashSet<>();
   private int reportedEvidence;
 
   CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning) {
     this.history = history;
     this.options = options;
-    this.tuning = tuning;
     policy = AnomalyPolicy.fromOptions(options);
     int partitionCount =
         history.isComplete()
@@ -66,7 +57,8 @@ final class CheckPipeline implements AutoCloseable {
             budget.getInferenceHeapBytes(),
             tuning.idleRanks(),
             tuning.buildLagRanks(),
-            tuning.maxDirectFanOut());
+            tuning.maxDirectFanOut(),
+            tuning.minDistantEdgeCount());
     inference = new Inference(history, settings, graph, timeline, pool, storage);
     search = new CycleSearch(graph, timeline, pool, policy.searchedTypes(), tuning.visitsPerPage());
     collector =
@@ -95,26 +87,25 @@ final class CheckPipeline implements AutoCloseable {
         .orElse(result);
   }
 
-  /** Analyzes blocks as they appear, until the history is complete, and returns the result. */
-  CheckResult followHistory() throws InterruptedException {
-    int searchedBlockCount = 0;
-    long nextSearchNanos = System.nanoTime();
-    for (history.refresh(); !history.isComplete(); history.refresh()) {
-      boolean hasNewBlocks = inference.consumeBlocks();
-      long startNanos = System.nanoTime();
-      if (searchedBlockCount < history.getBlockCount()
-          && (startNanos - nextSearchNanos >= 0 || !pausesBetweenSearches())) {
-        searchedBlockCount = history.getBlockCount();
-        searchGraph();
-        reportInterimProofs();
-        nextSearchNanos =
-            System.nanoTime() + (System.nanoTime() - startNanos) * SEARCH_PAUSE_FACTOR;
-      }
-      Thread.sleep(hasNewBlocks ? Duration.ZERO : tuning.pollInterval());
-    }
-    CheckResult result = finishCheck();
-    result.proofs().values().forEach(this::reportProofs);
-    return result;
+  /** Analyzes new blocks and the new times of old ones. Returns false if there were none. */
+  boolean consumeBlocks() {
+    return inference.consumeBlocks();
+  }
+
+  boolean hasSweepBegun() {
+    return inference.hasSweepBegun();
+  }
+
+  KeyPage listIncompleteKeys(int cursor, int pageSize) {
+    return inference.listIncompleteKeys(cursor, pageSize);
+  }
+
+  /** Searches what was analyzed so far. Returns no proofs unless the evidence has changed. */
+  List<Proof> findInterimProofs() {
+    searchGraph();
+    int previousEvidence = reportedEvidence;
+    reportedEvidence = collector.measureEvidence();
+    return reportedEvidence == previousEvidence ? List.of() : collector.collectInterimProofs();
   }
 
   @Override
@@ -123,30 +114,9 @@ final class CheckPipeline implements AutoCloseable {
     storage.close();
   }
 
-  /** The final sweep changes old pages, and work that is put off then delays the verdict. */
-  private boolean pausesBetweenSearches() {
-    return !tuning.pollInterval().isZero()
-        && inference.getBlockSummary(history.getBlockCount() - 1).sweepCount() == 0;
-  }
 
   private void searchGraph() {
     inference.publishGraph();
     search.updatePages();
-  }
-
-  private void reportInterimProofs() {
-    int evidence = collector.measureEvidence();
-    if (evidence != reportedEvidence) {
-      reportedEvidence = evidence;
-      reportProofs(collector.collectInterimProofs());
-    }
-  }
-
-  private void reportProofs(List<Proof> proofs) {
-    for (Proof proof : proofs) {
-      if (reportedClaims.add(proof.claim())) {
-        options.anomalyListener().accept(proof);
-      }
-    }
   }
 }

@@ -26,8 +26,8 @@ public final class Checker {
    */
   public static CheckResult follow(HistorySource history, CheckOptions options)
       throws InterruptedException {
-    try (CheckPipeline pipeline = new CheckPipeline(history, options, Tuning.DEFAULT)) {
-      return pipeline.followHistory();
+    try (LiveCheck check = new LiveCheck(history, options)) {
+      return check.awaitResult();
     }
   }
 }

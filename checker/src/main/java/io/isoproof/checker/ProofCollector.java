@@ -24,6 +24,8 @@ final class ProofCollector {
   private static final Set<AnomalyType> ABSENCE_TYPES =
       Set.of(AnomalyType.GARBAGE_READ, AnomalyType.LOST_WRITE);
 
+  private static final int EXACT_EVIDENCE_COUNT = 8;
+
   private final AnomalyPolicy policy;
   private final Inference inference;
   private final CycleSearch search;
@@ -37,7 +39,10 @@ final class ProofCollector {
     this.factory = factory;
   }
 
-  /** Returns a number that grows when a forbidden type appears or its evidence doubles. */
+  /**
+   * Returns a number that grows with the first examples of a forbidden type, any of which may rest
+   * on predicted edges, and then whenever its evidence doubles.
+   */
   int measureEvidence() {
     return policy.forbiddenTypes().stream()
         .mapToInt(
@@ -45,7 +50,11 @@ final class ProofCollector {
                 type.isCycle()
                     ? search.countCyclicPages(type)
                     : inference.getFindings().listFindings(type).size())
-        .map(count -> Integer.SIZE - Integer.numberOfLeadingZeros(count))
+        .map(
+            count ->
+                Math.min(count, EXACT_EVIDENCE_COUNT)
+                    + Integer.SIZE
+                    - Integer.numberOfLeadingZeros(count))
         .sum();
   }
 
@@ -60,7 +69,9 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
-    return proveAll(findings, cycles);
+    return Stream.concat(
+            factory.proveFindings(findings).stream(), factory.proveInterimCycles(cycles).stream())
+        .toList();
   }
 
   /** Returns the proofs for a finished history. */

@@ -4,14 +4,24 @@ import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Reveals one more block of a history at each refresh. */
+/**
+ * Reveals one more block of a history at each refresh. Most blocks have no times at first, and get
+ * them up to four refreshes later.
+ */
 final class GrowingHistory implements HistorySource {
   private final HistorySource whole;
+  private final Set<Integer> untimedBlocks = ConcurrentHashMap.newKeySet();
+  private final List<Integer> retimedBlocks = new ArrayList<>();
   private volatile int blockCount;
 
   GrowingHistory(HistorySource whole) {
@@ -20,7 +30,22 @@ final class GrowingHistory implements HistorySource {
 
   @Override
   public synchronized void refresh() {
-    blockCount = Math.min(blockCount + 1, whole.getBlockCount());
+    if (!isComplete()) {
+      untimedBlocks.add(blockCount++);
+    }
+    for (int index : List.copyOf(untimedBlocks)) {
+      if (isComplete() || blockCount > index + index * 2 % 5) {
+        untimedBlocks.remove(index);
+        retimedBlocks.add(index);
+      }
+    }
+  }
+
+  @Override
+  public synchronized List<Integer> takeRetimedBlocks() {
+    List<Integer> blockIndexes = List.copyOf(retimedBlocks);
+    retimedBlocks.clear();
+    return blockIndexes;
   }
 
   @Override
@@ -41,6 +66,10 @@ final class GrowingHistory implements HistorySource {
   @Override
   public void readBlock(int blockIndex, TransactionBlock target) {
     whole.readBlock(Objects.checkIndex(blockIndex, blockCount), target);
+    if (untimedBlocks.contains(blockIndex)) {
+      Arrays.fill(target.getEarliestStarts(), Timing.NO_START);
+      Arrays.fill(target.getLatestEnds(), Timing.NO_END);
+    }
   }
 
   @Override

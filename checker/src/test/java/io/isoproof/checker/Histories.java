@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  */
 final class Histories {
   /** Every size at its minimum, so that a few transactions cross pages, archive keys and spill. */
-  static final Tuning MINIMAL_TUNING = new Tuning(1, 2, 1, 0, 0, 0, Duration.ZERO);
+  static final Tuning MINIMAL_TUNING = new Tuning(1, 2, 1, 0, 0, 0, 1, Duration.ZERO);
 
   static final CheckOptions ALL_MODELS =
       CheckOptions.forModels(ConsistencyModel.STRICT_SERIALIZABLE)
@@ -46,8 +46,8 @@ final class Histories {
   }
 
   static CheckResult checkWithTuning(HistorySource history, CheckOptions options, Tuning tuning) {
-    try (CheckPipeline pipeline = new CheckPipeline(history, options, tuning)) {
-      return pipeline.followHistory();
+    try (LiveCheck check = new LiveCheck(history, options, tuning)) {
+      return check.awaitResult();
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }

@@ -38,6 +38,7 @@ class InvarianceTest {
         random.nextInt(12),
         random.nextInt(12),
         random.nextInt(2),
+        random.nextInt(1, 16),
         Duration.ZERO);
   }
 

@@ -35,7 +35,7 @@ class LargeRankTest {
       edges.addEdge(high, low, EdgeKind.WRITE_WRITE);
       edges.flush();
       PageBuilder builder =
-          new PageBuilder(graph, new PackedColumnWriter(new BumpAllocator(memory)));
+          new PageBuilder(graph, new PackedColumnWriter(new BumpAllocator(memory)), 1);
       graph.listChangedPages(0, graph.getPageCount()).forEach(builder::buildPage);
       CycleSearch search =
           new CycleSearch(graph, new Timeline(graph), pool, Set.of(AnomalyType.G0), 100);

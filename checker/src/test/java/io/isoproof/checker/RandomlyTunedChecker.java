@@ -30,6 +30,7 @@ public final class RandomlyTunedChecker {
         random.nextInt(4),
         random.nextInt(4),
         random.nextInt(2),
+        random.nextInt(1, 8),
         Duration.ZERO);
   }
 }

@@ -3,8 +3,6 @@ package io.isoproof.cli;
 import io.isoproof.coordinator.run.Coordinator;
 import io.isoproof.coordinator.status.RunFiles;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,28 +27,13 @@ final class CoordinatorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RunFiles files = new RunFiles(directory);
     if (listenAddress == null) {
-      runOnParentExit(() -> RunLauncher.requestStop(files));
-      return RunLauncher.superviseRun(files);
+      try (var _ = new ParentWatcher(() -> RunLauncher.requestStop(files))) {
+        return RunLauncher.superviseRun(files);
+      }
     }
-    runOnParentExit(() -> Runtime.getRuntime().halt(ExitCode.INTERNAL_ERROR));
-    Coordinator.coordinateRun(files, listenAddress);
+    try (var _ = new ParentWatcher(() -> Runtime.getRuntime().halt(ExitCode.INTERNAL_ERROR))) {
+      Coordinator.coordinateRun(files, listenAddress);
+    }
     return 0;
-  }
-
-  /** The parent holds the other end of standard input, which therefore ends when it exits. */
-  private static void runOnParentExit(Runnable action) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("parent-watcher")
-        .start(
-            () -> {
-              try {
-                System.in.transferTo(OutputStream.nullOutputStream());
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              } finally {
-                action.run();
-              }
-            });
   }
 }

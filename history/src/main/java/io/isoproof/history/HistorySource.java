@@ -8,8 +8,8 @@ import java.util.Optional;
  *
  * <p>A transaction's rank is its block's base plus its row. The transactions of one process have
  * ranks in the order in which that process ran them. Any thread may read any block, in any order
- * and repeatedly; a block's contents never change. I/O errors are {@link
- * java.io.UncheckedIOException}s.
+ * and repeatedly; a block's contents never change, except for the times that {@link
+ * #takeRetimedBlocks} announces. I/O errors are {@link java.io.UncheckedIOException}s.
  */
 public interface HistorySource extends AutoCloseable {
   /** Returns the number of blocks, which only {@link #refresh} increases. */
@@ -106,6 +106,15 @@ public interface HistorySource extends AutoCloseable {
    * One thread calls this; others may read blocks meanwhile.
    */
   default void refresh() {}
+
+  /**
+   * Returns the blocks whose earliest starts or latest ends {@link #refresh} may have changed since
+   * the last call, because clock evidence arrived after they were read. Their old times must no
+   * longer be compared with those of other blocks. The thread that refreshes calls this.
+   */
+  default List<Integer> takeRetimedBlocks() {
+    return List.of();
+  }
 
   @Override
   default void close() {}

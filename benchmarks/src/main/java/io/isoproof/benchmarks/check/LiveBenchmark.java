@@ -1,18 +1,27 @@
 package io.isoproof.benchmarks.check;
 
 import io.isoproof.checker.CheckOptions;
-import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.config.TestFileParser;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.run.CheckerMessage.CheckFinished;
+import io.isoproof.coordinator.run.CheckerMessage.FinishCheck;
+import io.isoproof.coordinator.run.CheckerMessage.IncompleteKeys;
+import io.isoproof.coordinator.run.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.history.run.RunHistory;
-import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.report.CheckReport;
+import io.isoproof.report.ResultsJson;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +33,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "live",
     description =
-        "Times the live check of all models from the end of the final sweep to the verdict.",
+        "Times the live checker's process from the end of the final sweep to its written results.",
     sortOptions = false,
     showDefaultValues = true,
     abbreviateSynopsis = true,
@@ -51,56 +60,82 @@ public final class LiveBenchmark implements Callable<Integer> {
   @Option(names = "--sweep-seconds", description = "The time in which the final sweep is replayed.")
   private int sweepSeconds = 1;
 
-  @Option(names = "--threads", description = "The checker's thread count.")
-  private int threadCount = Runtime.getRuntime().availableProcessors();
+  @Option(names = "--repeats", description = "Timed replays of the history.")
+  private int repeatCount = 1;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "COMMAND",
+      description =
+          "How to start the live checker, such as 'taskset -c 0 bin/isoproof'. Several are timed alternately.")
+  private List<String> launchers = new ArrayList<>();
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
-    CheckOptions options =
-        CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION).withAllModels(true);
+  public Integer call() throws IOException, InterruptedException {
     try (HistoryDirectory directory =
         new HistoryDirectory(
             historyArguments.toGeneratorOptions(), Scenario.STANDARD.toString(), cacheDirectory)) {
       Path run = directory.prepareHistory(HistoryFormat.RUN, List.of());
-      CheckResult liveResult =
-          followReplay(run, directory.clearPath("replay"), options.withThreadCount(threadCount));
-      try (RunHistory history = RunHistory.open(run)) {
-        if (!Checker.check(history, options).equals(liveResult)) {
-          throw new IllegalStateException("wrong answer: the live and the cold result differ");
+      TestConfiguration configuration = new TestFileParser().parseTestFile(null).configuration();
+      String replayName = "replay-" + ProcessHandle.current().pid();
+      Set<String> results = new HashSet<>();
+      for (int repeat = 0; repeat < repeatCount; repeat++) {
+        for (List<String> launcher : Trial.listLaunchCommands(launchers)) {
+          results.add(followReplay(launcher, configuration, run, directory.clearPath(replayName)));
         }
+      }
+      results.add(checkCold(configuration, run, directory.clearPath(replayName).toString()));
+      if (results.size() > 1) {
+        throw new IllegalStateException("wrong answer: the live and the cold result differ");
       }
     }
     return 0;
   }
 
-  private CheckResult followReplay(Path run, Path replayDirectory, CheckOptions options)
-      throws IOException, InterruptedException, ExecutionException {
+  /** Prints the measurements, and returns the contents of results.json. */
+  private String followReplay(
+      List<String> launcher, TestConfiguration configuration, Path run, Path replayDirectory)
+      throws IOException, InterruptedException {
     RunReplay replay = new RunReplay(run, replayDirectory);
-    try (RunHistory history = RunHistory.follow(replayDirectory)) {
-      double startCpuSeconds = getCpuSeconds();
-      FutureTask<CheckResult> check = new FutureTask<>(() -> Checker.follow(history, options));
-      Thread.ofPlatform().name("follower").daemon().start(check);
+    ListIncompleteKeys listRequest = new ListIncompleteKeys(1, replay.readBatchCounts(), 0);
+    try (FollowerProcess follower = new FollowerProcess(launcher, replayDirectory, configuration)) {
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
-      replay.replaySweepAndSeal(Duration.ofSeconds(sweepSeconds));
+      follower.awaitIdleness();
+      Duration workloadCpuTime = follower.getCpuTime();
+      replay.replaySweep(Duration.ofSeconds(sweepSeconds));
+      long sweepEndNanos = System.nanoTime();
+      IncompleteKeys _ = follower.sendRequest(listRequest, IncompleteKeys.class);
       long sealNanos = System.nanoTime();
-      CheckResult result = check.get();
-      double cpuSeconds = getCpuSeconds() - startCpuSeconds;
+      replay.replaySeal();
+      CheckFinished result =
+          follower.sendRequest(new FinishCheck(true, List.of()), CheckFinished.class);
+      double cpuSeconds = follower.getCpuTime().toMillis() / 1e3;
       command
           .commandLine()
           .getOut()
           .printf(
               Locale.ROOT,
-              "live: %s %.2f s after the sweep; %.0f s CPU, which is %.3f cores at %,d transactions a second%n",
-              result.verdict(),
-              (System.nanoTime() - sealNanos) / 1e9,
+              "live: %s %.2f s after the sweep (%.2f s before the seal); %.0f s CPU (%.1f s from the sweep on), or %.3f cores at %,d transactions a second%n",
+              result.kind(),
+              (System.nanoTime() - sweepEndNanos) / 1e9,
+              (sealNanos - sweepEndNanos) / 1e9,
               cpuSeconds,
-              cpuSeconds * NIGHTLY_TRANSACTIONS_PER_SECOND / (double) history.getTransactionCount(),
+              cpuSeconds - workloadCpuTime.toMillis() / 1e3,
+              cpuSeconds
+                  * NIGHTLY_TRANSACTIONS_PER_SECOND
+                  / (double) historyArguments.getTransactionCount(),
               NIGHTLY_TRANSACTIONS_PER_SECOND);
-      return result;
     }
+    return Files.readString(replayDirectory.resolve(ResultsJson.FILE_NAME));
   }
 
-  private static double getCpuSeconds() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+  private static String checkCold(TestConfiguration configuration, Path run, String shownPath) {
+    CheckOptions options =
+        CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
+    try (RunHistory history = RunHistory.open(run)) {
+      return ResultsJson.formatReport(
+          new CheckReport(
+              shownPath, Checker.check(history, options), RunLog.readFromHistory(history)));
+    }
   }
 }

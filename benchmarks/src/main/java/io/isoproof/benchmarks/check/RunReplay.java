@@ -3,11 +3,13 @@ package io.isoproof.benchmarks.check;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.storage.RunLayout;
+import io.isoproof.history.storage.Seal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Makes a sealed run appear again in another directory, file by file. One thread owns it. */
 final class RunReplay {
@@ -33,9 +35,20 @@ final class RunReplay {
     linkEvenly(segments.subList(0, workloadSegmentCount), duration);
   }
 
-  void replaySweepAndSeal(Duration duration) throws IOException, InterruptedException {
+  void replaySweep(Duration duration) throws IOException, InterruptedException {
     linkEvenly(segments.subList(workloadSegmentCount, segments.size()), duration);
-    linkEvenly(List.of(segments.getFirst().resolveSibling(RunLayout.SEAL_FILE)), Duration.ZERO);
+  }
+
+  void replaySeal() throws IOException, InterruptedException {
+    linkEvenly(List.of(resolveSeal()), Duration.ZERO);
+  }
+
+  Map<Integer, Long> readBatchCounts() throws IOException {
+    return Seal.fromBytes(Files.readAllBytes(resolveSeal())).batchCounts();
+  }
+
+  private Path resolveSeal() {
+    return segments.getFirst().resolveSibling(RunLayout.SEAL_FILE);
   }
 
   private void linkEvenly(List<Path> files, Duration duration)

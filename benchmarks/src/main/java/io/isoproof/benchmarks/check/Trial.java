@@ -98,7 +98,7 @@ final class Trial {
       throws IOException, InterruptedException {
     ExpectedAnswer expected = getExpectedAnswer();
     GeneratorOptions options = expected.options();
-    List<List<String>> commands = listLaunchCommands();
+    List<List<String>> commands = listLaunchCommands(launchers);
     try (HistoryDirectory directory = new HistoryDirectory(options, name, cacheDirectory)) {
       long startNanos = System.nanoTime();
       Path history = directory.prepareHistory(format, commands.getFirst());
@@ -139,7 +139,7 @@ final class Trial {
     }
   }
 
-  private List<List<String>> listLaunchCommands() {
+  static List<List<String>> listLaunchCommands(List<String> launchers) {
     return launchers.isEmpty()
         ? List.of(
             List.of(Path.of(System.getProperty("isoproof.home"), "bin", "isoproof").toString()))

@@ -31,10 +31,11 @@ final class CycleMinimizer {
       }
     }
 
-    throw new IllegalStateException(
+    throw new UnprovableClaimException(
         "transactions "
             + transactions.stream().map(LoadedTransaction::getRank).toList()
             + " form no cycle of type "
-            + widestType);
+            + widestType,
+        null);
   }
 }

@@ -59,12 +59,28 @@ public final class ProofFactory {
   }
 
   /**
+   * Like {@link #proveCycles}, for a growing history. It skips the candidates that predicted edges
+   * or provisional times make unprovable.
+   */
+  public List<Proof> proveInterimCycles(List<CycleCandidate> candidates) {
+    return candidates.stream().flatMap(candidate -> tryProveCycle(candidate).stream()).toList();
+  }
+
+  /**
    * Returns whether a read before the sweep shows that the writer of a missing append committed.
    */
   public boolean hasCommittedBeforeSweep(Finding lostWrite) {
     return new CommitWitnessFinder(history, inference, 0)
         .findWitnessBefore(lostWrite.other(), lostWrite.reader())
         .isPresent();
+  }
+
+  private List<Proof> tryProveCycle(CycleCandidate candidate) {
+    try {
+      return proveCycles(List.of(candidate));
+    } catch (UnprovableClaimException _) {
+      return List.of();
+    }
   }
 
   private Claim createCycleClaim(int workerIndex, CycleCandidate candidate) {
@@ -108,7 +124,7 @@ public final class ProofFactory {
     try {
       ProofVerifier.verifyProof(proof);
     } catch (InvalidProofException e) {
-      throw new IllegalStateException(
+      throw new UnprovableClaimException(
           "the verifier rejected the checker's own claim " + claim + ": " + e.getMessage(), e);
     }
     return proof;

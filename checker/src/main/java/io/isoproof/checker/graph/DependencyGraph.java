@@ -103,6 +103,6 @@ public final class DependencyGraph {
   }
 
   public long sumOverPages(ToLongFunction<Adjacency> counter) {
-    return pages.stream().map(GraphPage::getAdjacency).mapToLong(counter).sum();
+    return pages.stream().flatMap(page -> page.getParts().stream()).mapToLong(counter).sum();
   }
 }

@@ -30,6 +30,14 @@ public final class EdgeBuffer {
     slots[slot][sizes[slot]++] = PendingEdge.pack(graph.getRow(target), source, kind);
   }
 
+  /** Removes one copy of an edge that this buffer added, or that another one has flushed. */
+  public void removeEdge(long source, long target, int kind) {
+    if (source != target) {
+      flushSlot(graph.getPageIndex(target) & (SLOT_COUNT - 1));
+      graph.removeEdge(source, target, kind);
+    }
+  }
+
   /** Queues all buffered edges in their pages. */
   public void flush() {
     for (int slot = 0; slot < SLOT_COUNT; slot++) {

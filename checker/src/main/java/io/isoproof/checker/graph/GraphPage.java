@@ -1,6 +1,7 @@
 package io.isoproof.checker.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The edges into a fixed range of vertices. Any thread may queue changes; one {@link PageBuilder}
  * at a time applies them.
+ *
+ * <p>A page of the final sweep has millions of edges from ok transactions in earlier pages. They
+ * are in distant parts, which a rebuild does not copy and a search from this page on does not read.
  */
 public final class GraphPage {
   private final long baseVertex;
@@ -15,6 +19,7 @@ public final class GraphPage {
   private @Nullable LongArrayList additions;
   private @Nullable LongArrayList removals;
   private Adjacency adjacency = Adjacency.EMPTY;
+  private List<Adjacency> parts = List.of(adjacency);
   private int version;
 
   GraphPage(long baseVertex, Queue<LongArrayList> spareLists) {
@@ -26,8 +31,14 @@ public final class GraphPage {
     return baseVertex;
   }
 
+  /** Returns all edges except those in the distant parts. */
   public Adjacency getAdjacency() {
     return adjacency;
+  }
+
+  /** Returns {@link #getAdjacency}, followed by the distant parts. */
+  public List<Adjacency> getParts() {
+    return parts;
   }
 
   /** Returns a number that increases whenever the adjacency changes. */
@@ -66,7 +77,6 @@ public final class GraphPage {
             Objects.requireNonNullElseGet(removals, LongArrayList::new));
     additions = null;
     removals = null;
-    version++;
     return changes;
   }
 
@@ -78,7 +88,9 @@ public final class GraphPage {
     }
   }
 
-  void setAdjacency(Adjacency adjacency) {
-    this.adjacency = adjacency;
+  void setParts(List<Adjacency> newParts) {
+    parts = List.copyOf(newParts);
+    adjacency = parts.getFirst();
+    version++;
   }
 }

@@ -7,8 +7,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Applies a page's queued changes by writing a new {@link Adjacency}. One thread owns an instance.
@@ -17,11 +19,12 @@ public final class PageBuilder {
   private static final int ROOT = 2;
   private static final int DEPENDENCY_ROOT = ROOT | 1;
 
-  /** Buffers for more edges, which the pages of the final sweep have, are not kept. */
+  /** Buffers for more edges are not kept. */
   private static final int MAX_RETAINED_EDGES = 1 << 20;
 
   private final DependencyGraph graph;
   private final PackedColumnWriter columnWriter;
+  private final int minDistantEdgeCount;
   private LongArrayList edges = new LongArrayList();
   private final LongArrayList mergedEdges = new LongArrayList();
   private int[] offsets = IntArrays.EMPTY_ARRAY;
@@ -31,36 +34,96 @@ public final class PageBuilder {
   private int dependencyCount;
   private int staleReadCount;
 
-  public PageBuilder(DependencyGraph graph, PackedColumnWriter columnWriter) {
+  public PageBuilder(
+      DependencyGraph graph, PackedColumnWriter columnWriter, int minDistantEdgeCount) {
     this.graph = graph;
     this.columnWriter = columnWriter;
+    this.minDistantEdgeCount = minDistantEdgeCount;
   }
 
+  /** Leaves the page and its version as they are if the queued changes cancel each other. */
   public void buildPage(GraphPage page) {
     GraphPage.Changes changes = page.drainChanges();
+    Long2IntOpenHashMap removalCounts = new Long2IntOpenHashMap();
+    changes.removals().forEach((long edge) -> removalCounts.addTo(edge, 1));
     edges = changes.additions();
-    if (page.getVersion() > 1
+    applyRemovals(removalCounts);
+    if (edges.isEmpty() && removalCounts.isEmpty()) {
+      return;
+    }
+    if (page.getVersion() > 0
         && edges.size() + page.getAdjacency().edges().size() <= MAX_RETAINED_EDGES) {
       mergedEdges.clear();
       mergedEdges.addAll(edges);
       edges = mergedEdges;
     }
-    unpackAndRelease(page.getAdjacency(), page.getBaseVertex());
-    if (!changes.removals().isEmpty()) {
-      applyRemovals(changes.removals());
+    page.setParts(writeParts(page, removalCounts));
+    if (changes.additions().elements().length <= MAX_RETAINED_EDGES) {
+      page.recycleList(changes.additions());
     }
-    countEdgesByRow();
-    PackedColumn offsetColumn = writeOffsets();
-    PackedColumn edgeColumn = writeEdges(page.getBaseVertex());
-    page.setAdjacency(
-        new Adjacency(offsetColumn, edgeColumn, writeRoots(), dependencyCount, staleReadCount));
-    if (edges.size() <= MAX_RETAINED_EDGES) {
-      page.recycleList(edges);
-    } else {
+    if (values.length > MAX_RETAINED_EDGES) {
       values = LongArrays.EMPTY_ARRAY;
       columnWriter.releaseBuffer();
     }
     edges = new LongArrayList();
+  }
+
+  private List<Adjacency> writeParts(GraphPage page, Long2IntOpenHashMap removalCounts) {
+    long baseVertex = page.getBaseVertex();
+    List<Adjacency> parts = new ArrayList<>(page.getParts());
+    unpackAndRelease(parts.getFirst(), baseVertex);
+    applyRemovals(removalCounts);
+    LongArrayList distantEdges = extractDistantEdges(baseVertex);
+    parts.set(0, writeAdjacency(baseVertex));
+    for (int index = 1; index < parts.size() && !removalCounts.isEmpty(); index++) {
+      if (hasEdgesInRows(parts.get(index), removalCounts.keySet())) {
+        edges.clear();
+        unpackAndRelease(parts.get(index), baseVertex);
+        applyRemovals(removalCounts);
+        parts.set(index, writeAdjacency(baseVertex));
+      }
+    }
+    if (!distantEdges.isEmpty()) {
+      edges = distantEdges;
+      parts.add(writeAdjacency(baseVertex));
+    }
+    return parts;
+  }
+
+  /** Takes the edges from ok transactions in earlier pages, if there are enough of them. */
+  private LongArrayList extractDistantEdges(long baseVertex) {
+    if (edges.size() < minDistantEdgeCount) {
+      return new LongArrayList();
+    }
+    RankSet indeterminateRanks = graph.getIndeterminateRanks();
+    long[] pending = edges.elements();
+    int nearCount = 0;
+    for (int index = 0; index < edges.size(); index++) {
+      long source = PendingEdge.getSource(pending[index]);
+      if (source >= baseVertex || indeterminateRanks.contains(source)) {
+        LongArrays.swap(pending, index, nearCount++);
+      }
+    }
+    if (edges.size() - nearCount < minDistantEdgeCount) {
+      return new LongArrayList();
+    }
+    LongArrayList distantEdges = new LongArrayList(pending, nearCount, edges.size() - nearCount);
+    edges.size(nearCount);
+    return distantEdges;
+  }
+
+  private static boolean hasEdgesInRows(Adjacency part, LongSet pendingEdges) {
+    return pendingEdges
+        .longStream()
+        .mapToInt(PendingEdge::getRow)
+        .anyMatch(row -> part.getFirstEdge(row) < part.getFirstEdge(row + 1));
+  }
+
+  private Adjacency writeAdjacency(long baseVertex) {
+    countEdgesByRow();
+    PackedColumn offsetColumn = writeOffsets();
+    PackedColumn edgeColumn = writeEdges(baseVertex);
+    return new Adjacency(offsetColumn, edgeColumn, writeRoots(), dependencyCount, staleReadCount);
   }
 
   private void unpackAndRelease(Adjacency old, long baseVertex) {
@@ -79,11 +142,17 @@ public final class PageBuilder {
     columnWriter.releaseColumn(old.roots());
   }
 
-  /** Removes one copy for each removal, because another key may give the same edge. */
-  private void applyRemovals(LongList removals) {
-    Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
-    removals.forEach((long edge) -> counts.addTo(edge, 1));
-    edges.removeIf((long edge) -> counts.get(edge) > 0 && counts.addTo(edge, -1) > 0);
+  /**
+   * Removes one copy for each removal, because another key may give the same edge. Only the
+   * removals without a match remain in {@code removalCounts}.
+   */
+  private void applyRemovals(Long2IntOpenHashMap removalCounts) {
+    if (!removalCounts.isEmpty()) {
+      edges.removeIf(
+          (long edge) ->
+              removalCounts.containsKey(edge)
+                  && (removalCounts.remove(edge, 1) || removalCounts.addTo(edge, -1) > 0));
+    }
   }
 
   private void countEdgesByRow() {

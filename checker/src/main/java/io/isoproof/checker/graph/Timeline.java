@@ -33,6 +33,10 @@ public final class Timeline {
     int rowCount;
     long minEnd = Timing.NO_END;
     TimePage page = TimePage.EMPTY;
+    int version;
+
+    /** The least old or new end, if rows were replaced since the last {@link #publish}. */
+    long minReplacedEnd = Timing.NO_END;
   }
 
   public Timeline(DependencyGraph graph) {
@@ -47,28 +51,19 @@ public final class Timeline {
   }
 
   public void addBlock(TransactionBlock block, long baseRank, TimePageBuilder builder) {
-    for (int blockRow = 0; blockRow < block.getRowCount(); ) {
-      int pageRow = graph.getRow(baseRank + blockRow);
-      int count = Math.min(block.getRowCount() - blockRow, graph.getPageSize() - pageRow);
-      PageSlot slot = slots.get(graph.getPageIndex(baseRank + blockRow));
-      synchronized (slot) {
-        Intervals intervals = reserveRows(slot, pageRow + count);
-        copyRows(block, blockRow, intervals, pageRow, count);
-        slot.rowCount += count;
-        if (slot.rowCount == graph.getPageSize()) {
-          packPage(slot, intervals, builder);
-          slot.intervals = null;
-          spareIntervals.add(intervals);
-        }
-      }
-      blockRow += count;
-    }
+    writeBlock(block, baseRank, builder, false);
+  }
+
+  /** Replaces the times of a block that was added before. */
+  public void replaceBlock(TransactionBlock block, long baseRank, TimePageBuilder builder) {
+    writeBlock(block, baseRank, builder, true);
   }
 
   /** Makes all added blocks visible to queries. */
   public void publish(TimePageBuilder builder) {
     suffixMinEnds = new long[slots.size()];
     long minEnd = Timing.NO_END;
+    long minReplacedEnd = Timing.NO_END;
     for (int index = slots.size() - 1; index >= 0; index--) {
       PageSlot slot = slots.get(index);
       if (slot.intervals != null) {
@@ -76,6 +71,9 @@ public final class Timeline {
       }
       minEnd = Math.min(minEnd, slot.minEnd);
       suffixMinEnds[index] = minEnd;
+      slot.version += minReplacedEnd < slot.page.maxStart() ? 1 : 0;
+      minReplacedEnd = Math.min(minReplacedEnd, slot.minReplacedEnd);
+      slot.minReplacedEnd = Timing.NO_END;
     }
   }
 
@@ -83,7 +81,15 @@ public final class Timeline {
     return pageIndex < slots.size() ? slots.get(pageIndex).page : TimePage.EMPTY;
   }
 
-  /** Returns the number of leading pages that will never change. */
+  /**
+   * Returns a number that increases when replaced times affect the real-time edges within a page,
+   * or those into it from later pages.
+   */
+  public int getVersion(int pageIndex) {
+    return pageIndex < slots.size() ? slots.get(pageIndex).version : 0;
+  }
+
+  /** Returns the number of leading pages that gain no more rows. */
   public int getFullPageCount() {
     return graph.getPageIndex(transactionCount);
   }
@@ -117,6 +123,42 @@ public final class Timeline {
     return transactionCount > 0;
   }
 
+  private void writeBlock(
+      TransactionBlock block, long baseRank, TimePageBuilder builder, boolean replace) {
+    for (int blockRow = 0; blockRow < block.getRowCount(); ) {
+      int pageRow = graph.getRow(baseRank + blockRow);
+      int count = Math.min(block.getRowCount() - blockRow, graph.getPageSize() - pageRow);
+      PageSlot slot = slots.get(graph.getPageIndex(baseRank + blockRow));
+      synchronized (slot) {
+        long oldMinEnd = slot.minEnd;
+        Intervals intervals =
+            slot.rowCount == graph.getPageSize()
+                ? unpackPage(slot)
+                : reserveRows(slot, pageRow + count);
+        copyRows(block, blockRow, intervals, pageRow, count);
+        slot.rowCount += replace ? 0 : count;
+        if (replace || slot.rowCount == graph.getPageSize()) {
+          packPage(slot, intervals, builder);
+        }
+        if (replace) {
+          slot.version++;
+          slot.minReplacedEnd = Math.min(slot.minReplacedEnd, Math.min(oldMinEnd, slot.minEnd));
+        }
+      }
+      blockRow += count;
+    }
+  }
+
+  private Intervals unpackPage(PageSlot slot) {
+    Intervals intervals = reserveRows(slot, slot.rowCount);
+    for (int row = 0; row < slot.rowCount; row++) {
+      boolean isOk = (slot.page.okMasks().get(row / TimePage.GROUP_SIZE) & (1L << row)) != 0;
+      intervals.starts[row] = slot.page.starts().get(row);
+      intervals.ends[row] = isOk ? slot.page.ends().get(row) : TimePageBuilder.NOT_OK;
+    }
+    return intervals;
+  }
+
   private Intervals reserveRows(PageSlot slot, int rowCount) {
     if (slot.intervals == null) {
       slot.intervals = Objects.requireNonNullElseGet(spareIntervals.poll(), Intervals::new);
@@ -139,9 +181,13 @@ public final class Timeline {
     }
   }
 
-  private static void packPage(PageSlot slot, Intervals intervals, TimePageBuilder builder) {
+  private void packPage(PageSlot slot, Intervals intervals, TimePageBuilder builder) {
     builder.releasePage(slot.page);
     slot.page = builder.buildPage(intervals.starts, intervals.ends, slot.rowCount);
     slot.minEnd = slot.page.getMinEndFrom(0);
+    if (slot.rowCount == graph.getPageSize()) {
+      slot.intervals = null;
+      spareIntervals.add(intervals);
+    }
   }
 }

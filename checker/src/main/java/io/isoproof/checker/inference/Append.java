@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.graph.RankSet;
 import io.isoproof.history.TransactionBlock;
 
 /**
@@ -46,6 +47,12 @@ final class Append {
   /** Returns whether the writer is known and its outcome is ok or indeterminate. */
   static boolean mayCommit(long append) {
     return (append & 1) != 0;
+  }
+
+  /** Returns whether the writer's outcome is ok, or is indeterminate and a read observed it. */
+  static boolean hasCommitted(long append, RankSet observedRanks) {
+    return getStatus(append) == OK
+        || (getStatus(append) == INDETERMINATE && observedRanks.contains(getRank(append)));
   }
 
   static boolean isIntermediate(long append) {

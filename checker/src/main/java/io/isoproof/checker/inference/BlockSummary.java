@@ -7,10 +7,9 @@ import io.isoproof.history.TransactionBlock;
 public record BlockSummary(
     int okCount, int indeterminateCount, int sweepCount, long minEnd, long maxEnd) {
 
-  /**
-   * Summarizes {@code block} and adds its indeterminate transactions to {@code indeterminateRanks}.
-   */
-  static BlockSummary scanBlock(TransactionBlock block, long baseRank, RankSet indeterminateRanks) {
+  /** Summarizes {@code block}, and notes its indeterminate and sweep ranks in {@code context}. */
+  static BlockSummary scanBlock(TransactionBlock block, long baseRank, InferenceContext context) {
+    RankSet indeterminateRanks = context.graph().getIndeterminateRanks();
     int okCount = 0;
     int indeterminateCount = 0;
     int sweepCount = 0;
@@ -22,7 +21,9 @@ public record BlockSummary(
         okCount++;
         minEnd = Math.min(minEnd, block.getLatestEnds()[row]);
         maxEnd = Math.max(maxEnd, block.getLatestEnds()[row]);
-        sweepCount += block.getSweepFlags()[row] ? 1 : 0;
+        if (block.getSweepFlags()[row] && ++sweepCount == 1) {
+          context.firstSweepRank().accumulateAndGet(baseRank + row, Math::min);
+        }
       } else if (outcomes[row] == TransactionBlock.INDETERMINATE) {
         indeterminateCount++;
         indeterminateRanks.add(baseRank + row);

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /**
@@ -53,6 +54,15 @@ final class ElementTable {
 
   void setReader(int element, long rank) {
     readers[element] = rank;
+  }
+
+  /** Adds the rank of each unread element's writer to {@code ranks}, if it has {@code status}. */
+  void addUnreadWriters(int status, LongList ranks) {
+    for (int element = 0; element < size; element++) {
+      if (getReader(element) == UNREAD && Append.getStatus(getAppend(element)) == status) {
+        ranks.add(Append.getRank(getAppend(element)));
+      }
+    }
   }
 
   /** Returns the number of {@code value}, or -1. */

@@ -12,6 +12,7 @@ import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.OrderScope;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,7 +70,12 @@ public final class Inference {
     heapLimiter = new HeapLimiter(settings.heapBudgetBytes() * 3 / 2);
     context =
         new InferenceContext(
-            history, settings, graph, new FindingSampler(), new ConcurrentLinkedQueue<>());
+            history,
+            settings,
+            graph,
+            new FindingSampler(),
+            new ConcurrentLinkedQueue<>(),
+            new AtomicLong(Long.MAX_VALUE));
     workers =
         new WorkerLocal<>(
             pool, () -> new InferenceWorker(context, storage.summaryPool(), storage.bulkPool()));
@@ -83,11 +90,12 @@ public final class Inference {
   }
 
   /**
-   * Analyzes the blocks that the history has gained since the last call, and returns false if none.
+   * Analyzes the blocks that the history has gained or retimed since the last call, and returns
+   * false if there are none.
    */
   public boolean consumeBlocks() {
     int blockCount = history.getBlockCount();
-    boolean hasNewBlocks = decodedBlockCount < blockCount;
+    boolean hasNewBlocks = updateRetimedBlocks() || decodedBlockCount < blockCount;
     graph.growTo(history.getBlockBase(blockCount), 0);
     if (settings.orderScope() == OrderScope.REALTIME) {
       timeline.growTo(history.getBlockBase(blockCount));
@@ -95,9 +103,11 @@ public final class Inference {
     List<GroupedBlock> decoded = List.of();
     while (decodedBlockCount < blockCount || !decoded.isEmpty()) {
       List<WorkerPool.Task> tasks = new ArrayList<>();
+      List<GraphPage> laggingPages = selectLaggingPages();
+      addBuildTasks(selectSweepPages(), tasks);
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
       addAnalysisTasks(decoded, tasks);
-      addBuildTasks(selectLaggingPages(), tasks);
+      addBuildTasks(laggingPages, tasks);
       pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
@@ -150,6 +160,27 @@ public final class Inference {
     return summaries.get(blockIndex);
   }
 
+  public boolean hasSweepBegun() {
+    return context.firstSweepRank().get() < getAnalyzedCount();
+  }
+
+  /** Lists whole partitions from {@code cursor} on, until it has {@code pageSize} keys. */
+  public KeyPage listIncompleteKeys(int cursor, int pageSize) {
+    List<Long> keys = new LongArrayList();
+    int from = cursor;
+    while (from < partitions.size() && keys.size() < pageSize) {
+      int to = Math.min(partitions.size(), from + pool.getWorkerCount());
+      pool.mapInputs(
+              partitions.subList(from, to),
+              (worker, partition) ->
+                  partition.listIncompleteKeys(
+                      graph.getObservedRanks(), workers.get(worker).archive))
+          .forEach(keys::addAll);
+      from = to;
+    }
+    return new KeyPage(keys, from < partitions.size() ? from : null);
+  }
+
   public FindingSampler getFindings() {
     return context.findings();
   }
@@ -198,6 +229,26 @@ public final class Inference {
     return history.getBlockBase(summaries.size());
   }
 
+  private boolean updateRetimedBlocks() {
+    List<WorkerPool.Task> tasks =
+        history.takeRetimedBlocks().stream()
+            .filter(blockIndex -> blockIndex < decodedBlockCount)
+            .<WorkerPool.Task>map(
+                blockIndex -> worker -> retimeBlock(blockIndex, workers.get(worker)))
+            .toList();
+    pool.runTasks(tasks);
+    return !tasks.isEmpty();
+  }
+
+  private void retimeBlock(int blockIndex, InferenceWorker worker) {
+    long baseRank = history.getBlockBase(blockIndex);
+    history.readBlock(blockIndex, worker.block);
+    summaries.set(blockIndex, BlockSummary.scanBlock(worker.block, baseRank, context));
+    if (settings.orderScope() == OrderScope.REALTIME) {
+      timeline.replaceBlock(worker.block, baseRank, worker.timePageBuilder);
+    }
+  }
+
   private List<GroupedBlock> addDecodeTasks(int blockCount, List<WorkerPool.Task> tasks) {
     int batchSize =
         Math.clamp(
@@ -221,7 +272,7 @@ public final class Inference {
     long baseRank = history.getBlockBase(blockIndex);
     history.readBlock(blockIndex, worker.block);
     worker.grouper.groupBlock(worker.block, baseRank, target);
-    target.summary = BlockSummary.scanBlock(worker.block, baseRank, graph.getIndeterminateRanks());
+    target.summary = BlockSummary.scanBlock(worker.block, baseRank, context);
     if (settings.orderScope().includes(OrderScope.PROCESS)) {
       ProcessOrder.linkWithinBlock(worker.block, target, worker.lastRowsByProcess, worker.edges);
     }
@@ -282,6 +333,17 @@ public final class Inference {
       edgeCount += graph.getPage(--page).getPendingCount();
     }
     return page;
+  }
+
+  /** Returns the pages of the final sweep that have enough queued edges for a distant part. */
+  private List<GraphPage> selectSweepPages() {
+    if (!hasSweepBegun()) {
+      return List.of();
+    }
+    int fromPage = Math.max(builtPageCount, graph.getPageIndex(context.firstSweepRank().get()));
+    return graph.listChangedPages(fromPage, graph.getPageCount()).stream()
+        .filter(page -> page.getPendingCount() > settings.minDistantEdgeCount())
+        .toList();
   }
 
   private void addBuildTasks(List<GraphPage> pages, List<WorkerPool.Task> tasks) {

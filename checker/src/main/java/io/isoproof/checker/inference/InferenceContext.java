@@ -3,15 +3,18 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.history.HistorySource;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What all inference threads share. Every component is thread-safe.
  *
  * @param retractions keys that lost their order after they gave edges
+ * @param firstSweepRank the lowest rank of an ok sweep transaction in the blocks decoded so far
  */
 record InferenceContext(
     HistorySource history,
     InferenceSettings settings,
     DependencyGraph graph,
     FindingSampler findings,
-    Queue<Retraction> retractions) {}
+    Queue<Retraction> retractions,
+    AtomicLong firstSweepRank) {}

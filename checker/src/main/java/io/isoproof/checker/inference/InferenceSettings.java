@@ -11,6 +11,7 @@ import io.isoproof.proof.OrderScope;
  * @param buildLagRanks how far page building stays behind inference, so that few edges come late
  * @param maxDirectFanOut the number of readers or of unread appenders of a key up to which they are
  *     linked pairwise and not through an auxiliary vertex
+ * @param minDistantEdgeCount the size from which a page gets a new distant part
  */
 public record InferenceSettings(
     OrderScope orderScope,
@@ -18,7 +19,8 @@ public record InferenceSettings(
     long heapBudgetBytes,
     long idleRanks,
     long buildLagRanks,
-    int maxDirectFanOut) {
+    int maxDirectFanOut,
+    int minDistantEdgeCount) {
 
   /** Returns the budget of one batch of blocks. Two batches exist at a time. */
   long getBatchBudgetBytes() {

@@ -28,9 +28,11 @@ final class InferenceWorker {
     recorder = new ElementRecorder(context);
     resolver = new DependencyResolver(edges, context.findings());
     analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
-    archive = new KeyArchive(new BumpAllocator(summaryPool), new BumpAllocator(bulkPool));
+    archive =
+        new KeyArchive(context, edges, new BumpAllocator(summaryPool), new BumpAllocator(bulkPool));
     PackedColumnWriter columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));
-    pageBuilder = new PageBuilder(context.graph(), columnWriter);
+    pageBuilder =
+        new PageBuilder(context.graph(), columnWriter, context.settings().minDistantEdgeCount());
     timePageBuilder = new TimePageBuilder(columnWriter);
   }
 }

@@ -7,140 +7,214 @@ import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
 import io.isoproof.history.TransactionBlock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
  * Moves the state of idle keys off-heap and back, without loss.
  *
  * <p>A key has two records. The summary is all that a later read of the whole list needs, and stays
  * in memory if possible, because the final sweep reads summaries in no particular order. The
- * details are the first to go to scratch files. A summary begins with slots for such late readers.
+ * details are the first to go to scratch files. A summary begins with a slot for one such late
+ * reader, and its {@link ArchiveHandle} has another for the sweep.
  *
  * <p>One thread owns an instance, and may use it for the records of any other.
  */
 final class KeyArchive {
-  /** One slot for the read after retirement and one for the sweep. */
-  private static final int READER_SLOT_COUNT = 2;
+  static final long NOT_RECORDED = 0;
 
-  private static final int SUMMARY_FIELD_COUNT = 3;
+  private static final int SUMMARY_FIELD_COUNT = 5;
   private static final int READER_SLOT_BYTES = 5;
   private static final long READER_SLOT_MASK = (1L << (READER_SLOT_BYTES * Byte.SIZE)) - 1;
 
+
+  private final InferenceContext context;
+  private final EdgeBuffer edges;
+  private final EdgePredictor predictor;
   private final BumpAllocator summaryAllocator;
   private final BumpAllocator bulkAllocator;
   private final VarintWriter writer = new VarintWriter();
   private final VarintReader reader = new VarintReader();
   private final KeyDetailsCodec detailsCodec = new KeyDetailsCodec(writer, reader);
+  private final VersionOrderCodec orderCodec = new VersionOrderCodec(writer, reader);
 
-  KeyArchive(BumpAllocator summaryAllocator, BumpAllocator bulkAllocator) {
+  // The fields of the summary whose header was read last.
+  private int length;
+  private boolean acceptsLateReaders;
+  private long lastWriter;
+  private long detailsAddress;
+
+  /** See {@link KeyFinisher#addDecisiveWriters}. */
+  private final LongArrayList decisiveWriters = new LongArrayList();
+
+  KeyArchive(
+      InferenceContext context,
+      EdgeBuffer edges,
+      BumpAllocator summaryAllocator,
+      BumpAllocator bulkAllocator) {
+    this.context = context;
+    this.edges = edges;
     this.summaryAllocator = summaryAllocator;
     this.bulkAllocator = bulkAllocator;
+    predictor = new EdgePredictor(edges);
   }
 
-  /** Returns whether {@link KeyFinisher} has anything to do for an archived key. */
-  static boolean needsFinishing(long handle) {
-    return (handle & 1) != 0;
-  }
-
-  /** Returns a non-zero handle to a copy of {@code state}. */
+  /** Returns the {@link ArchiveHandle} of a copy of {@code state}. */
   long archiveKey(KeyState state) {
     boolean needsFinishing = KeyFinisher.needsFinishing(state);
+    boolean hasPrediction = needsFinishing && predictor.addPredictedEdges(state);
+    length = state.length;
+    acceptsLateReaders = state.isResolved() && !state.hasPartialWriter() && !hasPrediction;
+    lastWriter = state.lastWriter;
     detailsCodec.writeDetails(state);
-    long detailsAddress = writer.storeRecord(getDetailsAllocator(needsFinishing), 0);
-    writer.beginRecord(state.length + SUMMARY_FIELD_COUNT);
-    writer.writeUnsigned(
-        (long) state.length << 1 | (state.isResolved() && !state.hasPartialWriter() ? 1 : 0));
-    for (int index = 0; index < state.length; index++) {
-      writer.writeSigned(state.orderValues[index]);
+    detailsAddress = writer.storeRecord(getDetailsAllocator(needsFinishing), 0);
+    decisiveWriters.clear();
+    if (needsFinishing && !hasPrediction) {
+      KeyFinisher.addDecisiveWriters(state, decisiveWriters);
     }
-    writer.writeSigned(state.lastWriter);
-    writer.writeUnsigned(detailsAddress);
-    return writer.storeRecord(summaryAllocator, READER_SLOT_COUNT * READER_SLOT_BYTES) << 1
-        | (needsFinishing ? 1 : 0);
+    writeHeader(needsFinishing);
+    orderCodec.writeValues(state.orderValues, length);
+    return ArchiveHandle.pack(
+        writer.storeRecord(summaryAllocator, READER_SLOT_BYTES), needsFinishing);
   }
 
   /**
    * Records a read without restoring its key, if it returned exactly the archived version order,
-   * that is no anomaly, and a slot is free. Returns false, and changes nothing, otherwise.
+   * that is no anomaly, and a slot is free. Returns the key's new handle. Otherwise it changes
+   * nothing, and returns {@link #NOT_RECORDED}.
    */
-  boolean tryRecordRead(long handle, GroupedBlock block, int operation, EdgeBuffer edges) {
-    long address = handle >>> 1;
-    long slotsEnd = address + READER_SLOT_COUNT * READER_SLOT_BYTES;
-    long slot = address;
-    while (slot < slotsEnd && (NativeMemory.getLong(slot) & READER_SLOT_MASK) != 0) {
-      slot += READER_SLOT_BYTES;
-    }
+  long tryRecordRead(long handle, GroupedBlock block, int operation) {
     int header = block.headers[operation];
-    reader.setAddress(slotsEnd);
-    if (slot == slotsEnd
-        || !OperationHeader.isRead(header)
-        || !matchesOrder(block.elements, block.arguments[operation])) {
-      return false;
+    if (!OperationHeader.isRead(header)
+        || !matchesOrder(handle, block.elements, block.arguments[operation])) {
+      return NOT_RECORDED;
     }
     long rank = block.getRank(operation);
-    long slotValue = (rank + 1) << 1 | (OperationHeader.isSweep(header) ? 1 : 0);
-    NativeMemory.putLong(slot, NativeMemory.getLong(slot) | slotValue);
-    long lastWriter = reader.readSigned();
-    if (lastWriter != KeyState.NONE) {
+    long newHandle = storeLateReader(handle, rank, OperationHeader.isSweep(header));
+    if (newHandle != NOT_RECORDED && lastWriter != KeyState.NONE) {
       edges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
     }
-    return true;
+    return newHandle;
   }
 
-  /**
-   * Decodes an archived key into {@code state}. With {@code release}, the handle becomes invalid.
-   */
-  void restoreKey(long key, long handle, KeyState state, boolean release) {
-    long address = handle >>> 1;
-    state.reset(key);
-    reader.setAddress(address + READER_SLOT_COUNT * READER_SLOT_BYTES);
-    for (int remaining = reader.readCount() >>> 1; remaining > 0; remaining--) {
-      long value = reader.readSigned();
-      state.extendOrder(state.elements.internElement(value), value);
+  /** Returns false if {@link KeyFinisher} would do nothing for an archived key now. */
+  boolean isFinishingDue(long handle) {
+    if (!ArchiveHandle.needsFinishing(handle)) {
+      return false;
     }
-    state.lastWriter = reader.readSigned();
-    long detailsAddress = reader.readUnsigned();
-    long summaryEnd = reader.getAddress();
-    reader.setAddress(detailsAddress);
-    detailsCodec.readDetails(state);
+    readHeader(handle);
+    boolean isDue = decisiveWriters.isEmpty();
+    for (int index = 0; index < decisiveWriters.size(); index++) {
+      isDue |= context.graph().getObservedRanks().contains(decisiveWriters.getLong(index));
+    }
+    return isDue;
+  }
 
-    restoreLateReaders(address, state);
-    if (release) {
-      summaryAllocator.releaseRange(address, summaryEnd - address);
-      getDetailsAllocator(needsFinishing(handle))
-          .releaseRange(detailsAddress, reader.getAddress() - detailsAddress);
+  /** Decodes an archived key into {@code state}, and leaves it archived. */
+  void loadKey(long key, long handle, KeyState state) {
+    readSummary(key, handle, state);
+    readDetails(handle, state);
+  }
+
+  /** Decodes an archived key into {@code state}, and invalidates {@code handle}. */
+  void restoreKey(long key, long handle, KeyState state) {
+    long address = ArchiveHandle.getAddress(handle);
+    readSummary(key, handle, state);
+    long summaryBytes = reader.getAddress() - address;
+    readDetails(handle, state);
+    summaryAllocator.releaseRange(address, summaryBytes);
+    getDetailsAllocator(ArchiveHandle.needsFinishing(handle))
+        .releaseRange(detailsAddress, reader.getAddress() - detailsAddress);
+    if (ArchiveHandle.needsFinishing(handle)) {
+      removePredictedEdges(state);
     }
+  }
+
+  /** Removes the edges that were predicted when a loaded {@code state} was archived. */
+  void removePredictedEdges(KeyState state) {
+    predictor.removePredictedEdges(state);
   }
 
   private BumpAllocator getDetailsAllocator(boolean needsFinishing) {
     return needsFinishing ? summaryAllocator : bulkAllocator;
   }
 
-  private boolean matchesOrder(long[] pool, long range) {
-    int offset = TransactionBlock.getReadOffset(range);
-    int length = TransactionBlock.getReadLength(range);
-    if (reader.readUnsigned() != ((long) length << 1 | 1)) {
-      return false;
+  private void writeHeader(boolean needsFinishing) {
+    writer.beginRecord(length + decisiveWriters.size() + SUMMARY_FIELD_COUNT);
+    writer.writeUnsigned((long) length << 1 | (acceptsLateReaders ? 1 : 0));
+    writer.writeSigned(lastWriter);
+    writer.writeUnsigned(detailsAddress);
+    if (needsFinishing) {
+      writer.writeUnsigned(decisiveWriters.size());
+      decisiveWriters.forEach(writer::writeUnsigned);
     }
-    for (int index = 0; index < length; index++) {
-      if (reader.readSigned() != pool[offset + index]) {
-        return false;
-      }
-    }
-    return true;
   }
 
-  private static void restoreLateReaders(long address, KeyState state) {
-    for (int slot = 0; slot < READER_SLOT_COUNT; slot++) {
-      long slotValue =
-          NativeMemory.getLong(address + (long) slot * READER_SLOT_BYTES) & READER_SLOT_MASK;
-      if (slotValue != 0) {
-        long rank = (slotValue >>> 1) - 1;
-        if ((slotValue & 1) != 0) {
-          state.markSweepRead(rank, state.length);
-        }
-        state.tailReaders.add(rank);
-        state.endRank = rank + 1;
+  private void readHeader(long handle) {
+    reader.setAddress(ArchiveHandle.getAddress(handle) + READER_SLOT_BYTES);
+    int lengthAndFlag = reader.readCount();
+    length = lengthAndFlag >>> 1;
+    acceptsLateReaders = (lengthAndFlag & 1) != 0;
+    lastWriter = reader.readSigned();
+    detailsAddress = reader.readUnsigned();
+    decisiveWriters.clear();
+    if (ArchiveHandle.needsFinishing(handle)) {
+      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+        decisiveWriters.add(reader.readUnsigned());
       }
     }
+  }
+
+  private boolean matchesOrder(long handle, long[] pool, long range) {
+    readHeader(handle);
+    int offset = TransactionBlock.getReadOffset(range);
+    return acceptsLateReaders
+        && length == TransactionBlock.getReadLength(range)
+        && Arrays.equals(orderCodec.readValues(length), 0, length, pool, offset, offset + length);
+  }
+
+  private long storeLateReader(long handle, long rank, boolean isSweep) {
+    long sweepOffset = rank - context.firstSweepRank().get();
+    if (isSweep && ArchiveHandle.canAddSweepOffset(handle, sweepOffset)) {
+      return ArchiveHandle.addSweepOffset(handle, sweepOffset);
+    }
+    long address = ArchiveHandle.getAddress(handle);
+    long word = NativeMemory.getLong(address);
+    if ((word & READER_SLOT_MASK) != 0) {
+      return NOT_RECORDED;
+    }
+    NativeMemory.putLong(address, word | (rank + 1) << 1 | (isSweep ? 1 : 0));
+    return handle;
+  }
+
+  private void readSummary(long key, long handle, KeyState state) {
+    readHeader(handle);
+    state.reset(key);
+    state.lastWriter = lastWriter;
+    long[] values = orderCodec.readValues(length);
+    for (int index = 0; index < length; index++) {
+      state.extendOrder(state.elements.internElement(values[index]), values[index]);
+    }
+  }
+
+  private void readDetails(long handle, KeyState state) {
+    reader.setAddress(detailsAddress);
+    detailsCodec.readDetails(state);
+    int sweepOffset = ArchiveHandle.getSweepOffset(handle);
+    if (sweepOffset != ArchiveHandle.NO_SWEEP_READER) {
+      restoreLateReader(state, context.firstSweepRank().get() + sweepOffset, true);
+    }
+    long slot = NativeMemory.getLong(ArchiveHandle.getAddress(handle)) & READER_SLOT_MASK;
+    if (slot != 0) {
+      restoreLateReader(state, (slot >>> 1) - 1, (slot & 1) != 0);
+    }
+  }
+
+  private static void restoreLateReader(KeyState state, long rank, boolean isSweep) {
+    if (isSweep) {
+      state.markSweepRead(rank, state.length);
+    }
+    state.tailReaders.add(rank);
+    state.endRank = Math.max(state.endRank, rank + 1);
   }
 }

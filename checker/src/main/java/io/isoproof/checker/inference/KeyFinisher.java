@@ -40,8 +40,7 @@ final class KeyFinisher {
 
   /** Returns false if finishing does nothing, even after more reads of the whole version order. */
   static boolean needsFinishing(KeyState state) {
-    if (!state.isResolved()
-        || (state.sweepReader != KeyState.NONE && state.sweptLength < state.length)) {
+    if (hasIncompleteOrder(state)) {
       return true;
     }
     long unreadAppends = 0;
@@ -50,6 +49,21 @@ final class KeyFinisher {
       unreadAppends |= state.elements.getAppend(element) & unreadMask;
     }
     return Append.mayCommit(unreadAppends);
+  }
+
+  /**
+   * For a key without unread ok appends, adds the indeterminate writers of which one must prove to
+   * have committed for finishing to do anything. Adds none if the key needs finishing anyway.
+   */
+  static void addDecisiveWriters(KeyState state, LongList ranks) {
+    if (!hasIncompleteOrder(state)) {
+      state.elements.addUnreadWriters(Append.INDETERMINATE, ranks);
+    }
+  }
+
+  private static boolean hasIncompleteOrder(KeyState state) {
+    return !state.isResolved()
+        || (state.sweepReader != KeyState.NONE && state.sweptLength < state.length);
   }
 
   List<AuxiliaryVertex> getAuxiliaryVertices() {
@@ -67,9 +81,7 @@ final class KeyFinisher {
 
   void finishKey(KeyState state) {
     worker.resolver.resolveAllElements(state);
-    for (int index = 0; index < state.sweptLength; index++) {
-      state.sweptElements.set(state.orderElements[index]);
-    }
+    state.sweptElements.or(state.collectSweptElements());
     LongList unreadWriters = new LongArrayList();
     for (int element = 0; element < state.elements.size(); element++) {
       finishElement(state, element, unreadWriters);
@@ -87,14 +99,13 @@ final class KeyFinisher {
       context.findings().addFinding(AnomalyType.GARBAGE_READ, state, reader, 0, value);
       return;
     }
-    boolean isOk = Append.getStatus(append) == Append.OK;
-    if (!isOk && !context.graph().getObservedRanks().contains(Append.getRank(append))) {
+    if (!Append.hasCommitted(append, context.graph().getObservedRanks())) {
       return;
     }
     if (reader == ElementTable.UNREAD) {
       unreadWriters.add(Append.getRank(append));
       unreadAppendCount++;
-      unreadIndeterminateCount += isOk ? 0 : 1;
+      unreadIndeterminateCount += Append.getStatus(append) == Append.OK ? 0 : 1;
     }
     if (state.sweepReader != KeyState.NONE && !state.sweptElements.get(element)) {
       lostWriteDetector.checkMissingAppend(state, append, value);

@@ -1,13 +1,17 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.OffHeapLongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,14 +77,26 @@ final class KeyPartition {
   /** Passes every key that may need it to {@code finisher}, at the end of the history. */
   void finishKeys(KeyFinisher finisher, KeyArchive archive) {
     activeStates.forEach(finisher::finishKey);
-    KeyState restored = new KeyState();
-    archivedKeys.forEach(
-        (key, handle) -> {
-          if (KeyArchive.needsFinishing(handle) && !activeKeys.containsKey(key)) {
-            archive.restoreKey(key, handle, restored, false);
-            finisher.finishKey(restored);
-          }
+    visitUnfinishedKeys(
+        archive,
+        state -> {
+          archive.removePredictedEdges(state);
+          finisher.finishKey(state);
         });
+  }
+
+  /** Returns the keys for which {@link KeyState#hasUnsweptAppend} holds. */
+  LongList listIncompleteKeys(RankSet observedRanks, KeyArchive archive) {
+    LongList keys = new LongArrayList();
+    Consumer<KeyState> collector =
+        state -> {
+          if (state.hasUnsweptAppend(observedRanks)) {
+            keys.add(state.key);
+          }
+        };
+    activeStates.forEach(collector);
+    visitUnfinishedKeys(archive, collector);
+    return keys;
   }
 
   /** Returns the state of a key for reading. Any thread may call this while none modifies. */
@@ -88,9 +104,27 @@ final class KeyPartition {
     KeyState state = activeKeys.get(key);
     if (state == null) {
       state = new KeyState();
-      initializeState(state, key, archivedKeys.get(key), archive, false);
+      state.reset(key);
+      long handle = archivedKeys.get(key);
+      if (handle != OffHeapLongMap.ABSENT) {
+        archive.loadKey(key, handle, state);
+      }
     }
     return state;
+  }
+
+  /** Passes a temporary copy of each archived key for which finishing is due to {@code visitor}. */
+  private void visitUnfinishedKeys(KeyArchive archive, Consumer<KeyState> visitor) {
+    KeyState state = new KeyState();
+    archivedKeys.forEach(
+        (key, handle) -> {
+          if (ArchiveHandle.needsFinishing(handle)
+              && !activeKeys.containsKey(key)
+              && archive.isFinishingDue(handle)) {
+            archive.loadKey(key, handle, state);
+            visitor.accept(state);
+          }
+        });
   }
 
   /** Returns the new active state of a group's key, or null if the archive absorbed the group. */
@@ -98,32 +132,26 @@ final class KeyPartition {
     long key = block.keys[group];
     long handle = archivedKeys.get(key);
     int from = block.groupOffsets[group];
-    if (handle != OffHeapLongMap.ABSENT
-        && block.groupOffsets[group + 1] == from + 1
-        && worker.archive.tryRecordRead(handle, block, from, worker.edges)) {
-      archivedReadCount++;
-      return null;
+    if (handle != OffHeapLongMap.ABSENT && block.groupOffsets[group + 1] == from + 1) {
+      long newHandle = worker.archive.tryRecordRead(handle, block, from);
+      if (newHandle != KeyArchive.NOT_RECORDED) {
+        archivedKeys.put(key, newHandle);
+        archivedReadCount++;
+        return null;
+      }
     }
     KeyState state = spareStates.isEmpty() ? new KeyState() : spareStates.removeLast();
-    initializeState(state, key, handle, worker.archive, true);
     if (handle == OffHeapLongMap.ABSENT) {
+      state.reset(key);
       state.firstRank = block.baseRank;
       keyCount++;
     } else {
+      worker.archive.restoreKey(key, handle, state);
       recentlyRestoredCount++;
     }
     activeKeys.put(key, state);
     activeStates.add(state);
     return state;
-  }
-
-  private static void initializeState(
-      KeyState state, long key, long handle, KeyArchive archive, boolean release) {
-    if (handle == OffHeapLongMap.ABSENT) {
-      state.reset(key);
-    } else {
-      archive.restoreKey(key, handle, state, release);
-    }
   }
 
   private void evictKeys(long currentRank, KeyArchive archive) {

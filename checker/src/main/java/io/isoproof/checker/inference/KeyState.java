@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.graph.RankSet;
 import io.isoproof.history.HistoryFormatException;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -137,6 +138,28 @@ final class KeyState {
       sweepReader = rank;
     }
     sweptLength = Math.max(sweptLength, prefixLength);
+  }
+
+  /** Returns all elements that the reads of the final sweep returned. */
+  BitSet collectSweptElements() {
+    BitSet swept = (BitSet) sweptElements.clone();
+    for (int index = 0; index < sweptLength; index++) {
+      swept.set(orderElements[index]);
+    }
+    return swept;
+  }
+
+  /** Returns whether the final sweep read the key, and all its reads lack one committed append. */
+  boolean hasUnsweptAppend(RankSet observedRanks) {
+    BitSet swept = collectSweptElements();
+    for (int element = swept.nextClearBit(0);
+        element < elements.size();
+        element = swept.nextClearBit(element + 1)) {
+      if (Append.hasCommitted(elements.getAppend(element), observedRanks)) {
+        return sweepReader != NONE;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the key has one version order, in which every writer is known. */

@@ -7,6 +7,7 @@ import static io.isoproof.checker.search.CycleAutomaton.packNode;
 
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.proof.AnomalyType;
@@ -173,9 +174,21 @@ final class DepthFirstSearch {
   }
 
   private void pushPredecessors(long vertex, int state) {
-    Adjacency adjacency = graph.getPage(graph.getPageIndex(vertex)).getAdjacency();
-    int row = graph.getRow(vertex);
+    GraphPage page = graph.getPage(graph.getPageIndex(vertex));
     int firstPushed = stack.size();
+    pushEdges(page.getAdjacency(), vertex, state);
+    for (int part = 1; root < page.getBaseVertex() && part < page.getParts().size(); part++) {
+      pushEdges(page.getParts().get(part), vertex, state);
+    }
+    // Lowest rank first makes the search deterministic, and heads toward the root in long steps.
+    if (stack.size() - firstPushed > 1) {
+      Arrays.sort(stack.elements(), firstPushed, stack.size());
+      LongArrays.reverse(stack.elements(), firstPushed, stack.size());
+    }
+  }
+
+  private void pushEdges(Adjacency adjacency, long vertex, int state) {
+    int row = graph.getRow(vertex);
     int end = adjacency.getFirstEdge(row + 1);
     for (int index = adjacency.getFirstEdge(row); index < end; index++) {
       long edge = adjacency.edges().get(index);
@@ -186,11 +199,6 @@ final class DepthFirstSearch {
           stack.add(packNode(source, nextState) << ACTION_BITS | VISIT);
         }
       }
-    }
-    // Lowest rank first makes the search deterministic, and heads toward the root in long steps.
-    if (stack.size() - firstPushed > 1) {
-      Arrays.sort(stack.elements(), firstPushed, stack.size());
-      LongArrays.reverse(stack.elements(), firstPushed, stack.size());
     }
   }
 

@@ -45,7 +45,7 @@ final class PageResult {
       search.getTouchedPages().forEach(this::includePage);
     }
     fullTimePageCount = timeline.getFullPageCount();
-    versionSum = sumVersions(graph);
+    versionSum = sumVersions(graph, timeline);
   }
 
   boolean isCyclic(AnomalyType type) {
@@ -75,7 +75,8 @@ final class PageResult {
         return true;
       }
     }
-    return sumVersions(graph) != versionSum || (timeline.isUsed() && maxPage >= fullTimePageCount);
+    return sumVersions(graph, timeline) != versionSum
+        || (timeline.isUsed() && maxPage >= fullTimePageCount);
   }
 
   private void includePage(int pageIndex) {
@@ -83,10 +84,10 @@ final class PageResult {
     maxPage = Math.max(maxPage, pageIndex);
   }
 
-  private long sumVersions(DependencyGraph graph) {
+  private long sumVersions(DependencyGraph graph, Timeline timeline) {
     long sum = 0;
     for (int page = minPage; page <= maxPage; page++) {
-      sum += graph.getPage(page).getVersion();
+      sum += graph.getPage(page).getVersion() + timeline.getVersion(page);
     }
     return sum;
   }

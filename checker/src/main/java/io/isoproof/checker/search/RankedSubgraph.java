@@ -42,15 +42,16 @@ record RankedSubgraph(
   public void listPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
     long vertex = CycleAutomaton.getVertex(node);
     int state = CycleAutomaton.getState(node);
-    Adjacency adjacency = graph.getPage(graph.getPageIndex(vertex)).getAdjacency();
-    int end = adjacency.getFirstEdge(graph.getRow(vertex) + 1);
-    for (int index = adjacency.getFirstEdge(graph.getRow(vertex)); index < end; index++) {
-      long edge = adjacency.edges().get(index);
-      long source = Adjacency.getSource(edge, vertex);
-      int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
-      if (nextState != CycleAutomaton.REJECTED
-          && (source >= minRank || graph.getIndeterminateRanks().contains(source))) {
-        predecessors.add(CycleAutomaton.packNode(source, nextState));
+    for (Adjacency adjacency : graph.getPage(graph.getPageIndex(vertex)).getParts()) {
+      int end = adjacency.getFirstEdge(graph.getRow(vertex) + 1);
+      for (int index = adjacency.getFirstEdge(graph.getRow(vertex)); index < end; index++) {
+        long edge = adjacency.edges().get(index);
+        long source = Adjacency.getSource(edge, vertex);
+        int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
+        if (nextState != CycleAutomaton.REJECTED
+            && (source >= minRank || graph.getIndeterminateRanks().contains(source))) {
+          predecessors.add(CycleAutomaton.packNode(source, nextState));
+        }
       }
     }
     long start = automaton.usesRealtime() ? timeline.getStart(vertex) : Timing.NO_START;

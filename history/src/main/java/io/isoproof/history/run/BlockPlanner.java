@@ -84,6 +84,12 @@ final class BlockPlanner {
     return planned;
   }
 
+  /** Returns whether the first {@code batchCounts} batches of each stream are planned. */
+  boolean coversBatches(Map<Integer, Long> batchCounts) {
+    return batchCounts.entrySet().stream()
+        .allMatch(entry -> frontier.get((int) entry.getKey()) >= entry.getValue());
+  }
+
   /** Returns whether batches were planned early that the seal then left out. */
   boolean hasPassedSeal() {
     return frontier.int2LongEntrySet().stream()

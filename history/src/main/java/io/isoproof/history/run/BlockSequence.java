@@ -12,8 +12,6 @@ import io.isoproof.history.batch.Request;
 import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentRows;
-import io.isoproof.history.segment.SegmentSummary;
-import io.isoproof.history.segment.StreamRange;
 import io.isoproof.history.segment.WallTimes;
 import io.isoproof.history.time.StampMapper;
 import io.isoproof.history.time.Timeline;
@@ -21,19 +19,20 @@ import io.isoproof.history.time.TimelineBuilder;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The planned blocks of a run, with the timeline on which their stamps are placed. A block is
- * published, and then never changes, once the samples that follow its rows are known. One thread
- * adds and publishes; any thread reads.
+ * normally published once the samples that follow its rows are known. If they come later, it is
+ * published again with new times. One thread adds and publishes; any thread reads.
  */
 final class BlockSequence {
   /** How many samples on each side of a clock's last one are searched for a link. */
@@ -53,8 +52,11 @@ final class BlockSequence {
   private final TimelineBuilder timelineBuilder = new TimelineBuilder(this::readSamplesAround);
   private final ConcurrentLinkedQueue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
 
-  /** For each stream with a row that got no latest end, the block at which the search stopped. */
-  private final Map<Integer, Integer> firstUnsearchedBlocks = new ConcurrentHashMap<>();
+  private final ProvisionalBlocks provisionalBlocks = new ProvisionalBlocks();
+  private final Set<Integer> retimedBlocks = new TreeSet<>();
+
+  /** The timeline of the latest publication. */
+  private volatile @Nullable Timeline latestTimeline;
 
   /**
    * What was known when a block was published.
@@ -62,7 +64,8 @@ final class BlockSequence {
    * @param endRank the rank that follows the block's last row
    * @param timeline null if all stamps are on one clock and need no conversion
    */
-  private record Publication(long endRank, int knownBlockCount, @Nullable Timeline timeline) {}
+  private record Publication(
+      long endRank, int knownBlockCount, int settledCount, @Nullable Timeline timeline) {}
 
   void addBlocks(List<StoredBlock> added) {
     int firstIndex = blocks.size();
@@ -75,38 +78,39 @@ final class BlockSequence {
   /** Publishes the blocks of a growing run that the timeline has passed. */
   void publishSettledBlocks() {
     int blockCount = blocks.size();
-    while (blockCount > publications.size()
+    while (blockCount > provisionalBlocks.getSettledCount()
         && !timelineBuilder.isSettled(blocks.get(blockCount - 1).getSummary())) {
       blockCount--;
     }
-    if (blockCount > publications.size()) {
-      publishBlocks(blockCount, timelineBuilder.buildTimeline(false));
+    if (blockCount > provisionalBlocks.getSettledCount()) {
+      latestTimeline = timelineBuilder.buildTimeline(false);
+      settleBlocks(blockCount, false);
     }
   }
 
+  /** Publishes all blocks of a growing run. The newest rows get wider times than they will have. */
+  void publishUnsettledBlocks() {
+    latestTimeline = timelineBuilder.buildTimeline(false);
+    publishBlocks(blocks.size());
+  }
+
+  /** Publishes all blocks of a run that has ended, with the times that a cold reading gives. */
   void publishAllBlocks(boolean sharedClock) {
-    publishBlocks(blocks.size(), sharedClock ? null : timelineBuilder.buildTimeline(true));
+    Timeline timeline = sharedClock ? null : timelineBuilder.buildTimeline(true);
+    latestTimeline = timeline == null || publications.isEmpty() ? timeline : buildColdTimeline();
+    boolean hasSameSpans =
+        timeline != null && timeline.hasSameSpans(requireNonNull(latestTimeline));
+    IntStream.range(0, publications.size())
+        .filter(index -> !hasSameSpans || Timeline.EMPTY.equals(publications.get(index).timeline()))
+        .forEach(retimedBlocks::add);
+    settleBlocks(blocks.size(), true);
+    publications.replaceAll(publication -> createPublication(publication.endRank()));
   }
 
-  /**
-   * Returns whether publishing all blocks at once would give the rows read so far the same times.
-   */
-  boolean hasFinalTimes() {
-    Timeline published = publications.isEmpty() ? null : publications.getLast().timeline();
-    if (published == null) {
-      return true;
-    }
-    TimelineBuilder builder = new TimelineBuilder(this::readSamplesAround);
-    for (int index = 0; index < blocks.size(); index++) {
-      SegmentSummary summary = blocks.get(index).getSummary();
-      builder.addSegment(index, summary);
-      for (StreamRange range : summary.ranges()) {
-        if (index >= firstUnsearchedBlocks.getOrDefault(range.stream(), Integer.MAX_VALUE)) {
-          return false;
-        }
-      }
-    }
-    return builder.buildTimeline(true).hasSameSpans(published);
+  List<Integer> takeRetimedBlocks() {
+    List<Integer> blockIndexes = List.copyOf(retimedBlocks);
+    retimedBlocks.clear();
+    return blockIndexes;
   }
 
   /** Returns all planned blocks, published or not. */
@@ -134,13 +138,14 @@ final class BlockSequence {
               }
               return decoder.getRowStreams();
             });
-    if (publications.get(blockIndex).timeline() != null) {
+    Publication publication = publications.get(blockIndex);
+    if (publication.timeline() != null) {
       SampleWindow window = openWindow(blockIndex);
       window.convertStamps(target, rowStreams);
-      int knownBlockCount = publications.get(blockIndex).knownBlockCount();
-      window
-          .getExhaustedStreams()
-          .forEach(stream -> firstUnsearchedBlocks.merge(stream, knownBlockCount, Math::min));
+      if (!window.getExhaustedStreams().isEmpty()) {
+        provisionalBlocks.addProvisionalBlock(
+            blockIndex, window.getExhaustedStreams(), publication.settledCount());
+      }
     }
     idleDecoders.add(decoder);
     appendLostRows(target, block.getSummary().rowCount());
@@ -206,7 +211,7 @@ final class BlockSequence {
   /** Returns the evidence that a row of one block ended before a row of another began. */
   Optional<ClockEvidence> findClockEvidence(
       int earlierBlock, Timing earlier, int laterBlock, Timing later) {
-    Timeline timeline = publications.getLast().timeline();
+    Timeline timeline = latestTimeline;
     if (timeline == null) {
       return earlier.endStamp() < later.startStamp()
           ? Optional.of(new ClockEvidence.LineOrder())
@@ -239,12 +244,36 @@ final class BlockSequence {
     return rows.getCompletion(row).toTransaction(request);
   }
 
-  private void publishBlocks(int blockCount, @Nullable Timeline timeline) {
+  private Timeline buildColdTimeline() {
+    TimelineBuilder builder = new TimelineBuilder(this::readSamplesAround);
+    for (int index = 0; index < blocks.size(); index++) {
+      builder.addSegment(index, blocks.get(index).getSummary());
+    }
+    return builder.buildTimeline(true);
+  }
+
+  private void settleBlocks(int blockCount, boolean complete) {
+    for (int index = provisionalBlocks.getSettledCount(); index < blockCount; index++) {
+      provisionalBlocks.addSettledBlock(blocks.get(index).getSummary());
+    }
+    for (int index : provisionalBlocks.takeOutdatedBlocks(complete)) {
+      publications.set(index, createPublication(publications.get(index).endRank()));
+      retimedBlocks.add(index);
+    }
+    publishBlocks(blockCount);
+  }
+
+  private Publication createPublication(long endRank) {
+    return new Publication(
+        endRank, blocks.size(), provisionalBlocks.getSettledCount(), latestTimeline);
+  }
+
+  private void publishBlocks(int blockCount) {
     List<Publication> added = new ArrayList<>();
     long rank = getBlockBase(publications.size());
     for (int index = publications.size(); index < blockCount; index++) {
       rank += blocks.get(index).getSummary().rowCount();
-      added.add(new Publication(rank, blocks.size(), timeline));
+      added.add(createPublication(rank));
     }
     publications.addAll(added);
   }

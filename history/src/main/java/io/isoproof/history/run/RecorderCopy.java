@@ -61,6 +61,10 @@ final class RecorderCopy {
         .toList();
   }
 
+  int countLogs() {
+    return listFiles(RunLayout.LOG_SUFFIX).size();
+  }
+
   /** Returns the segment files, followed by the logs converted to segments in memory. */
   List<Segment> scanFiles() {
     // Compaction creates a segment and then deletes its log, so this order misses no batch.

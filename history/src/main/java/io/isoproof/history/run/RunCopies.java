@@ -74,17 +74,20 @@ final class RunCopies {
     return listCopies().stream().map(RecorderCopy::listSegments).toList();
   }
 
-  /** Reads copies until they cover {@code seal}. */
-  synchronized Scan scanSealedRun(Seal seal) {
+  synchronized int countPreferredLogs() {
+    return listCopies().isEmpty() ? 0 : copies.getFirst().countLogs();
+  }
+
+  /** Reads copies until they have the first {@code batchCounts} batches of each stream. */
+  synchronized Scan scanUntilCovered(Map<Integer, Long> batchCounts) {
     List<List<Segment>> segmentsByCopy = new ArrayList<>();
     for (RecorderCopy copy : listCopies()) {
       segmentsByCopy.add(copy.scanFiles());
-      if (StreamRanges.coversBatches(
-          segmentsByCopy.stream().flatMap(List::stream), seal.batchCounts())) {
-        return new Scan(segmentsByCopy, true, seal.batchCounts());
+      if (StreamRanges.coversBatches(segmentsByCopy.stream().flatMap(List::stream), batchCounts)) {
+        return new Scan(segmentsByCopy, true, batchCounts);
       }
     }
-    return new Scan(segmentsByCopy, false, seal.batchCounts());
+    return new Scan(segmentsByCopy, false, batchCounts);
   }
 
   /**

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunHistory implements HistorySource {
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LOG_SCAN_INTERVAL = Duration.ofMillis(200);
 
   /** Once this much has been taken from logs, a follower waits longer for segment files. */
   private static final long SPILL_SOFT_LIMIT_BYTES = 256 << 20;
 
   private static final int SPILL_TIMEOUT_FACTOR = 12;
+
+  /** A recorder writes one log for the worker streams and one for the control streams. */
+  private static final int OPEN_LOG_COUNT = 2;
 
   private static final Gap UNPROVEN_END =
       new Gap(
@@ -55,6 +60,7 @@ public final class RunHistory implements HistorySource {
   private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
   private final BlockSequence blocks = new BlockSequence();
   private long lastProgressNanos = System.nanoTime();
+  private long nextLogScanNanos = lastProgressNanos;
   private boolean sealSeen;
   private volatile HistorySource unpaired = new InMemoryHistory(List.of());
   private volatile ImportMetadata importMetadata = ImportMetadata.NONE;
@@ -113,18 +119,44 @@ public final class RunHistory implements HistorySource {
     if (!complete) {
       Optional<Seal> seal = copies.readSeal();
       completeHistory(
-          seal.map(copies::scanSealedRun).orElseGet(copies::scanUnsealedRun), seal.orElse(null));
+          seal.map(Seal::batchCounts)
+              .map(copies::scanUntilCovered)
+              .orElseGet(copies::scanUnsealedRun),
+          seal.orElse(null));
     }
   }
 
   /**
-   * Returns whether a followed history, once complete and read in full, gave the same transactions
-   * and times as {@link #open} would. If not, what it gave is still true, but evidence arrived
-   * after its block was published, as when a worker is paused for seconds. Check the run again
-   * then.
+   * Adds blocks that hold at least {@code batchCounts} batches of each stream, without waiting for
+   * compaction or for clock samples. Returns false if the copies do not have them yet. Call it
+   * after {@link #refresh}.
+   */
+  public boolean tryPublishBatches(Map<Integer, Long> batchCounts) {
+    if (complete) {
+      return true;
+    }
+    if (!planner.coversBatches(batchCounts) && isLogScanDue()) {
+      addSegments(planner.planAvailable(copies.scanUntilCovered(batchCounts).segmentsByCopy()));
+      nextLogScanNanos = System.nanoTime() + LOG_SCAN_INTERVAL.toNanos();
+    }
+    if (!planner.coversBatches(batchCounts)) {
+      return false;
+    }
+    blocks.publishUnsettledBlocks();
+    return true;
+  }
+
+  /**
+   * Returns whether a followed history, once complete, has the same transactions as {@link #open}
+   * would give. If not, it has true batches that the seal leaves out. Check the run again then.
    */
   public boolean matchesColdReading() {
-    return !planner.hasPassedSeal() && blocks.hasFinalTimes();
+    return !planner.hasPassedSeal();
+  }
+
+  @Override
+  public List<Integer> takeRetimedBlocks() {
+    return blocks.takeRetimedBlocks();
   }
 
   @Override
@@ -240,13 +272,19 @@ public final class RunHistory implements HistorySource {
 
   /** A recorder can have the seal before it has caught up, so missing batches get one timeout. */
   private void refreshSealedRun(Seal seal) {
-    RunCopies.Scan scan = copies.scanSealedRun(seal);
+    RunCopies.Scan scan = copies.scanUntilCovered(seal.batchCounts());
     if (scan.whole() || (sealSeen && hasStalledFor(stallTimeout))) {
       completeHistory(scan, seal);
     } else if (!sealSeen) {
       sealSeen = true;
       lastProgressNanos = System.nanoTime();
     }
+  }
+
+  /** Converting the closed logs of a recorder would repeat its own work, on the same cores. */
+  private boolean isLogScanDue() {
+    return System.nanoTime() - nextLogScanNanos >= 0
+        && copies.countPreferredLogs() <= OPEN_LOG_COUNT;
   }
 
   private boolean hasStalledFor(Duration timeout) {

@@ -3,7 +3,10 @@ package io.isoproof.history.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.Segments;
 import io.isoproof.history.simulation.RunFiles;
 import io.isoproof.history.simulation.SimulatedRun;
 import io.isoproof.history.simulation.TimedRow;
@@ -13,9 +16,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,30 +91,108 @@ class LiveHistoryTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"worker pauses", "seal omits batches"})
-  void reportsThatAColdReadingWouldDiffer(String cause) throws IOException {
+  @Test
+  void reportsThatAColdReadingWouldDifferIfTheSealOmitsBatches() throws IOException {
     SimulatedRun run = new SimulatedRun(5, 8, 3, false);
-    run.advanceMillis(500);
-    if (cause.equals("worker pauses")) {
-      IntStream.range(1, 8).forEach(stream -> run.pauseProcess(stream, 6_000));
-    }
-    run.advanceMillis(5_000);
-    List<Batch> early = List.copyOf(run.getBatches());
-    run.advanceMillis(1_500);
-    List<Batch> batches = run.getBatches();
-    Path copy = RunFiles.writeCopy(directory, 0, early, 1);
+    run.advanceMillis(5_500);
+    Path copy = RunFiles.writeCopy(directory, 0, run.getBatches(), 1);
     try (RunHistory live = RunHistory.follow(directory, Duration.ZERO)) {
       live.refresh();
-      RunFiles.writeLog(copy, 1_000, batches.subList(early.size(), batches.size()));
-      RunFiles.writeSeal(copy, 1, cause.equals("worker pauses") ? batches : early.subList(0, 9));
+      RunFiles.writeSeal(copy, 1, run.getBatches().subList(0, 9));
       live.refresh();
 
-      assertThat(
-              Set.copyOf(TimedRow.readRows(live))
-                  .equals(Set.copyOf(RunHistoryTest.readWholeHistory(directory))))
-          .isFalse();
+      assertThat(TimedRow.readRows(live).size())
+          .isGreaterThan(RunHistoryTest.readWholeHistory(directory).size());
       assertThat(live.matchesColdReading()).isFalse();
+    }
+  }
+
+  @Test
+  void announcesEveryBlockWhoseTimesChange() throws IOException {
+    int interimChangeCount = 0;
+    for (int seed = 0; seed < Integer.getInteger("isoproof.retiming.seeds", 6); seed++) {
+      interimChangeCount += followRunWithPauses(seed, directory.resolve("run" + seed));
+    }
+    assertThat(interimChangeCount).isPositive();
+  }
+
+  /** Returns the number of blocks whose times changed before the seal. */
+  private static int followRunWithPauses(int seed, Path runDirectory) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedRun run = new SimulatedRun(seed, 4, 3, seed % 2 == 1);
+    GrowingCopy copy = new GrowingCopy(RunFiles.createCopy(runDirectory, 0), 300);
+    List<List<Long>> timesByBlock = new ArrayList<>();
+    int changeCount = 0;
+    try (RunHistory live = RunHistory.follow(runDirectory, Duration.ZERO)) {
+      for (int step = 0; step < 24; step++) {
+        int batchCount = run.getBatches().size();
+        switch (random.nextInt(8)) {
+          case 0, 1 -> run.pauseProcess(random.nextInt(4), random.nextInt(8_000));
+          case 2 -> {
+            run.killRecorder(step % 3);
+            run.restartRecorder(step % 3);
+          }
+          case 3, 4 -> assertThat(live.tryPublishBatches(Map.of())).isTrue();
+          default -> {}
+        }
+        changeCount += updateTimes(live, timesByBlock);
+        run.advanceMillis(700);
+        copy.appendBatches(run.getBatches().subList(batchCount, run.getBatches().size()));
+        live.refresh();
+      }
+      RunFiles.writeSeal(copy.path, 1, run.getBatches());
+      live.refresh();
+      updateTimes(live, timesByBlock);
+
+      assertThat(IntStream.range(0, live.getBlockCount()))
+          .as("seed %d", seed)
+          .allMatch(index -> timesByBlock.get(index).equals(readTimes(live, index)));
+      assertThat(live.matchesColdReading()).isTrue();
+      TimedRow.assertSameHistory(
+          RunHistoryTest.readWholeHistory(runDirectory), TimedRow.readRows(live));
+    }
+    return changeCount;
+  }
+
+  /** Reads only the retimed and the new blocks, and returns how many had other times before. */
+  private static int updateTimes(RunHistory live, List<List<Long>> timesByBlock) {
+    int changeCount = 0;
+    for (int index : live.takeRetimedBlocks()) {
+      List<Long> times = readTimes(live, index);
+      if (index < timesByBlock.size() && !timesByBlock.set(index, times).equals(times)) {
+        changeCount++;
+      }
+    }
+    while (timesByBlock.size() < live.getBlockCount()) {
+      timesByBlock.add(readTimes(live, timesByBlock.size()));
+    }
+    return changeCount;
+  }
+
+  private static List<Long> readTimes(RunHistory history, int blockIndex) {
+    TransactionBlock block = new TransactionBlock();
+    history.readBlock(blockIndex, block);
+    return Stream.of(block.getEarliestStarts(), block.getLatestEnds())
+        .flatMap(times -> Arrays.stream(times, 0, block.getRowCount()).boxed())
+        .toList();
+  }
+
+  @Test
+  void publishesRequestedBatchesFromTheOpenLog() throws IOException {
+    List<Batch> batches = SimulatedRun.createShortRun(1).getBatches();
+    Map<Integer, Long> batchCounts =
+        batches.stream().collect(Collectors.groupingBy(Batch::stream, Collectors.counting()));
+    Path copy = RunFiles.createCopy(directory, 0);
+    RunFiles.writeLog(copy, 0, batches);
+    try (RunHistory live = RunHistory.follow(directory, Duration.ofDays(1))) {
+      live.refresh();
+      assertThat(live.getTransactionCount()).isZero();
+
+      assertThat(live.tryPublishBatches(batchCounts)).isTrue();
+
+      assertThat(live.getTransactionCount())
+          .isEqualTo(Segment.ofArray(Segments.encode(batches)).getSummary().rowCount());
+      assertThat(live.tryPublishBatches(Map.of(0, Long.MAX_VALUE))).isFalse();
     }
   }
 

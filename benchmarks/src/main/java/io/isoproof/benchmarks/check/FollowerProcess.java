@@ -1,0 +1,69 @@
+package io.isoproof.benchmarks.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.coordinator.config.TestConfiguration;
+import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A live checker, with which the benchmark talks as a coordinator does. One thread owns it. */
+final class FollowerProcess implements AutoCloseable {
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(2);
+  private static final Duration MAX_IDLE_CPU_TIME = Duration.ofMillis(400);
+
+  private final Process process;
+
+  FollowerProcess(List<String> launcher, Path runDirectory, TestConfiguration configuration)
+      throws IOException {
+    List<String> command = new ArrayList<>(launcher);
+    command.addAll(List.of("follow", runDirectory.toString(), runDirectory.toString()));
+    process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
+    sendLine(configuration);
+  }
+
+  /** Sends {@code request}, and returns the next message of {@code replyType}. */
+  <T extends CheckerMessage> T sendRequest(CheckerMessage request, Class<T> replyType)
+      throws IOException {
+    sendLine(request);
+    for (String line = readLine(); line != null; line = readLine()) {
+      CheckerMessage message = Json.MAPPER.readValue(line, CheckerMessage.class);
+      if (replyType.isInstance(message)) {
+        return replyType.cast(message);
+      }
+    }
+    throw new IOException("the live checker exited before it answered " + request);
+  }
+
+  /** Waits until the checker has caught up, as its use of CPU shows. */
+  void awaitIdleness() throws InterruptedException {
+    Duration previousCpuTime;
+    do {
+      previousCpuTime = getCpuTime();
+      Thread.sleep(IDLE_PERIOD);
+    } while (getCpuTime().minus(previousCpuTime).compareTo(MAX_IDLE_CPU_TIME) > 0);
+  }
+
+  Duration getCpuTime() {
+    return process.info().totalCpuDuration().orElseThrow();
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private @Nullable String readLine() throws IOException {
+    return process.inputReader(UTF_8).readLine();
+  }
+
+  private void sendLine(Object value) throws IOException {
+    process.outputWriter(UTF_8).append(Json.MAPPER.writeValueAsString(value)).append('\n').flush();
+  }
+}

@@ -1,0 +1,95 @@
+package io.isoproof.checker;
+
+import io.isoproof.checker.inference.KeyPage;
+import io.isoproof.history.HistorySource;
+import io.isoproof.proof.Claim;
+import io.isoproof.proof.Proof;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A check of a growing history, for a caller that refreshes the history and has other work between
+ * the steps. {@link Checker#follow} is the simpler form. One thread owns an instance.
+ */
+public final class LiveCheck implements AutoCloseable {
+  /** The next search starts after this many times the duration of the last one. */
+  private static final int SEARCH_PAUSE_FACTOR = 8;
+
+  private final HistorySource history;
+  private final CheckOptions options;
+  private final Duration pollInterval;
+  private final CheckPipeline pipeline;
+  private final Set<Claim> reportedClaims = new HashSet<>();
+  private boolean hasUnsearchedBlocks;
+  private long nextSearchNanos = System.nanoTime();
+
+  public LiveCheck(HistorySource history, CheckOptions options) {
+    this(history, options, Tuning.DEFAULT);
+  }
+
+  LiveCheck(HistorySource history, CheckOptions options, Tuning tuning) {
+    this.history = history;
+    this.options = options;
+    pollInterval = tuning.pollInterval();
+    pipeline = new CheckPipeline(history, options, tuning);
+  }
+
+  /**
+   * Analyzes what the history has gained since the last call, and passes new proofs to the
+   * listener. Returns how long to wait before the next refresh.
+   */
+  public Duration analyzeNewBlocks() {
+    boolean hasNewBlocks = pipeline.consumeBlocks();
+    hasUnsearchedBlocks |= hasNewBlocks;
+    long startNanos = System.nanoTime();
+    if (hasUnsearchedBlocks && (startNanos - nextSearchNanos >= 0 || !pausesBetweenSearches())) {
+      hasUnsearchedBlocks = false;
+      reportProofs(pipeline.findInterimProofs());
+      nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * SEARCH_PAUSE_FACTOR;
+    }
+    return hasNewBlocks ? Duration.ZERO : pollInterval;
+  }
+
+  /**
+   * Lists the keys that the final sweep has read, and that have a committed append which none of
+   * its reads returned. This records no anomaly.
+   *
+   * @param cursor 0, or the {@link KeyPage#nextCursor} of the previous page
+   * @param pageSize the number of keys after which the page ends at the next possible cursor
+   */
+  public KeyPage listIncompleteKeys(int cursor, int pageSize) {
+    hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    return pipeline.listIncompleteKeys(cursor, pageSize);
+  }
+
+  /** Refreshes and analyzes the history until it is complete, and returns the result. */
+  public CheckResult awaitResult() throws InterruptedException {
+    for (history.refresh(); !history.isComplete(); history.refresh()) {
+      Thread.sleep(analyzeNewBlocks());
+    }
+    CheckResult result = pipeline.finishCheck();
+    result.proofs().values().forEach(this::reportProofs);
+    return result;
+  }
+
+  /** Frees memory and scratch files, which can take seconds. */
+  @Override
+  public void close() {
+    pipeline.close();
+  }
+
+  /** The final sweep changes old pages, and work that is put off then delays the verdict. */
+  private boolean pausesBetweenSearches() {
+    return !pollInterval.isZero() && !pipeline.hasSweepBegun();
+  }
+
+  private void reportProofs(List<Proof> proofs) {
+    for (Proof proof : proofs) {
+      if (reportedClaims.add(proof.claim())) {
+        options.anomalyListener().accept(proof);
+      }
+    }
+  }
+}

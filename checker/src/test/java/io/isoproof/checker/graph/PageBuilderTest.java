@@ -1,0 +1,71 @@
+package io.isoproof.checker.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.checker.storage.BumpAllocator;
+import io.isoproof.checker.storage.MappedPageLimiter;
+import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.PackedColumnWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PageBuilderTest {
+  private static final int DISTANT_EDGE_COUNT = 4;
+
+  @AutoClose private final MemoryPool memory = new MemoryPool(1 << 20, Path.of("unused"));
+  private final DependencyGraph graph = new DependencyGraph(4, new MappedPageLimiter(0));
+  private final EdgeBuffer edges = new EdgeBuffer(graph);
+  private final PageBuilder builder =
+      new PageBuilder(graph, new PackedColumnWriter(new BumpAllocator(memory)), DISTANT_EDGE_COUNT);
+
+  @BeforeEach
+  void createTwoPages() {
+    graph.growTo(32, 0);
+  }
+
+  @Test
+  void keepsThePageVersionIfChangesCancelEachOther() {
+    edges.addEdge(16, 17, EdgeKind.WRITE_WRITE);
+    int version = buildSecondPage().getVersion();
+
+    edges.removeEdge(16, 17, EdgeKind.WRITE_WRITE);
+    edges.addEdge(16, 17, EdgeKind.WRITE_WRITE);
+    assertThat(buildSecondPage().getVersion()).isEqualTo(version);
+
+    edges.removeEdge(16, 17, EdgeKind.WRITE_WRITE);
+    edges.addEdge(17, 16, EdgeKind.WRITE_WRITE);
+    assertThat(buildSecondPage().getVersion()).isGreaterThan(version);
+    assertThat(graph.sumOverPages(Adjacency::dependencyCount)).isEqualTo(1);
+  }
+
+  @Test
+  void rewritesOnlyTheDistantPartThatLosesAnEdge() {
+    addReadsOfFirstPage(20);
+    Adjacency firstPart = buildSecondPage().getParts().get(1);
+    addReadsOfFirstPage(21);
+    buildSecondPage();
+
+    edges.removeEdge(0, 21, EdgeKind.WRITE_READ);
+    List<Adjacency> parts = buildSecondPage().getParts();
+
+    assertThat(parts.get(1)).isSameAs(firstPart);
+    assertThat(parts)
+        .map(Adjacency::dependencyCount)
+        .containsExactly(0, DISTANT_EDGE_COUNT, DISTANT_EDGE_COUNT - 1);
+  }
+
+  private void addReadsOfFirstPage(long reader) {
+    for (long writer = 0; writer < DISTANT_EDGE_COUNT; writer++) {
+      edges.addEdge(writer, reader, EdgeKind.WRITE_READ);
+    }
+  }
+
+  private GraphPage buildSecondPage() {
+    edges.flush();
+    builder.buildPage(graph.getPage(1));
+    return graph.getPage(1);
+  }
+}
