@@ -114,7 +114,6 @@ final class CheckPipeline implements AutoCloseable {
     storage.close();
   }
 
-
   private void searchGraph() {
     inference.publishGraph();
     search.updatePages();

@@ -27,7 +27,6 @@ final class KeyArchive {
   private static final int READER_SLOT_BYTES = 5;
   private static final long READER_SLOT_MASK = (1L << (READER_SLOT_BYTES * Byte.SIZE)) - 1;
 
-
   private final InferenceContext context;
   private final EdgeBuffer edges;
   private final EdgePredictor predictor;
