@@ -20,6 +20,8 @@ None of the rejected options was built.
 
 A local run of 940,073 transactions had crashes of three worker processes, a majority of the recorders and the coordinator. Each dead process left exactly 300 open invocations: 100 workers times `lookahead` + 1. Their unsent tails were 0, 10 and 33 completions, at most 12 ms after the last batch.
 
+That run repeated 170 times, 160 million transactions, was compared in 80 s on 4 cores of a busy machine with a 1 GiB heap. It used 1.6 cores: one thread reads the collector's files and updates the map.
+
 ## Wrong guesses
 
 - The first local run was valid and the collector received nothing: the run's private network namespace has its own loopback. The comparison now refuses an empty directory.
