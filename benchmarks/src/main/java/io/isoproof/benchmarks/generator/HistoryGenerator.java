@@ -1,44 +1,63 @@
 package io.isoproof.benchmarks.generator;
 
-import io.isoproof.history.Outcome;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.run.HistoryWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** Generates a history: the simulated workload, and then the final sweep. One thread owns it. */
+/** Generates a history: the simulated workload, and then the final sweep. */
 public final class HistoryGenerator {
-  private static final int SWEEP_KEY_COUNT = 999;
   private static final long SETTLE_MICROS = 1_000_000;
-  private static final long SWEEP_INTERVAL_MICROS = 2_000;
 
-  private final GeneratorOptions options;
-  private final BlockPipeline pipeline;
-  private @Nullable RowBuffer sweepRow;
-  private long sweptKeyCount;
-  private long nowMicros;
-
-  private HistoryGenerator(GeneratorOptions options, BlockSink sink) {
-    this.options = options;
-    pipeline = new BlockPipeline(new SimulatedClocks(options), sink);
-  }
+  private HistoryGenerator() {}
 
   /** Passes the history to {@code sink}. The result depends on {@code options} alone. */
   public static void generateHistory(
       GeneratorOptions options, Path scratchDirectory, BlockSink sink) throws IOException {
-    try (KeyArchive archive = new KeyArchive(scratchDirectory)) {
-      new HistoryGenerator(options, sink).writeTransactions(archive);
+    generateHistory(options, Epochs.DEFAULT_MIN_LENGTH, scratchDirectory, sink);
+  }
+
+  private static void generateHistory(
+      GeneratorOptions options, long minEpochLength, Path scratchDirectory, BlockSink sink)
+      throws IOException {
+    Epochs epochs = Epochs.divideHistory(options, minEpochLength);
+    List<KeyArchive> archives = new ArrayList<>();
+    try (BlockPipeline pipeline = new BlockPipeline(new SimulatedClocks(options), sink)) {
+      while (archives.size() < epochs.count()) {
+        int epoch = archives.size();
+        KeyArchive archive = new KeyArchive(scratchDirectory);
+        archives.add(archive);
+        pipeline.startProducer(
+            rows -> {
+              new Simulation(options, epochs, new SimulationOutput(rows, archive)).runEpoch(epoch);
+              archive.finishWriting();
+            });
+      }
+      sweepKeys(options.getProcessIds(), archives, pipeline);
+      pipeline.writeRemainingBlocks();
+    } finally {
+      for (KeyArchive archive : archives) {
+        archive.close();
+      }
     }
   }
 
   /** Writes the history as a sealed run directory. */
   public static void generateRun(GeneratorOptions options, Path runDirectory) throws IOException {
+    generateRun(options, Epochs.DEFAULT_MIN_LENGTH, runDirectory);
+  }
+
+  /** Like {@link #generateRun(GeneratorOptions, Path)}, with another length of {@link Epochs}. */
+  public static void generateRun(GeneratorOptions options, long minEpochLength, Path runDirectory)
+      throws IOException {
     try (HistoryWriter writer =
         new HistoryWriter(runDirectory, Runtime.getRuntime().availableProcessors())) {
       generateHistory(
           options,
+          minEpochLength,
           runDirectory,
           (block, samples) ->
               writer.append(block, listStreams(block, options.getProcessIds()), samples));
@@ -52,25 +71,14 @@ public final class HistoryGenerator {
         .toArray();
   }
 
-  private void writeTransactions(KeyArchive archive) throws IOException {
-    nowMicros = new Simulation(options, archive, pipeline).runWorkload() + SETTLE_MICROS;
-    archive.readLists(this::addSweepRead);
-    pipeline.writeRemainingBlocks();
-  }
-
-  private void addSweepRead(long[] elements, long key) {
-    if (sweepRow == null || sweptKeyCount % SWEEP_KEY_COUNT == 0) {
-      int stream = (int) (sweptKeyCount / SWEEP_KEY_COUNT % options.streamCount());
-      sweepRow =
-          pipeline.beginRow(
-              Outcome.OK,
-              options.getProcessIds().getSweepId(stream),
-              true,
-              nowMicros + 1,
-              nowMicros + SWEEP_INTERVAL_MICROS);
-      nowMicros += SWEEP_INTERVAL_MICROS;
+  private static void sweepKeys(
+      ProcessIds processIds, List<KeyArchive> archives, BlockPipeline pipeline) throws IOException {
+    long nextMicros = pipeline.awaitProducers() + SETTLE_MICROS;
+    for (KeyArchive archive : archives) {
+      long startMicros = nextMicros;
+      nextMicros += SimulatedSweep.computeDurationMicros(archive.getKeyCount());
+      pipeline.startProducer(
+          rows -> archive.drainLists(new SimulatedSweep(processIds, rows, startMicros)::addRead));
     }
-    sweepRow.addRead(key, elements, elements.length);
-    sweptKeyCount++;
   }
 }

@@ -12,11 +12,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.function.ObjLongConsumer;
 
 /**
  * Keeps the final list of every key in a temporary file until the final sweep, so that memory does
- * not grow with the history. The simulation thread owns it.
+ * not grow with the history. One thread at a time owns it.
  */
 final class KeyArchive implements Closeable {
   private static final int COMPRESSION_LEVEL = -1;
@@ -45,12 +46,28 @@ final class KeyArchive implements Closeable {
     keyCount++;
   }
 
-  /** Passes each list and its key to {@code consumer}. No list can be added afterwards. */
-  void readLists(ObjLongConsumer<long[]> consumer) throws IOException {
-    output.close();
+  long getKeyCount() {
+    return keyCount;
+  }
+
+  /** Releases the compressor. No list can be added afterwards. */
+  void finishWriting() {
+    try {
+      output.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Passes each list of a finished archive and its key to {@code consumer}, and deletes the file.
+   */
+  void drainLists(ObjLongConsumer<long[]> consumer) {
     try (var input =
         new DataInputStream(
-            new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file))))) {
+            new BufferedInputStream(
+                new ZstdInputStream(
+                    Files.newInputStream(file, StandardOpenOption.DELETE_ON_CLOSE))))) {
       for (long index = 0; index < keyCount; index++) {
         long key = input.readLong();
         long[] elements = new long[input.readInt()];
@@ -59,13 +76,15 @@ final class KeyArchive implements Closeable {
             .get(elements);
         consumer.accept(elements, key);
       }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
   @Override
   public void close() throws IOException {
     try (output) {
-      Files.delete(file);
+      Files.deleteIfExists(file);
     }
   }
 }

@@ -20,8 +20,7 @@ final class KeyTable {
 
   private final GeneratorOptions options;
   private final KeySpace keySpace;
-  private final SplittableRandom random;
-  private final KeyArchive archive;
+  private final SimulationOutput output;
   private final SimulatedKey[] liveKeys;
 
   // Indexed by slot, these stay in the processor's cache, unlike fields of the keys.
@@ -32,16 +31,39 @@ final class KeyTable {
   private final Queue<CompletableFuture<int[]>> pendingSlots = new ArrayDeque<>();
   private int[] slots = new int[0];
   private int slotIndex;
+  private SplittableRandom random;
+  private int inheritedKeyCount;
 
-  KeyTable(GeneratorOptions options, SplittableRandom random, KeyArchive archive) {
+  KeyTable(GeneratorOptions options, SplittableRandom random, SimulationOutput output) {
     this.options = options;
-    this.archive = archive;
+    this.output = output;
     this.random = random;
     keySpace = new KeySpace(options.workload(), options.workerCount());
     liveKeys = new SimulatedKey[keySpace.getSlotCount() + options.keys().permanentCount()];
     retirementIndexes = new long[liveKeys.length];
     appendCounts = new int[Math.multiplyExact(liveKeys.length, options.streamCount())];
     Arrays.setAll(liveKeys, slot -> createKey(slot, 0));
+  }
+
+  /**
+   * Makes all state but the live keys' contents a function of the arguments; see {@link Epochs}.
+   */
+  void beginEpoch(long transactionIndex, SplittableRandom epochRandom) {
+    random = epochRandom;
+    pendingSlots.clear();
+    slotIndex = slots.length;
+    for (int slot = 0; slot < liveKeys.length; slot++) {
+      rotateKeyIfRetired(slot, transactionIndex);
+      liveKeys[slot].markInherited();
+    }
+    retiredKeys.forEach(this::releaseKey);
+    retiredKeys.clear();
+    inheritedKeyCount = liveKeys.length;
+  }
+
+  /** Returns whether a key that was live at the start of the epoch is still in use. */
+  boolean hasInheritedKeys() {
+    return inheritedKeyCount > 0;
   }
 
   /** Chooses a slot, and rotates its key if that has retired. */
@@ -52,10 +74,7 @@ final class KeyTable {
       slotIndex = 0;
     }
     int slot = slots[slotIndex++];
-    if (transactionIndex >= retirementIndexes[slot]) {
-      retiredKeys.add(liveKeys[slot]);
-      liveKeys[slot] = createKey(slot, transactionIndex);
-    }
+    rotateKeyIfRetired(slot, transactionIndex);
     return slot;
   }
 
@@ -79,7 +98,8 @@ final class KeyTable {
 
   void releaseKey(SimulatedKey key) {
     if (key.removeReference()) {
-      archive.addList(key.getId(), key.getElements(), key.getLength());
+      inheritedKeyCount -= key.isInherited() ? 1 : 0;
+      output.addFinalList(key.getId(), key.getElements(), key.getLength());
     }
   }
 
@@ -91,6 +111,13 @@ final class KeyTable {
   /** Applies a bijection, so distinct keys and elements stay distinct. */
   long scrambleIfSparse(long value) {
     return options.keys().sparse() ? HashCommon.murmurHash3(value) : value;
+  }
+
+  private void rotateKeyIfRetired(int slot, long transactionIndex) {
+    if (transactionIndex >= retirementIndexes[slot]) {
+      retiredKeys.add(liveKeys[slot]);
+      liveKeys[slot] = createKey(slot, transactionIndex);
+    }
   }
 
   private void requestSlots() {

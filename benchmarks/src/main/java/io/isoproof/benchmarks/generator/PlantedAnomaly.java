@@ -7,6 +7,7 @@ import io.isoproof.history.Outcome;
 import io.isoproof.proof.OrderScope;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Writes the transactions of one anomaly as the simulation reaches them, on keys and processes of
@@ -43,13 +44,29 @@ final class PlantedAnomaly {
         (options.transactionCount() - span) * (ordinal + 1) / (planting.types().size() + 1);
   }
 
+  int getOrdinal() {
+    return ordinal;
+  }
+
   /** Returns the transaction index at which the next step is due. */
   long getNextIndex() {
     return stepIndex < template.steps().size() ? firstIndex + stepIndex * spacing : Long.MAX_VALUE;
   }
 
+  /**
+   * Continues at {@code transactionIndex}, whether or not this instance wrote the earlier steps.
+   *
+   * @param minStartMicros maps a transaction index to a time that is no later than its invocation
+   */
+  void beginEpoch(long transactionIndex, LongUnaryOperator minStartMicros) {
+    while (getNextIndex() < transactionIndex) {
+      stepIndex++;
+    }
+    firstStartMicros = minStartMicros.applyAsLong(firstIndex);
+  }
+
   /** Writes a transaction that ends now. It overlaps the first one unless it must follow it. */
-  void writeNextStep(BlockPipeline pipeline, long nowMicros) {
+  void writeNextStep(SimulationOutput output, long nowMicros) {
     AnomalyTemplate.Step step = template.steps().get(stepIndex);
     if (stepIndex == 0) {
       firstStartMicros = nowMicros;
@@ -58,12 +75,8 @@ final class PlantedAnomaly {
         ordinal * MAX_STEP_COUNT + (step.order() == OrderScope.PROCESS ? stepIndex - 1 : stepIndex);
     long startMicros = step.order() == OrderScope.NONE ? firstStartMicros : nowMicros;
     RowBuffer rows =
-        pipeline.beginRow(
-            step.outcome(),
-            ProcessIds.getPlantedId(processIndex),
-            false,
-            startMicros,
-            nowMicros + 1);
+        output.beginRow(
+            step.outcome(), ProcessIds.getPlantedId(processIndex), startMicros, nowMicros + 1);
     step.operations().forEach(operation -> writeOperation(rows, operation));
     if (stepIndex == 0 && step.outcome() == Outcome.OK) {
       // These reads connect the anomaly to the dependency graph of the surrounding workload.
@@ -75,10 +88,10 @@ final class PlantedAnomaly {
     stepIndex++;
   }
 
-  void archiveKeys(KeyArchive archive) {
+  void archiveKeys(SimulationOutput output) {
     for (int key = 0; key < template.finalLists().size(); key++) {
       long[] elements = template.finalLists().get(key);
-      archive.addList(mapKey(key), elements, elements.length);
+      output.addFinalList(mapKey(key), elements, elements.length);
     }
   }
 

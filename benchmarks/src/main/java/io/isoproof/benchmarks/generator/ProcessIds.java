@@ -19,7 +19,7 @@ public record ProcessIds(int workerCount, int streamCount) {
   }
 
   /** Returns the ID of a worker's process; {@code generation} counts from 1. */
-  long getWorkerId(int worker, int generation) {
+  long getWorkerId(int worker, long generation) {
     return worker + workerCount * UniqueNumbers.encodeNumber(getStream(worker), generation);
   }
 

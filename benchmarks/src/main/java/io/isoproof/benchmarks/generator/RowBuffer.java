@@ -26,9 +26,14 @@ final class RowBuffer {
   private final LongArrayList rows = new LongArrayList();
   private final LongArrayList operations = new LongArrayList();
   private final List<long[]> readLists = new ArrayList<>();
-  private final TransactionBlockBuilder builder = new TransactionBlockBuilder();
   private boolean isSweepRow;
   private long sweepElementCount;
+  private long latestMicros;
+
+  /** Returns the latest end of any row. */
+  long getLatestMicros() {
+    return latestMicros;
+  }
 
   boolean isFull() {
     return rows.size() >= MAX_ROW_COUNT * ROW_FIELD_COUNT
@@ -44,6 +49,7 @@ final class RowBuffer {
     rows.add(startMicros);
     rows.add(endMicros);
     isSweepRow = sweep;
+    latestMicros = Math.max(latestMicros, endMicros);
   }
 
   void addAppend(long key, long element) {
@@ -60,8 +66,8 @@ final class RowBuffer {
     addOperation(TransactionBlock.READ_WITHOUT_RESULT, key, 0);
   }
 
-  /** Moves the rows into {@code target}, with their times as stamps of {@code clocks}. */
-  void drainInto(TransactionBlock target, SimulatedClocks clocks) {
+  /** Moves the rows into {@code builder}, with their times as stamps of {@code clocks}. */
+  void drainInto(TransactionBlockBuilder builder, SimulatedClocks clocks) {
     Iterator<long[]> lists = readLists.iterator();
     for (int row = 0; row < rows.size(); row += ROW_FIELD_COUNT) {
       long process = rows.getLong(row + 2);
@@ -77,10 +83,14 @@ final class RowBuffer {
       int nextRow = row + ROW_FIELD_COUNT;
       long limit = nextRow < rows.size() ? rows.getLong(nextRow) : operations.size();
       for (int offset = (int) rows.getLong(row); offset < limit; offset += OPERATION_FIELD_COUNT) {
-        copyOperation(offset, lists);
+        copyOperation(offset, lists, builder);
       }
     }
-    builder.buildInto(target);
+    clear();
+  }
+
+  void clear() {
+    latestMicros = 0;
     rows.clear();
     operations.clear();
     readLists.clear();
@@ -93,7 +103,7 @@ final class RowBuffer {
     operations.add(argument);
   }
 
-  private void copyOperation(int offset, Iterator<long[]> lists) {
+  private void copyOperation(int offset, Iterator<long[]> lists, TransactionBlockBuilder builder) {
     long key = operations.getLong(offset + 1);
     long argument = operations.getLong(offset + 2);
     switch ((int) operations.getLong(offset)) {

@@ -16,6 +16,7 @@ final class SimulatedKey {
   private long[] commitIndexes = new long[INITIAL_CAPACITY];
   private int length;
   private int referenceCount = 1;
+  private boolean inherited;
 
   SimulatedKey(long id) {
     this.id = id;
@@ -23,6 +24,15 @@ final class SimulatedKey {
 
   long getId() {
     return id;
+  }
+
+  /** Returns whether the key was live at the start of the current epoch. */
+  boolean isInherited() {
+    return inherited;
+  }
+
+  void markInherited() {
+    inherited = true;
   }
 
   long[] getElements() {
@@ -44,7 +54,8 @@ final class SimulatedKey {
 
   /** Returns the length of a random version, which never splits the appends of a transaction. */
   int chooseVersionLength(SplittableRandom random) {
-    int minLength = random.nextInt(length + 1);
+    // Unlike nextInt, this advances random by the same amount for any length.
+    int minLength = (int) (random.nextDouble() * (length + 1));
     return minLength == 0 ? 0 : getLengthAt(commitIndexes[minLength - 1]);
   }
 

@@ -2,16 +2,19 @@ package io.isoproof.benchmarks.generator;
 
 import io.isoproof.history.Outcome;
 import io.isoproof.workload.WorkloadOptions;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 
 /**
  * A discrete-event simulation of closed-loop workers and a database. A transaction's invocation,
- * snapshot, commit and completion are separate events, so their orders differ as in a real run. One
- * thread runs the whole simulation, so the history has no boundary that no dependency crosses.
+ * snapshot, commit and completion are separate events, so their orders differ as in a real run. An
+ * instance simulates one of the history's {@link Epochs}, and one thread owns it.
  */
 final class Simulation {
   // The mean latency is about 8 ms, which gives 50,000 transactions a second with 400 workers.
@@ -23,17 +26,26 @@ final class Simulation {
   private static final double BURST_TIMEOUT_PROBABILITY = 0.5;
   private static final double LOST_REQUEST_PROBABILITY = 0.5;
 
+  /** The time that is reserved for an epoch, relative to its duration without latency outliers. */
+  private static final double EPOCH_DURATION_FACTOR = 1.05;
+
+  private static final long EPOCH_MARGIN_MICROS = 2_000_000;
+
   private final GeneratorOptions options;
-  private final SplittableRandom random;
-  private final KeyArchive archive;
+  private final Epochs epochs;
   private final KeyTable keyTable;
-  private final BlockPipeline pipeline;
+  private final SimulationOutput output;
   private final TimerWheel events;
   private final long burstPeriod;
   private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
   private final Queue<PlantedAnomaly> anomalies =
-      new PriorityQueue<>(Comparator.comparingLong(PlantedAnomaly::getNextIndex));
+      new PriorityQueue<>(
+          Comparator.comparingLong(PlantedAnomaly::getNextIndex)
+              .thenComparingInt(PlantedAnomaly::getOrdinal));
+  private SplittableRandom random;
+  private Worker[] workers = {};
   private long transactionIndex;
+  private long epochEndIndex;
 
   private enum Phase {
     SNAPSHOT,
@@ -43,12 +55,12 @@ final class Simulation {
 
   private record DelayedRequest(long dueIndex, SimulatedTransaction transaction) {}
 
-  Simulation(GeneratorOptions options, KeyArchive archive, BlockPipeline pipeline) {
+  Simulation(GeneratorOptions options, Epochs epochs, SimulationOutput output) {
     this.options = options;
-    this.archive = archive;
-    this.pipeline = pipeline;
+    this.epochs = epochs;
+    this.output = output;
     random = new SplittableRandom(options.seed());
-    keyTable = new KeyTable(options, random, archive);
+    keyTable = new KeyTable(options, random, output);
     events = new TimerWheel(options.workerCount());
     burstPeriod = Math.clamp(options.transactionCount() / 5, 1, MAX_BURST_PERIOD);
     for (int ordinal = 0; ordinal < options.planting().types().size(); ordinal++) {
@@ -56,26 +68,73 @@ final class Simulation {
     }
   }
 
-  /** Runs every transaction, archives every key, and returns the simulated time at the end. */
-  long runWorkload() {
-    Worker[] workers = new Worker[options.workerCount()];
-    for (int index = 0; index < workers.length; index++) {
-      workers[index] = new Worker(index);
-      workers[index].invokeTransaction();
-    }
+  /**
+   * Writes the output from the retirement of the last key that {@code epoch} inherits, up to that
+   * point of the next epoch or to the end of the workload.
+   */
+  void runEpoch(int epoch) {
+    beginEpoch(epoch);
+    output.enableOutput();
     while (!events.isEmpty()) {
       workers[events.removeNextEvent()].handleEvent();
     }
-    delayedRequests.forEach(request -> request.transaction().clearOperations(keyTable));
-    keyTable.releaseAllKeys();
-    anomalies.forEach(anomaly -> anomaly.archiveKeys(archive));
-    return events.getTimeMicros();
+    if (epoch + 1 < epochs.count()) {
+      beginEpoch(epoch + 1);
+    } else {
+      delayedRequests.forEach(request -> request.transaction().clearOperations(keyTable));
+      keyTable.releaseAllKeys();
+      anomalies.forEach(anomaly -> anomaly.archiveKeys(output));
+    }
+  }
+
+  /** Starts new workers, and runs them until the state no longer depends on earlier epochs. */
+  private void beginEpoch(int epoch) {
+    if (epoch == 0) {
+      output.enableOutput();
+    } else {
+      resetState(epoch);
+    }
+    epochEndIndex = epochs.getFirstIndex(epoch + 1);
+    workers = new Worker[options.workerCount()];
+    Arrays.setAll(workers, Worker::new);
+    Arrays.stream(workers).forEach(Worker::invokeTransaction);
+    while (keyTable.hasInheritedKeys()) {
+      if (events.isEmpty()) {
+        throw new IllegalStateException("a key did not retire within epoch " + epoch);
+      }
+      workers[events.removeNextEvent()].handleEvent();
+    }
+  }
+
+  private void resetState(int epoch) {
+    transactionIndex = epochs.getFirstIndex(epoch);
+    random = new SplittableRandom(options.seed() ^ HashCommon.murmurHash3(transactionIndex));
+    events.advanceTime(computeStartMicros(epoch));
+    keyTable.beginEpoch(transactionIndex, random);
+    List<PlantedAnomaly> planted = List.copyOf(anomalies);
+    anomalies.clear();
+    for (PlantedAnomaly anomaly : planted) {
+      anomaly.beginEpoch(transactionIndex, index -> computeStartMicros(epochs.findEpoch(index)));
+      anomalies.add(anomaly);
+    }
+  }
+
+  private long computeStartMicros(int epoch) {
+    double transactionCount = (double) epochs.getFirstIndex(epoch);
+    // An epoch can have one more burst of timeouts than its length implies.
+    double timeoutCount =
+        options.timeoutFraction() * (transactionCount + (double) epoch * burstPeriod);
+    double workerMicros =
+        transactionCount * (2 * MEAN_NETWORK_MICROS + MEAN_EXECUTION_MICROS)
+            + timeoutCount * TIMEOUT_MICROS;
+    return (long) (EPOCH_DURATION_FACTOR * workerMicros / options.workerCount())
+        + epoch * EPOCH_MARGIN_MICROS;
   }
 
   private void runDueWork() {
     while (!anomalies.isEmpty() && anomalies.element().getNextIndex() <= transactionIndex) {
       PlantedAnomaly anomaly = anomalies.remove();
-      anomaly.writeNextStep(pipeline, events.getTimeMicros());
+      anomaly.writeNextStep(output, events.getTimeMicros());
       anomalies.add(anomaly);
     }
     while (!delayedRequests.isEmpty() && delayedRequests.element().dueIndex() <= transactionIndex) {
@@ -124,7 +183,7 @@ final class Simulation {
     private SimulatedTransaction transaction = new SimulatedTransaction(options);
     private Phase phase = Phase.SNAPSHOT;
     private Outcome outcome = Outcome.OK;
-    private int processGeneration = 1;
+    private long processGeneration = transactionIndex + 1;
     private long startMicros;
     private boolean isDelayed;
 
@@ -134,7 +193,7 @@ final class Simulation {
     }
 
     void invokeTransaction() {
-      if (transactionIndex == options.transactionCount()) {
+      if (transactionIndex == epochEndIndex) {
         return;
       }
       runDueWork();
@@ -185,8 +244,7 @@ final class Simulation {
       // unrealistically.
       long endMicros = events.getTimeMicros() - random.nextInt(8);
       transaction.writeOperations(
-          pipeline.beginRow(outcome, process, false, startMicros, endMicros),
-          outcome == Outcome.OK);
+          output.beginRow(outcome, process, startMicros, endMicros), outcome == Outcome.OK);
       if (outcome == Outcome.INDETERMINATE) {
         processGeneration++;
       }

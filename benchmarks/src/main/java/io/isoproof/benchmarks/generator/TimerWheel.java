@@ -25,6 +25,15 @@ final class TimerWheel {
     return tick * TICK_MICROS;
   }
 
+  /** Moves the time of an empty wheel forward. */
+  void advanceTime(long timeMicros) {
+    if (timeMicros < getTimeMicros()) {
+      throw new IllegalStateException(
+          "timeMicros is " + timeMicros + ", before the current time " + getTimeMicros());
+    }
+    tick = timeMicros / TICK_MICROS;
+  }
+
   boolean isEmpty() {
     return eventCount == 0;
   }
