@@ -13,6 +13,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -21,6 +24,9 @@ import java.util.function.ObjLongConsumer;
  */
 final class KeyArchive implements Closeable {
   private static final int COMPRESSION_LEVEL = -1;
+
+  /** The real sweep also reads keys of similar age together, in ascending order. */
+  private static final int SORTED_GROUP_SIZE = 1 << 20;
 
   private final Path file;
   private final DataOutputStream output;
@@ -68,13 +74,10 @@ final class KeyArchive implements Closeable {
             new BufferedInputStream(
                 new ZstdInputStream(
                     Files.newInputStream(file, StandardOpenOption.DELETE_ON_CLOSE))))) {
-      for (long index = 0; index < keyCount; index++) {
-        long key = input.readLong();
-        long[] elements = new long[input.readInt()];
-        ByteBuffer.wrap(input.readNBytes(elements.length * Long.BYTES))
-            .asLongBuffer()
-            .get(elements);
-        consumer.accept(elements, key);
+      for (long remaining = keyCount; remaining > 0; remaining -= SORTED_GROUP_SIZE) {
+        readGroup(input, Math.min(remaining, SORTED_GROUP_SIZE)).stream()
+            .sorted(Map.Entry.comparingByKey())
+            .forEach(entry -> consumer.accept(entry.getValue(), entry.getKey()));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -86,5 +89,17 @@ final class KeyArchive implements Closeable {
     try (output) {
       Files.deleteIfExists(file);
     }
+  }
+
+  private static List<Map.Entry<Long, long[]>> readGroup(DataInputStream input, long count)
+      throws IOException {
+    List<Map.Entry<Long, long[]>> group = new ArrayList<>();
+    while (group.size() < count) {
+      long key = input.readLong();
+      long[] elements = new long[input.readInt()];
+      ByteBuffer.wrap(input.readNBytes(elements.length * Long.BYTES)).asLongBuffer().get(elements);
+      group.add(Map.entry(key, elements));
+    }
+    return group;
   }
 }
