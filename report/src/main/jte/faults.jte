@@ -8,12 +8,13 @@
   @if(!page.faults().isEmpty())
     <div class="scroll tall">
       <table>
-        <thead><tr><th>Fault</th><th>Start</th><th>Healed</th><th>State</th><th>Detail</th></tr></thead>
+        <thead><tr><th>Fault</th><th>Start</th><th>Applied / confirmed after</th><th>Healed</th><th>State</th><th>Detail</th></tr></thead>
         <tbody>
         @for(FaultView fault : Limits.truncateRows(page.faults()))
           <tr>
             <td>${fault.formatLabel()}</td>
             <td class="time">${fault.formatStart()}</td>
+            <td class="time">${fault.formatLateness()}</td>
             <td class="time">${fault.formatEnd()}</td>
             <td><span class="badge ${fault.record().state().toString()}">${fault.record().state().toString()}</span>
               @if(!fault.record().effective())<span class="badge unknown">no effect</span>@endif

@@ -1,3 +1,4 @@
+@import io.isoproof.report.RoleSummary
 @import io.isoproof.report.html.AnomalyGroup
 @import io.isoproof.report.html.ReportPage
 @param ReportPage page
@@ -17,6 +18,7 @@
   @template.coverage(report = page.report())
   @if(page.report().isRun())
     @template.faults(page = page)
+    @template.resources(roles = RoleSummary.summarizeRoles(page.report().runLog().getSamples()))
   @endif
   @if(!page.permittedAnomalies().isEmpty())
     <section id="permitted">

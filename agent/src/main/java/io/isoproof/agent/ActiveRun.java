@@ -2,7 +2,9 @@ package io.isoproof.agent;
 
 import io.isoproof.agent.fault.FaultStateMachine;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.network.Network;
+import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.process.ProcessFaults;
 import io.isoproof.agent.process.ProcessSupervisor;
@@ -14,6 +16,7 @@ import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.transport.Connection;
+import io.isoproof.transport.Json;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +46,7 @@ final class ActiveRun {
   private final Network network;
   private final ProcessSupervisor supervisor;
   private final ProcessFaults processFaults;
+  private final MachineActuator actuator;
   private final FaultStateMachine faults;
   private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
   private volatile long lastContactNanos = System.nanoTime();
@@ -63,10 +67,11 @@ final class ActiveRun {
     if (!resume) {
       processFaults.disableRestarts();
     }
+    actuator = new MachineActuator(processFaults, network);
     faults =
         FaultStateMachine.recover(
             new FileUndoLog(createSavedRun(false).resolveStateDirectory()),
-            new MachineActuator(processFaults, network),
+            actuator,
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     Thread.startVirtualThread(() -> reportSender.sendReports(this::getStatus));
   }
@@ -102,13 +107,17 @@ final class ActiveRun {
           "Epoch {} is not durable, so it can only heal: {}", request.epoch(), e.toString());
     }
     settings.acceptSecrets(request.run());
-    reportSender.setCoordinator(connection);
+    reportSender.setCoordinator(connection, request.reportIntervalSeconds());
     return getStatus();
   }
 
   private AgentStatus getStatus() {
     long freeDiskBytes = new File(configuration.directory()).getUsableSpace();
-    return new AgentStatus(supervisor.getStatuses(), faults.getActiveFaults(), freeDiskBytes);
+    return new AgentStatus(
+        supervisor.getStatuses(),
+        faults.getActiveFaults(),
+        freeDiskBytes,
+        CpuTimes.readMachineTimes());
   }
 
   @Nullable Object serveRequest(RunRequest<?> request, long epoch) throws IOException {
@@ -131,6 +140,11 @@ final class ActiveRun {
     return switch (request) {
       case AgentRequest.GetStatus _ -> getStatus();
       case AgentRequest.StartProcess start -> supervisor.startProcess(start);
+      case AgentRequest.PrepareFault(var fault) -> {
+        loadFaultCodecs();
+        actuator.prepareFault(fault);
+        yield null;
+      }
       case AgentRequest.ApplyFault(long faultId, var fault, var lease) ->
           faults.applyFault(epoch, faultId, fault, lease.toMillis());
       case AgentRequest.HealFault(long faultId) -> faults.healFault(epoch, faultId);
@@ -149,6 +163,13 @@ final class ActiveRun {
       }
       case EndRun _ -> throw new IllegalArgumentException("EndRun needs the write lock");
     };
+  }
+
+  /** Jackson builds each codec on its first use, which would delay the first fault. */
+  private static void loadFaultCodecs() {
+    var _ = Json.MAPPER.readerFor(AgentRequest.ApplyFault.class);
+    var _ = Json.MAPPER.writerFor(UndoLog.Intent.class);
+    var _ = Json.MAPPER.writerFor(FaultStatus.class);
   }
 
   void expireLeases() {

@@ -15,15 +15,25 @@ import org.slf4j.LoggerFactory;
 record MachineActuator(ProcessFaults processFaults, Network network) implements FaultActuator {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineActuator.class);
 
+  /** Does the steps of {@link #applyFault} that have no effect, ahead of it. */
+  void prepareFault(Fault fault) throws IOException {
+    switch (fault) {
+      case ProcessFault processFault -> processFaults.prepareFault(processFault);
+      case NetworkFault networkFault -> network.prepareFault(networkFault);
+    }
+  }
+
   @Override
-  public String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException {
+  public String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+      throws IOException {
     return runStep(
         "Applying " + fault.getClass().getSimpleName() + " " + faultId,
         () ->
             switch (fault) {
-              case ProcessFault processFault -> processFaults.applyFault(faultId, processFault);
+              case ProcessFault processFault ->
+                  processFaults.applyFault(faultId, processFault, onInjected);
               case NetworkFault networkFault ->
-                  network.applyFault(faultId, networkFault, leaseMillis);
+                  network.applyFault(faultId, networkFault, leaseMillis, onInjected);
             });
   }
 

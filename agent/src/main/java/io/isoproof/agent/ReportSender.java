@@ -11,9 +11,11 @@ import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkerStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
@@ -36,10 +38,13 @@ final class ReportSender {
   private final Semaphore reportRequests = new Semaphore(0);
   private volatile @Nullable Connection coordinator;
   private volatile CompletableFuture<Void> pendingReport = new CompletableFuture<>();
+  private final Map<Integer, WorkerStatus> lastStatusByStream = new ConcurrentHashMap<>();
+  private volatile int intervalSeconds = 1;
   private volatile boolean stopped;
 
   /** Redirects reports at once, even if the previous coordinator has not answered the last one. */
-  void setCoordinator(Connection connection) {
+  void setCoordinator(Connection connection, int newIntervalSeconds) {
+    intervalSeconds = newIntervalSeconds;
     if (!connection.equals(coordinator)) {
       CompletableFuture<Void> previousReport = pendingReport;
       coordinator = connection;
@@ -57,13 +62,25 @@ final class ReportSender {
   void queueLine(Role role, String line) {
     try {
       if (role == Role.WORKER) {
-        appendBounded(workerStatuses, Json.MAPPER.readValue(line, WorkerStatus.class));
+        queueWorkerStatus(Json.MAPPER.readValue(line, WorkerStatus.class));
       } else {
         appendBounded(checkerOutput, Json.MAPPER.readValue(line, JsonNode.class));
+        requestReport();
       }
-      requestReport();
     } catch (JsonProcessingException _) {
       LOGGER.warn("Ignoring a line of {} output that is not the expected JSON: {}", role, line);
+    }
+  }
+
+  /** Under a longer interval, a status that only updates counts waits for the next report. */
+  private void queueWorkerStatus(WorkerStatus status) {
+    appendBounded(workerStatuses, status);
+    WorkerStatus previous = lastStatusByStream.put(status.streamId(), status);
+    if (intervalSeconds == 1
+        || previous == null
+        || previous.phase() != status.phase()
+        || !previous.completedTaskIds().equals(status.completedTaskIds())) {
+      requestReport();
     }
   }
 
@@ -78,11 +95,11 @@ final class ReportSender {
     reportRequests.release();
   }
 
-  /** Sends a report each second and on request, until {@link #stop}. */
+  /** Sends a report at each interval and on request, until {@link #stop}. */
   void sendReports(Supplier<AgentStatus> statusSupplier) {
     try {
       while (!stopped) {
-        var _ = reportRequests.tryAcquire(1, TimeUnit.SECONDS);
+        var _ = reportRequests.tryAcquire(intervalSeconds, TimeUnit.SECONDS);
         reportRequests.drainPermits();
         Connection connection = coordinator;
         if (!stopped && connection != null && connection.isOpen()) {

@@ -2,6 +2,7 @@ package io.isoproof.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -25,7 +26,10 @@ public final class ResultsJson {
   public static final String FILE_NAME = "results.json";
 
   private static final JsonMapper MAPPER =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE).build();
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
 
   private static final Map<FaultKind, String> PARAMETER_BY_FAULT_KIND =
       Map.of(
@@ -77,6 +81,7 @@ public final class ResultsJson {
         .addAll(runLog.getFaults().stream().map(ResultsJson::encodeFault).toList());
     root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
     root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
+    root.set("resource-usage", MAPPER.valueToTree(RoleSummary.summarizeRoles(runLog.getSamples())));
   }
 
   /** Omits the parameters that belong to other kinds of fault. */

@@ -3,6 +3,7 @@ package io.isoproof.report;
 import static io.isoproof.report.RunFixture.READ_SKEW;
 import static io.isoproof.report.RunFixture.SERIAL;
 import static io.isoproof.report.RunFixture.WRITE_SKEW;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -46,6 +47,17 @@ class ReportDirectoryTest {
         .isEqualTo(readJson("proofs/G-single-item-1.json"));
     ProofVerifier.verifyProof(
         ProofJson.readProof(directory.resolve("proofs/G-single-item-1.json")));
+  }
+
+  @Test
+  void resultsHaveEachRolesMeanAndPeakResourceUse() throws IOException {
+    new RunFixture().addTransactions(SERIAL).writeReport(directory);
+
+    JsonNode workers = readJson("results.json").at("/resource-usage/0");
+    assertThat(workers.get("role").asText()).isEqualTo("worker");
+    assertThat(workers.get("cpu-cores")).hasToString("{\"mean\":0.305,\"peak\":0.6}");
+    assertThat(workers.get("resident-bytes")).hasToString("{\"mean\":30500000,\"peak\":60000000}");
+    assertThat(directory.resolve("report.html")).content(UTF_8).contains("0.31 / 0.60");
   }
 
   @Test

@@ -134,7 +134,12 @@ final class RunFixture {
         new FaultSpecification(kind, TargetRole.DATABASE, TargetSelector.ONE)
             .withTargets(TargetSelector.NAMED, List.of(node));
     return FaultRecord.createIntent(++faultCount, specification, List.of("a1"), toMillis(second))
-        .toApplied(toMillis(second), 0, effective, null);
+        .toApplied(
+            toMillis(second),
+            300,
+            effective ? new FaultRecord.Timing(toMillis(second), 0, 40) : null,
+            effective,
+            null);
   }
 
   private static MetricsSample createSample(int second) {
@@ -153,7 +158,9 @@ final class RunFixture {
         latency,
         latency,
         recorders,
-        List.of());
+        List.of(
+            new MetricsSample.RoleUsage(
+                TargetRole.WORKER, 2, second / 100.0, 0.1, second * 1_000_000L, 1, 0.5)));
   }
 
   private static long toMillis(int second) {

@@ -78,7 +78,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
   @Override
   public Object onRequest(Connection connection, Request<?> request) throws InterruptedException {
     return switch (request) {
-      case AgentRequest.OpenRun _ -> new AgentStatus(List.of(), List.of(), 0);
+      case AgentRequest.OpenRun _ -> new AgentStatus(List.of(), List.of(), 0, null);
       case AgentRequest.StartWorker start -> {
         worker = start;
         yield createProcessStatus();
@@ -139,7 +139,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
       sendRequest(
           connection,
           new CoordinatorRequest.Report(
-              new AgentStatus(List.of(createProcessStatus()), List.of(), 0),
+              new AgentStatus(List.of(createProcessStatus()), List.of(), 0, null),
               List.of(status),
               List.of()));
     }

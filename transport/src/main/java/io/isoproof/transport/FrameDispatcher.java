@@ -35,7 +35,8 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameDispatcher.class);
   private static final String HELLO_PREFIX = "isoproof/1 ";
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+  private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 1000;
+  private static final int HEARTBEATS_PER_IDLE_TIMEOUT = 4;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 30;
 
   private final Side side;
@@ -67,11 +68,13 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
   void installHandlers() {
     int maxFrameLength = Connection.MAX_PAYLOAD_LENGTH + Connection.HEADER_LENGTH;
     long idleMillis = protocol.idleTimeout().toMillis();
+    long heartbeatMillis =
+        Math.max(MIN_HEARTBEAT_INTERVAL_MILLIS, idleMillis / HEARTBEATS_PER_IDLE_TIMEOUT);
     connection
         .getChannel()
         .pipeline()
         .addLast(
-            new IdleStateHandler(idleMillis, HEARTBEAT_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
+            new IdleStateHandler(idleMillis, heartbeatMillis, 0, TimeUnit.MILLISECONDS),
             new LengthFieldBasedFrameDecoder(maxFrameLength, 0, Integer.BYTES, 0, Integer.BYTES),
             new FrameEncoder(),
             this);

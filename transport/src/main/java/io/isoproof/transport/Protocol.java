@@ -11,6 +11,6 @@ import java.util.List;
  * @param requestTypes the {@link Request} records that this end serves, or sealed interfaces that
  *     permit them. Their simple names must be distinct.
  * @param idleTimeout closes the connection when nothing arrives for this long. Zero disables the
- *     timeout. An idle peer sends a heartbeat every second.
+ *     timeout. An idle peer sends a heartbeat after a quarter of it, but at most one a second.
  */
 public record Protocol(String scope, List<Class<?>> requestTypes, Duration idleTimeout) {}

@@ -7,9 +7,12 @@ public interface FaultActuator {
   /**
    * Applies a fault and returns the evidence of its effect.
    *
+   * @param onInjected is run when the signals are sent or the rules installed, if only the
+   *     confirmation remains
    * @throws IOException if the effect is not confirmed. The fault may be partly applied.
    */
-  String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException;
+  String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+      throws IOException;
 
   /**
    * Removes whatever exists of a fault, and returns the evidence. Idempotent, and safe for a fault

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -142,8 +143,17 @@ public final class FaultStateMachine {
 
   private FaultStatus actuateFault(OpenFault open, long leaseMillis) {
     try {
-      String evidence = actuator.applyFault(open.faultId, open.fault, leaseMillis);
-      FaultStatus status = new FaultStatus(open.faultId, State.APPLIED, evidence);
+      AtomicLong injectionMillis = new AtomicLong(Long.MAX_VALUE);
+      String evidence =
+          actuator.applyFault(
+              open.faultId,
+              open.fault,
+              leaseMillis,
+              () -> injectionMillis.set(clockMillis.getAsLong()));
+      long nowMillis = clockMillis.getAsLong();
+      long confirmationMillis = nowMillis - Math.min(nowMillis, injectionMillis.get());
+      FaultStatus status =
+          new FaultStatus(open.faultId, State.APPLIED, evidence, null, confirmationMillis);
       open.status = status;
       return status;
     } catch (IOException e) {
@@ -217,7 +227,8 @@ public final class FaultStateMachine {
       } catch (IOException e) {
         String undoCommand = actuator.formatUndoCommand(open.faultId, open.fault);
         FaultStatus stuck =
-            new FaultStatus(open.faultId, State.STUCK, String.valueOf(e.getMessage()), undoCommand);
+            new FaultStatus(
+                open.faultId, State.STUCK, String.valueOf(e.getMessage()), undoCommand, 0);
         open.status = stuck;
         open.deadlineMillis = clockMillis.getAsLong() + RETRY_INTERVAL_MILLIS;
         return stuck;

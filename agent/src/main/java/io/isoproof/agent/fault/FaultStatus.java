@@ -8,8 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param detail the evidence for the state, or the reason for it
  * @param undoCommand for a stuck fault, what an operator runs on the agent's machine. It is only
  *     displayed, never executed.
+ * @param confirmationMillis for an applied fault, the time from its injection until its effect was
+ *     confirmed
  */
-public record FaultStatus(long faultId, State state, String detail, @Nullable String undoCommand) {
+public record FaultStatus(
+    long faultId,
+    State state,
+    String detail,
+    @Nullable String undoCommand,
+    long confirmationMillis) {
   /** {@link #NO_EFFECT} and {@link #HEALED} are final. */
   public enum State {
     /** The effect is confirmed. */
@@ -23,6 +30,6 @@ public record FaultStatus(long faultId, State state, String detail, @Nullable St
   }
 
   public FaultStatus(long faultId, State state, String detail) {
-    this(faultId, state, detail, null);
+    this(faultId, state, detail, null, 0);
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,14 @@ final class FilteredNetwork implements Network {
   /** A fault's rules on this machine, and one route that they affect. */
   private record Plan(List<DropRule> rules, Route route, List<Link> links) {}
 
+  private record ProbeResult(boolean reachable, long clockNanos) {
+    boolean isRecent() {
+      return System.nanoTime() - clockNanos < MAX_PROBE_AGE.toNanos();
+    }
+  }
+
+  private static final Duration MAX_PROBE_AGE = Duration.ofSeconds(4);
+  private static final Duration EARLY_PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(250);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
@@ -38,6 +47,7 @@ final class FilteredNetwork implements Network {
   private final Topology topology;
   private final PacketFilter filter;
   private final Map<Long, Plan> activePlans = new HashMap<>();
+  private final Map<Route, ProbeResult> earlyProbes = new ConcurrentHashMap<>();
 
   FilteredNetwork(RunAssignment run, Topology topology, PacketFilter filter) {
     this.run = run;
@@ -61,18 +71,37 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public synchronized String applyFault(long faultId, NetworkFault fault, long leaseMillis)
-      throws IOException {
-    Plan plan =
-        switch (fault) {
-          case Fault.Partition partition -> planLinks(partition.links());
-          case Fault.PacketLoss loss -> planLinks(loss.links());
-          case Fault.RecorderPartition partition -> planRecorderPartition(partition.workerNames());
-        };
+  public void prepareFault(NetworkFault fault) throws IOException {
+    Optional<Route> uncutRoute = findUncutRoute(planFault(fault));
+    if (uncutRoute.isPresent()) {
+      earlyProbes.put(
+          uncutRoute.get(),
+          new ProbeResult(canReach(uncutRoute.get(), EARLY_PROBE_TIMEOUT), System.nanoTime()));
+    }
+  }
+
+  @Override
+  public synchronized String applyFault(
+      long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected) throws IOException {
+    Plan plan = planFault(fault);
     activePlans.put(faultId, plan);
-    return fault instanceof Fault.PacketLoss loss
-        ? applyPacketLoss(faultId, plan, loss.probability(), leaseMillis)
-        : applyPartition(faultId, plan, leaseMillis);
+    if (fault instanceof Fault.PacketLoss loss) {
+      filter.installRules(faultId, plan.rules(), loss.probability(), leaseMillis);
+      onInjected.run();
+      return confirmPacketLoss(faultId, plan);
+    }
+    Optional<Route> uncutRoute = findWorkingUncutRoute(plan);
+    filter.installRules(faultId, plan.rules(), 1, leaseMillis);
+    onInjected.run();
+    return confirmPartition(plan, uncutRoute);
+  }
+
+  private Plan planFault(NetworkFault fault) throws IOException {
+    return switch (fault) {
+      case Fault.Partition partition -> planLinks(partition.links());
+      case Fault.PacketLoss loss -> planLinks(loss.links());
+      case Fault.RecorderPartition partition -> planRecorderPartition(partition.workerNames());
+    };
   }
 
   private Plan planLinks(List<Link> links) throws IOException {
@@ -113,9 +142,7 @@ final class FilteredNetwork implements Network {
     return new Plan(List.copyOf(rules), route, List.of());
   }
 
-  private String applyPartition(long faultId, Plan plan, long leaseMillis) throws IOException {
-    Optional<Route> uncutRoute = findWorkingUncutRoute();
-    filter.installRules(faultId, plan.rules(), 1, leaseMillis);
+  private String confirmPartition(Plan plan, Optional<Route> uncutRoute) throws IOException {
     if (canReach(plan.route(), PROBE_TIMEOUT)) {
       throw new IOException("despite the rules, " + describeRoute(plan.route(), true));
     }
@@ -129,9 +156,23 @@ final class FilteredNetwork implements Network {
     return evidence + "; " + describeRoute(uncutRoute.get(), true);
   }
 
-  /** Returns the first route that no active fault names, if it works now. */
-  private Optional<Route> findWorkingUncutRoute() throws IOException {
-    Set<Link> affectedLinks = new HashSet<>();
+  /** Returns the uncut route if it answers a probe, or has just answered one. */
+  private Optional<Route> findWorkingUncutRoute(Plan plan) throws IOException {
+    Optional<Route> route = findUncutRoute(plan);
+    if (route.isEmpty()) {
+      return route;
+    }
+    ProbeResult earlyProbe = earlyProbes.remove(route.get());
+    boolean reachable =
+        (earlyProbe != null && earlyProbe.isRecent())
+            ? earlyProbe.reachable()
+            : canReach(route.get(), PROBE_TIMEOUT);
+    return route.filter(_ -> reachable);
+  }
+
+  /** Returns the first route that neither {@code newPlan} nor an active fault names. */
+  private synchronized Optional<Route> findUncutRoute(Plan newPlan) throws IOException {
+    Set<Link> affectedLinks = new HashSet<>(newPlan.links());
     activePlans.values().forEach(plan -> affectedLinks.addAll(plan.links()));
     List<String> nodeNames = listNodeNames();
     Optional<Link> uncutLink =
@@ -142,20 +183,14 @@ final class FilteredNetwork implements Network {
             .filter(
                 link -> !affectedLinks.contains(link) && !affectedLinks.contains(link.reverse()))
             .findFirst();
-    if (uncutLink.isEmpty()) {
-      return Optional.empty();
-    }
-    Route route = createRoute(uncutLink.get());
-    return canReach(route, PROBE_TIMEOUT) ? Optional.of(route) : Optional.empty();
+    return uncutLink.isEmpty() ? Optional.empty() : Optional.of(createRoute(uncutLink.get()));
   }
 
   private List<String> listNodeNames() {
     return run.cluster().nodes().stream().map(Node::name).toList();
   }
 
-  private String applyPacketLoss(long faultId, Plan plan, double probability, long leaseMillis)
-      throws IOException {
-    filter.installRules(faultId, plan.rules(), probability, leaseMillis);
+  private String confirmPacketLoss(long faultId, Plan plan) throws IOException {
     Polling.Condition packetDropped =
         () -> {
           canReach(plan.route(), PROBE_TIMEOUT); // Generates traffic on an idle link.

@@ -63,8 +63,16 @@ public interface Network {
   /** Notes the process of a node under a service manager, which may not inherit the prefix. */
   void registerService(Node node, long pid) throws IOException;
 
-  /** Applies a fault, and returns the evidence of its effect. */
-  String applyFault(long faultId, NetworkFault fault, long leaseMillis) throws IOException;
+  /** Runs the probes that precede a fault, so that {@link #applyFault} need not wait for them. */
+  default void prepareFault(NetworkFault fault) throws IOException {}
+
+  /**
+   * Applies a fault, and returns the evidence of its effect.
+   *
+   * @param onInjected is run when the rules are installed
+   */
+  String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
+      throws IOException;
 
   /** Removes a fault's rules, if any exist, and returns the evidence. */
   String undoFault(long faultId) throws IOException;

@@ -24,7 +24,8 @@ final class UnfilteredNetwork implements Network {
   public void registerService(Node node, long pid) {}
 
   @Override
-  public String applyFault(long faultId, NetworkFault fault, long leaseMillis) throws IOException {
+  public String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
+      throws IOException {
     throw new IOException(REASON);
   }
 

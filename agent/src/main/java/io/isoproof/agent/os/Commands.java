@@ -19,6 +19,13 @@ import java.util.stream.Stream;
 
 /** Runs system programs to completion. */
 public final class Commands {
+  /**
+   * Runs a supervised program in a session of its own, and without the scheduling priority that the
+   * launcher gave the agent.
+   */
+  public static final List<String> SUPERVISED_PREFIX =
+      List.of("setsid", "nice", "-n", System.getProperty("isoproof.childNiceIncrement", "0"));
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DATABASE_COMMAND_TIMEOUT = Duration.ofMinutes(5);
 
@@ -94,7 +101,7 @@ public final class Commands {
   public static void runWithLog(List<String> command, Path directory, Path logFile)
       throws IOException {
     Process process =
-        new ProcessBuilder(concatenate(List.of("setsid"), command))
+        new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))

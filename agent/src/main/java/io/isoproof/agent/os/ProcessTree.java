@@ -118,9 +118,16 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
    * or react to the death of another.
    */
   public int kill() throws IOException {
+    return kill(() -> {});
+  }
+
+  /** As {@link #kill()}, and runs {@code onSignalled} before it waits for the members to exit. */
+  public int kill(Runnable onSignalled) throws IOException {
     trySuspend(Duration.ofMillis(500));
     List<ProcessEntry> members = findMembers();
-    killProcesses(members);
+    sendSignal(Signal.KILL, members.reversed());
+    onSignalled.run();
+    awaitExits(members);
     return members.size();
   }
 
@@ -134,6 +141,10 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
   /** Kills those of {@code processes} that are alive, and confirms that they have exited. */
   public static void killProcesses(List<ProcessEntry> processes) throws IOException {
     sendSignal(Signal.KILL, processes.reversed());
+    awaitExits(processes);
+  }
+
+  private static void awaitExits(List<ProcessEntry> processes) throws IOException {
     for (ProcessEntry process : processes) {
       if (!Polling.waitUntil(SIGNAL_TIMEOUT, () -> !process.isAlive())) {
         throw new IOException("Process " + process.pid() + " is still alive after SIGKILL");

@@ -8,6 +8,8 @@ import java.lang.invoke.MethodHandle;
 
 /** Signals, with their numbers on x86-64 and AArch64 Linux. */
 public enum Signal {
+  /** Is not delivered. */
+  NULL(0),
   HUP(1),
   INT(2),
   QUIT(3),

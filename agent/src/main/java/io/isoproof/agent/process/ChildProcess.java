@@ -29,7 +29,9 @@ final class ChildProcess {
    * shell reads end-of-file and exits, so no unrecorded process can exist.
    */
   private static final List<String> START_BARRIER =
-      List.of("setsid", "sh", "-c", "read -r line && exec \"$@\"", "isoproof");
+      Commands.concatenate(
+          Commands.SUPERVISED_PREFIX,
+          List.of("sh", "-c", "read -r line && exec \"$@\"", "isoproof"));
 
   private final Process process;
   private final ProcessTree tree;

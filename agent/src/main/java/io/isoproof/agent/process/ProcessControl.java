@@ -152,7 +152,8 @@ final class ProcessControl {
   }
 
   /** Requests a clean exit, then kills what remains. Returns whether the root exited in time. */
-  boolean stopProcess(ProcessRecord process, Duration timeout) throws IOException {
+  boolean stopProcess(ProcessRecord process, Duration timeout, Runnable onExitRequested)
+      throws IOException {
     ProcessTree tree = process.tree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {
@@ -160,6 +161,7 @@ final class ProcessControl {
     }
     tree.resume();
     requestExit(process);
+    onExitRequested.run();
     boolean exited = Polling.waitUntil(timeout, () -> !tree.isRootAlive());
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.

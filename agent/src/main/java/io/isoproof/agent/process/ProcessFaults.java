@@ -33,10 +33,25 @@ public final class ProcessFaults {
     restartsEnabled = false;
   }
 
-  /** Returns the evidence for each target, and fails if no target was affected. */
-  public String applyFault(long faultId, ProcessFault fault) throws IOException {
+  /** Runs the code that finds and signals the targets, without an effect. Its first run is slow. */
+  public void prepareFault(ProcessFault fault) {
+    runOnTargets(
+        fault,
+        process -> {
+          process.getRecord().tree().signalRoot(Signal.NULL);
+          return "prepared";
+        });
+  }
+
+  /**
+   * Returns the evidence for each target, and fails if no target was affected.
+   *
+   * @param onInjected is run for each target that was told to exit, before the wait for its exit
+   */
+  public String applyFault(long faultId, ProcessFault fault, Runnable onInjected)
+      throws IOException {
     List<Outcome> outcomes =
-        runOnTargets(fault, process -> applyToProcess(faultId, fault, process));
+        runOnTargets(fault, process -> applyToProcess(faultId, fault, process, onInjected));
     if (fault instanceof Fault.Crash
         && fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)) {
       Signal.KILL.sendTo(ProcessHandle.current().pid()); // The agent's own supervisor restarts it.
@@ -47,11 +62,12 @@ public final class ProcessFaults {
     return summarizeOutcomes(outcomes);
   }
 
-  private String applyToProcess(long faultId, ProcessFault fault, SupervisedProcess process)
+  private String applyToProcess(
+      long faultId, ProcessFault fault, SupervisedProcess process, Runnable onInjected)
       throws IOException {
     return switch (fault) {
-      case Fault.Crash _ -> process.crash(faultId);
-      case Fault.Restart _ -> process.shutDown(faultId);
+      case Fault.Crash _ -> process.crash(faultId, onInjected);
+      case Fault.Restart _ -> process.shutDown(faultId, onInjected);
       case Fault.Pause _ -> process.pause(faultId);
       case Fault.ClockOffset offset ->
           clockOffsets.applyOffset(

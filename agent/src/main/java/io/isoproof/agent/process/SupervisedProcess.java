@@ -83,7 +83,7 @@ final class SupervisedProcess {
 
   synchronized void stop(Duration timeout) throws IOException {
     updateRecord(getRecord().withState(State.STOPPED));
-    control.stopProcess(getRecord(), timeout);
+    control.stopProcess(getRecord(), timeout, () -> {});
   }
 
   /** Returns, without waiting for a transition, whether {@link #supervise} has work to do. */
@@ -134,14 +134,14 @@ final class SupervisedProcess {
     }
   }
 
-  synchronized String crash(long faultId) throws IOException {
+  synchronized String crash(long faultId, Runnable onSignalled) throws IOException {
     enterFaultState(State.DOWN, faultId);
-    return "killed " + formatProcessCount(getRecord().tree().kill());
+    return "killed " + formatProcessCount(getRecord().tree().kill(onSignalled));
   }
 
-  synchronized String shutDown(long faultId) throws IOException {
+  synchronized String shutDown(long faultId, Runnable onExitRequested) throws IOException {
     enterFaultState(State.DOWN, faultId);
-    return control.stopProcess(getRecord(), CLEAN_STOP_TIMEOUT)
+    return control.stopProcess(getRecord(), CLEAN_STOP_TIMEOUT, onExitRequested)
         ? "stopped cleanly"
         : "killed, because it did not stop within " + CLEAN_STOP_TIMEOUT.toSeconds() + " s";
   }

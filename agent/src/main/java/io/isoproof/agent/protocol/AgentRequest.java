@@ -25,8 +25,18 @@ public sealed interface AgentRequest<R> extends Request<R> {
    * if the agent serves another run or has accepted a higher epoch.
    *
    * @param epoch 0 until the recorders have granted one
+   * @param reportIntervalSeconds the time between reports while no process changes its state
    */
-  record OpenRun(RunAssignment run, long epoch) implements AgentRequest<AgentStatus> {}
+  record OpenRun(RunAssignment run, long epoch, int reportIntervalSeconds)
+      implements AgentRequest<AgentStatus> {
+    public OpenRun {
+      reportIntervalSeconds = Math.max(1, reportIntervalSeconds);
+    }
+
+    public OpenRun(RunAssignment run, long epoch) {
+      this(run, epoch, 1);
+    }
+  }
 
   /**
    * Lists the regular files under {@code path}, recursively. Needs no {@link OpenRun} if the run
@@ -106,6 +116,9 @@ public sealed interface AgentRequest<R> extends Request<R> {
 
   /** Stops a process cleanly, and kills it after {@code timeout}. It is not restarted. */
   record StopProcess(String name, Duration timeout) implements RunRequest<Void> {}
+
+  /** Announces an {@link ApplyFault}, so that it takes less time. Has no effect and is optional. */
+  record PrepareFault(Fault fault) implements RunRequest<Void> {}
 
   /**
    * Applies a fault, which the agent heals by itself after {@code lease}.

@@ -1,13 +1,19 @@
 package io.isoproof.agent.protocol;
 
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.os.CpuTimes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a run on one machine.
  *
  * @param processes every process that was started in the run, and the agent itself
  * @param activeFaults the faults that are applied or stuck
+ * @param machineCpuTimes null if the agent does not measure them
  */
 public record AgentStatus(
-    List<ProcessStatus> processes, List<FaultStatus> activeFaults, long freeDiskBytes) {}
+    List<ProcessStatus> processes,
+    List<FaultStatus> activeFaults,
+    long freeDiskBytes,
+    @Nullable CpuTimes machineCpuTimes) {}

@@ -11,8 +11,9 @@ public sealed interface CoordinatorRequest extends Request<Void> {
   record Register(AgentDescription description) implements CoordinatorRequest {}
 
   /**
-   * Sent to the connection that last opened the run: each second, and at once when a process prints
-   * a line or exits. Output lines are in order, and are sent again if a report fails.
+   * Sent to the connection that last opened the run: at the interval that it set, and at once when
+   * a process exits, a worker process starts or ends a task, or the checker prints a line. Output
+   * lines are in order, and are sent again if a report fails.
    */
   record Report(AgentStatus status, List<WorkerStatus> workerStatuses, List<JsonNode> checkerOutput)
       implements CoordinatorRequest {}

@@ -27,6 +27,14 @@ class FaultStateMachineTest {
   }
 
   @Test
+  void statusSeparatesTheConfirmationTimeFromTheInjectionTime() throws IOException {
+    fake.injectionMillis = 40;
+    fake.confirmationMillis = 250;
+
+    assertThat(machine.applyFault(1, 7, FAULT, LEASE_MILLIS).confirmationMillis()).isEqualTo(250);
+  }
+
+  @Test
   void duplicateRequestAppliesTheFaultOnce() throws IOException {
     assertThat(applyFault(1, 7)).isEqualTo(State.APPLIED);
     assertThat(applyFault(1, 7)).isEqualTo(State.APPLIED);
@@ -89,7 +97,7 @@ class FaultStateMachineTest {
     applyFault(1, 7);
     fake.undoFails = true;
     assertThat(machine.healFault(1, 7))
-        .isEqualTo(new FaultStatus(7, State.STUCK, "undo failed", "undo 7"));
+        .isEqualTo(new FaultStatus(7, State.STUCK, "undo failed", "undo 7", 0));
     fake.undoFails = false;
     fake.clockMillis += FaultStateMachine.RETRY_INTERVAL_MILLIS;
     machine.expireLeases();
@@ -115,6 +123,8 @@ class FaultStateMachineTest {
     final List<Entry> entries = new ArrayList<>();
     final List<Long> activeFaultIds = new ArrayList<>();
     long clockMillis;
+    long injectionMillis;
+    long confirmationMillis;
     boolean diskFull;
     boolean confirmationFails;
     boolean undoFails;
@@ -131,9 +141,13 @@ class FaultStateMachineTest {
     }
 
     @Override
-    public String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException {
+    public String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+        throws IOException {
       assertThat(entries).as("the log before the effect").contains(new Intent(faultId, fault));
+      clockMillis += injectionMillis;
       activeFaultIds.add(faultId);
+      onInjected.run();
+      clockMillis += confirmationMillis;
       failIf(confirmationFails, "not confirmed");
       return "applied";
     }

@@ -70,6 +70,9 @@ public final class TestFileParser {
   private static final int DEFAULT_WORKER_COUNT = 32;
   private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
 
+  /** The packet rate of the recorders and the database grows with the process count. */
+  private static final int MAX_DEFAULT_PROCESS_COUNT = 250;
+
   private final Map<String, Node> overrides = new HashMap<>();
 
   /** Replaces the value at the dotted {@code path} with the YAML {@code text} of an option. */
@@ -173,7 +176,12 @@ public final class TestFileParser {
         Math.min(
             workerCount,
             section.getInteger(
-                "processes", 1, 10_000, Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS))),
+                "processes",
+                1,
+                10_000,
+                Math.min(
+                    MAX_DEFAULT_PROCESS_COUNT,
+                    Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS)))),
         section.getNumber("rate", 0, 100_000_000, 0),
         new WorkloadOptions(
             minOperationCount,

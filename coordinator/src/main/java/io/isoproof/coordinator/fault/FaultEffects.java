@@ -15,6 +15,9 @@ public interface FaultEffects {
   /** Appends to the control stream. Calls {@code onDurable} if a majority acknowledges it. */
   void appendRecord(FaultRecord fault, Runnable onDurable);
 
+  /** Appends the record that cancels the intent of a fault that never started. */
+  void withdrawIntent(int faultId);
+
   /** Asks an agent to apply its part of a fault. Calls {@code onReply} once. */
   void applyFault(String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply);
 
@@ -25,11 +28,19 @@ public interface FaultEffects {
    * The outcome of a request.
    *
    * @param state null if the request failed, in which case it may still take effect
+   * @param confirmationMillis as in {@link FaultStatus}
    */
-  record Reply(FaultStatus.@Nullable State state, String detail, @Nullable String undoCommand) {
+  record Reply(
+      FaultStatus.@Nullable State state,
+      String detail,
+      @Nullable String undoCommand,
+      long confirmationMillis) {
+    public Reply(FaultStatus.@Nullable State state, String detail) {
+      this(state, detail, null, 0);
+    }
 
     public static Reply fromFailure(String reason) {
-      return new Reply(null, reason, null);
+      return new Reply(null, reason);
     }
 
     /** Returns whether the fault is absent from the agent, and can never be applied there. */

@@ -32,17 +32,18 @@ final class OpenFault {
   private final Set<String> applyingAgents = new TreeSet<>();
   private final Set<String> healingAgents = new HashSet<>();
   private final SortedMap<String, String> applyProblems = new TreeMap<>();
-  private long scheduledMillis;
+  private final LatenessTracker lateness;
   private long healStartMillis;
   private long retryMillis = Long.MIN_VALUE;
-  private @Nullable Long lastEffectMillis;
-  private @Nullable Long firstEffectWallMillis;
+  private Runnable onIntentDurable = () -> {};
+  private boolean intentDurable;
   private boolean applyRequested;
 
   OpenFault(FaultEffects effects, long healTimeoutMillis, FaultRecord record) {
     this.effects = effects;
     this.healTimeoutMillis = healTimeoutMillis;
     this.record = record;
+    lateness = new LatenessTracker(effects);
   }
 
   FaultRecord getRecord() {
@@ -59,15 +60,29 @@ final class OpenFault {
           record.toApplied(
               record.intendedAtMillis(),
               0,
+              null,
               endedPredecessor,
               endedPredecessor ? null : "the coordinator failed before it logged an effect");
     }
   }
 
-  void logIntent(long startMillis, long durationMillis) {
-    scheduledMillis = startMillis;
+  void logIntent() {
+    effects.appendRecord(
+        record,
+        () -> {
+          intentDurable = true;
+          onIntentDurable.run();
+        });
+  }
+
+  /** Applies the fault as soon as the record of {@link #logIntent} is durable. */
+  void startFault(long scheduledMillis, long durationMillis) {
+    lateness.setScheduledStart(scheduledMillis);
     healStartMillis = effects.getClockMillis() + durationMillis;
-    effects.appendRecord(record, () -> requestApplication(durationMillis));
+    onIntentDurable = () -> requestApplication(durationMillis);
+    if (intentDurable) {
+      onIntentDurable.run();
+    }
   }
 
   private void requestApplication(long durationMillis) {
@@ -75,6 +90,7 @@ final class OpenFault {
       return;
     }
     applyRequested = true;
+    lateness.recordRequest();
     healStartMillis = effects.getClockMillis() + durationMillis;
     markAgentsUnhealed();
     applyingAgents.addAll(record.agents());
@@ -94,9 +110,7 @@ final class OpenFault {
   private void handleApplyReply(String agent, Reply reply) {
     applyingAgents.remove(agent);
     if (reply.state() == FaultStatus.State.APPLIED) {
-      lastEffectMillis = effects.getClockMillis();
-      firstEffectWallMillis =
-          requireNonNullElse(firstEffectWallMillis, effects.getWallTimeMillis());
+      lateness.recordEffect(reply.confirmationMillis());
     } else {
       applyProblems.put(agent, reply.detail());
     }
@@ -112,12 +126,7 @@ final class OpenFault {
   private void logEffect() {
     if (record.state() == FaultState.INTENDED) {
       applyingAgents.forEach(agent -> applyProblems.put(agent, "no reply"));
-      logRecord(
-          record.toApplied(
-              requireNonNullElse(firstEffectWallMillis, effects.getWallTimeMillis()),
-              lastEffectMillis == null ? 0 : lastEffectMillis - scheduledMillis,
-              lastEffectMillis != null,
-              describeApplyProblems()));
+      logRecord(lateness.createAppliedRecord(record, describeApplyProblems()));
     }
   }
 

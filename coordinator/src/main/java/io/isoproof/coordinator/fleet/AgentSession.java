@@ -106,14 +106,14 @@ public final class AgentSession {
   }
 
   /** Opens the run on the current connection, unless that is done or in progress. */
-  void openRun(RunAssignment run, long epoch, Consumer<Throwable> onFailure) {
+  void openRun(AgentRequest.OpenRun request, Consumer<Throwable> onFailure) {
     if (runState != RunState.CLOSED || !isConnected() || !openThrottle.tryAcquire()) {
       return;
     }
     runState = RunState.OPENING;
     int requestGeneration = generation;
     loop.handleCompletion(
-        sendRequest(new AgentRequest.OpenRun(run, epoch)),
+        sendRequest(request),
         status -> {
           if (generation == requestGeneration) {
             runState = RunState.OPEN;

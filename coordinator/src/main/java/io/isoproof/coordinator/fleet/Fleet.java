@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * reconnects. Owned by the event loop, to which the {@link ConnectionHandler} methods delegate.
  */
 public final class Fleet implements ConnectionHandler {
+  /** Keeps a coordinator on one core from being saturated by packets (journal/fleet-scale.md). */
+  private static final int TARGET_REPORTS_PER_SECOND = 350;
+
+  private static final int MAX_REPORT_INTERVAL_SECONDS = 3;
+
   private final EventLoop loop;
   private final Consumer<String> messageSink;
   private final long creationMillis = EventLoop.getClockMillis();
@@ -116,10 +121,16 @@ public final class Fleet implements ConnectionHandler {
     RunAssignment assignment = run;
     if (assignment != null) {
       boolean hasEpoch = epoch > 0;
+      int reportIntervalSeconds =
+          Math.min(
+              MAX_REPORT_INTERVAL_SECONDS,
+              Math.ceilDiv(agentsByName.size(), TARGET_REPORTS_PER_SECOND));
       for (AgentSession agent : agentsByName.values()) {
         agent.openRun(
-            assignment,
-            hasEpoch ? epoch : guessAcceptedEpoch(agent, assignment),
+            new AgentRequest.OpenRun(
+                assignment,
+                hasEpoch ? epoch : guessAcceptedEpoch(agent, assignment),
+                reportIntervalSeconds),
             error -> handleOpenFailure(agent, error, hasEpoch));
       }
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
+  @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
   @JsonSubTypes.Type(FaultRecord.class),
   @JsonSubTypes.Type(MetricsSample.class)
 })
@@ -31,6 +32,7 @@ public sealed interface ControlRecord
         ControlRecord.WorkerAssigned,
         ControlRecord.ProcessExited,
         ControlRecord.SweepEnded,
+        ControlRecord.IntentWithdrawn,
         FaultRecord,
         MetricsSample {
 
@@ -78,6 +80,9 @@ public sealed interface ControlRecord
    */
   record SweepEnded(long timeMillis, long durationMillis, @Nullable String failure)
       implements ControlRecord {}
+
+  /** Cancels the intent of a fault that was logged ahead of its start, and never started. */
+  record IntentWithdrawn(long timeMillis, int faultId) implements ControlRecord {}
 
   default String encodeJson() {
     try {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param specification the fault, with its targets resolved
  * @param agents the agents that are asked to apply it
  * @param latenessMillis the time from the scheduled start until the last agent's confirmation
+ * @param timing null unless an agent confirmed an effect, and in the oldest histories
  * @param effective whether an agent confirmed an effect
  * @param detail why the fault had no effect or only a partial one, or why it is stuck
  * @param undoCommand for a stuck fault, the command that undoes it
@@ -25,10 +26,21 @@ public record FaultRecord(
     @Nullable Long appliedAtMillis,
     @Nullable Long healedAtMillis,
     long latenessMillis,
+    @Nullable Timing timing,
     boolean effective,
     @Nullable String detail,
     @Nullable String undoCommand)
     implements ControlRecord {
+
+  /**
+   * The steps before a fault's confirmation. Each lateness is the time from the scheduled start.
+   *
+   * @param requestLatenessMillis until the intent was durable and the requests were sent
+   * @param applicationLatenessMillis until the last agent had sent its signals or installed its
+   *     rules. An upper bound, because it includes the delivery of that agent's reply.
+   */
+  public record Timing(
+      long scheduledAtMillis, long requestLatenessMillis, long applicationLatenessMillis) {}
 
   public static FaultRecord createIntent(
       int id, FaultSpecification specification, List<String> agents, long timeMillis) {
@@ -41,13 +53,18 @@ public record FaultRecord(
         null,
         null,
         0,
+        null,
         false,
         null,
         null);
   }
 
   public FaultRecord toApplied(
-      long timeMillis, long newLatenessMillis, boolean hadEffect, @Nullable String newDetail) {
+      long timeMillis,
+      long newLatenessMillis,
+      @Nullable Timing newTiming,
+      boolean hadEffect,
+      @Nullable String newDetail) {
     return new FaultRecord(
         id,
         specification,
@@ -57,6 +74,7 @@ public record FaultRecord(
         timeMillis,
         null,
         newLatenessMillis,
+        newTiming,
         hadEffect,
         newDetail,
         null);
@@ -72,6 +90,7 @@ public record FaultRecord(
         appliedAtMillis,
         timeMillis,
         latenessMillis,
+        timing,
         effective,
         state == FaultState.STUCK ? null : detail,
         null);
@@ -87,6 +106,7 @@ public record FaultRecord(
         appliedAtMillis,
         null,
         latenessMillis,
+        timing,
         effective,
         reason,
         command);

@@ -44,6 +44,8 @@ public record MetricsSample(
    *
    * @param cpuCores the sum over the processes; {@code maxCpuCores} is the busiest one's share
    * @param residentBytes the sum over the processes; {@code maxResidentBytes} is the largest share
+   * @param maxMachineUtilization the busy fraction of the busiest machine that runs the role, with
+   *     all its processes and its kernel
    */
   public record RoleUsage(
       TargetRole role,
@@ -51,7 +53,8 @@ public record MetricsSample(
       double cpuCores,
       double maxCpuCores,
       long residentBytes,
-      long maxResidentBytes) {}
+      long maxResidentBytes,
+      double maxMachineUtilization) {}
 
   /** Returns the transactions a second, of every outcome. */
   public double computeRate() {

@@ -80,6 +80,7 @@ public final class RunLog {
         start.faults().forEach(this::applyRecord);
       }
       case FaultRecord fault -> faultsById.put(fault.id(), fault);
+      case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
       case PhaseStarted phase -> phases.add(phase);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case ProcessExited exit -> processExits.add(exit);

@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fault.FaultTranslator;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.log.FaultRecord;
 import io.isoproof.coordinator.schedule.FaultSpecification;
 import io.isoproof.coordinator.schedule.ScheduledFault;
@@ -15,20 +16,27 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Starts each scheduled fault at its time, with its targets resolved. Owned by the event loop. */
+/**
+ * Starts each scheduled fault at its time, with its targets resolved. The intent is logged ahead,
+ * and logged again if the targets or their agents change. Owned by the event loop.
+ */
 final class FaultScheduler {
-  /** The search for primaries starts this long before a fault, and may delay it by as much. */
-  private static final long PRIMARY_SEARCH_MILLIS = 500;
+  /** How long before its start a fault is planned (journal/fault-lateness.md). */
+  private static final long PLANNING_LEAD_MILLIS = 2_000;
+
+  private static final Duration PLANNING_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PRIMARY_SEARCH_INTERVAL = Duration.ofMillis(400);
+
+  /** How long after its scheduled start a fault waits for a first answer about the primaries. */
+  private static final long PRIMARY_TIMEOUT_MILLIS = 500;
 
   private final RunContext context;
   private final FleetFaultEffects effects;
@@ -36,7 +44,8 @@ final class FaultScheduler {
   private final Supplier<Map<String, String>> movableProcessAgents;
   private final List<ScheduledFault> schedule;
   private final Map<TargetRole, List<String>> processNames;
-  private @Nullable CompletableFuture<List<String>> primarySearch;
+  private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
+  private final Throttle planningThrottle = new Throttle(PLANNING_INTERVAL);
   private int nextIndex;
 
   /**
@@ -64,55 +73,94 @@ final class FaultScheduler {
 
   /** Starts the faults that are due. One that ended while no coordinator was active is skipped. */
   void startDueFaults(long elapsedMillis) {
+    long nowMillis = EventLoop.getClockMillis();
     for (; nextIndex < schedule.size(); nextIndex++) {
       ScheduledFault fault = schedule.get(nextIndex);
       long latenessMillis = elapsedMillis - fault.startMillis();
-      if (latenessMillis < fault.durationMillis() + 2 * PRIMARY_SEARCH_MILLIS) {
-        if (isSearchingPrimaries(fault.specification(), latenessMillis) || latenessMillis < 0) {
-          return;
-        }
-        startFault(nextIndex + 1, fault, EventLoop.getClockMillis() - latenessMillis);
+      if (latenessMillis < 0) {
+        break;
       }
-      primarySearch = null;
+      if (latenessMillis < fault.durationMillis() + 2 * PRIMARY_TIMEOUT_MILLIS) {
+        Optional<List<String>> primaries = pollPrimaries(nextIndex);
+        if (primaries.isEmpty() && latenessMillis < PRIMARY_TIMEOUT_MILLIS) {
+          break;
+        }
+        startFault(
+            resolveFault(nextIndex, primaries.orElse(List.of())),
+            nowMillis - latenessMillis,
+            fault.durationMillis());
+      }
+      primarySearchByIndex.remove(nextIndex);
+    }
+    if (planningThrottle.tryAcquire()) {
+      planFaults(elapsedMillis + PLANNING_LEAD_MILLIS);
     }
   }
 
-  private boolean isSearchingPrimaries(FaultSpecification fault, long latenessMillis) {
-    if (primarySearch == null
-        && fault.selector() == TargetSelector.PRIMARIES
-        && latenessMillis >= -PRIMARY_SEARCH_MILLIS) {
-      primarySearch = context.database().findPrimaries();
-    }
-    return primarySearch != null
-        && !primarySearch.isDone()
-        && latenessMillis < PRIMARY_SEARCH_MILLIS;
+  private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
+    effects.addParts(fault.intent().id(), fault.partsByAgent());
+    faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
   }
 
-  private void startFault(int faultId, ScheduledFault fault, long scheduledMillis) {
+  /**
+   * Plans the faults that start before {@code endMillis}. It stops at a crash of the coordinator,
+   * because a successor heals every logged intent and never starts it.
+   */
+  private void planFaults(long endMillis) {
+    for (int index = nextIndex; index < schedule.size(); index++) {
+      ScheduledFault fault = schedule.get(index);
+      if (fault.startMillis() > endMillis
+          || fault.specification().role() == TargetRole.COORDINATOR) {
+        return;
+      }
+      Optional<List<String>> primaries = pollPrimaries(index);
+      if (primaries.isEmpty()) {
+        return; // Intents are logged in schedule order, which a successor relies on.
+      }
+      ResolvedFault resolved = resolveFault(index, primaries.get());
+      if (faultLog.planFault(resolved.intent())) {
+        effects.prepareAgents(resolved.partsByAgent());
+      }
+    }
+  }
+
+  /** Returns empty while the fault at {@code index} waits for an answer about the primaries. */
+  private Optional<List<String>> pollPrimaries(int index) {
+    return schedule.get(index).specification().selector() == TargetSelector.PRIMARIES
+        ? primarySearchByIndex
+            .computeIfAbsent(
+                index,
+                _ -> new PrimarySearch(context.database()::findPrimaries, PRIMARY_SEARCH_INTERVAL))
+            .pollPrimaries()
+        : Optional.of(List.of());
+  }
+
+  private record ResolvedFault(FaultRecord intent, Map<String, Fault> partsByAgent) {}
+
+  private ResolvedFault resolveFault(int index, List<String> primaries) {
+    int faultId = index + 1;
     FaultSpecification specification =
         resolveTargets(
-            fault.specification(),
+            schedule.get(index).specification(),
+            primaries,
             new Random(
                 new SplittableRandom(context.getConfiguration().seed() + faultId).nextLong()));
     Map<String, Fault> parts = splitFault(specification);
-    effects.addParts(faultId, parts);
-    faultLog.startFault(
+    return new ResolvedFault(
         FaultRecord.createIntent(
             faultId, specification, List.copyOf(parts.keySet()), System.currentTimeMillis()),
-        scheduledMillis,
-        fault.durationMillis());
+        parts);
   }
 
-  private FaultSpecification resolveTargets(FaultSpecification fault, Random random) {
+  private FaultSpecification resolveTargets(
+      FaultSpecification fault, List<String> primaries, Random random) {
     TargetSelector selector = fault.selector();
     if (selector == TargetSelector.NAMED) {
       return fault;
     }
     if (selector == TargetSelector.PRIMARIES) {
-      if (primarySearch != null
-          && primarySearch.state() == Future.State.SUCCESS
-          && !primarySearch.resultNow().isEmpty()) {
-        return fault.withTargets(selector, primarySearch.resultNow());
+      if (!primaries.isEmpty()) {
+        return fault.withTargets(selector, primaries);
       }
       selector = TargetSelector.ONE;
     }

@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fault.FaultEffects;
 import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.log.ControlRecord;
 import io.isoproof.coordinator.log.FaultRecord;
 import io.isoproof.coordinator.log.FaultState;
 import io.isoproof.coordinator.schedule.TargetRole;
@@ -32,6 +33,16 @@ final class FleetFaultEffects implements FaultEffects {
   /** Stores each agent's part of a fault until the fault is applied. */
   void addParts(int faultId, Map<String, Fault> partsByAgent) {
     partsByFaultId.put(faultId, partsByAgent);
+  }
+
+  /** Tells each agent its part of a fault that is about to start. */
+  void prepareAgents(Map<String, Fault> partsByAgent) {
+    partsByAgent.forEach(
+        (name, part) ->
+            context
+                .fleet()
+                .findReadyAgent(name)
+                .ifPresent(agent -> agent.postRequest(new AgentRequest.PrepareFault(part))));
   }
 
   @Override
@@ -64,6 +75,11 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
+  public void withdrawIntent(int faultId) {
+    context.log().appendRecord(new ControlRecord.IntentWithdrawn(getWallTimeMillis(), faultId));
+  }
+
+  @Override
   public void applyFault(
       String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
     TargetRole role = fault.specification().role();
@@ -80,9 +96,7 @@ final class FleetFaultEffects implements FaultEffects {
           // An agent cannot confirm its own crash, so the closed connection is the evidence.
           boolean crashed = crashesAgent && context.fleet().findConnectedAgent(agent).isEmpty();
           onReply.accept(
-              crashed
-                  ? new Reply(FaultStatus.State.APPLIED, "the connection closed", null)
-                  : reply);
+              crashed ? new Reply(FaultStatus.State.APPLIED, "the connection closed") : reply);
         });
   }
 
@@ -93,8 +107,7 @@ final class FleetFaultEffects implements FaultEffects {
           .loop()
           .execute(
               () ->
-                  onReply.accept(
-                      new Reply(FaultStatus.State.HEALED, "a coordinator is running", null)));
+                  onReply.accept(new Reply(FaultStatus.State.HEALED, "a coordinator is running")));
     } else {
       sendRequest(agent, new AgentRequest.HealFault(fault.id()), onReply);
     }
@@ -118,7 +131,8 @@ final class FleetFaultEffects implements FaultEffects {
                     new Reply(
                         status.state(),
                         context.database().redactSecrets(status.detail()),
-                        status.undoCommand())),
+                        status.undoCommand(),
+                        status.confirmationMillis())),
             error ->
                 onReply.accept(
                     Reply.fromFailure(

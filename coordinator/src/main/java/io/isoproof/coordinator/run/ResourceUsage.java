@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
@@ -25,14 +26,29 @@ final class ResourceUsage {
 
   private static final long EXPIRY_MILLIS = 3 * MIN_INTERVAL_MILLIS;
 
+  /** No agent can have this name. */
+  private static final String COORDINATOR_MACHINE = "";
+
   private record ProcessKey(String agent, long pid) {}
 
+  private record MachineReading(long clockMillis, CpuTimes times, double utilization) {}
+
   private record Reading(
-      TargetRole role, long clockMillis, long cpuMillis, double cpuCores, long residentBytes) {}
+      String agent,
+      TargetRole role,
+      long clockMillis,
+      long cpuMillis,
+      double cpuCores,
+      long residentBytes) {}
 
   private final Map<ProcessKey, Reading> readings = new HashMap<>();
+  private final Map<String, MachineReading> machineReadingByAgent = new HashMap<>();
 
   void addReport(AgentSession agent, CoordinatorRequest.Report report) {
+    CpuTimes machineTimes = report.status().machineCpuTimes();
+    if (machineTimes != null) {
+      addMachineReading(agent.getName(), machineTimes);
+    }
     for (ProcessStatus process : report.status().processes()) {
       ProcessKey key = new ProcessKey(agent.getName(), process.pid());
       if (process.state() == ProcessStatus.State.RUNNING
@@ -50,8 +66,9 @@ final class ResourceUsage {
 
   List<MetricsSample.RoleUsage> summarizeRoles() {
     ProcessHandle coordinator = ProcessHandle.current();
+    addMachineReading(COORDINATOR_MACHINE, CpuTimes.readMachineTimes());
     addReading(
-        new ProcessKey("", coordinator.pid()),
+        new ProcessKey(COORDINATOR_MACHINE, coordinator.pid()),
         TargetRole.COORDINATOR,
         coordinator.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         readOwnResidentBytes());
@@ -61,36 +78,55 @@ final class ResourceUsage {
         .collect(Collectors.groupingBy(Reading::role, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .map(ResourceUsage::summarizeRole)
+        .map(this::summarizeRole)
         .toList();
   }
 
   private void addReading(ProcessKey key, TargetRole role, long cpuMillis, long residentBytes) {
     long nowMillis = EventLoop.getClockMillis();
     Reading previous =
-        readings.putIfAbsent(key, new Reading(role, nowMillis, cpuMillis, 0, residentBytes));
+        readings.putIfAbsent(
+            key, new Reading(key.agent(), role, nowMillis, cpuMillis, 0, residentBytes));
     if (previous != null && nowMillis - previous.clockMillis() >= MIN_INTERVAL_MILLIS) {
       double cpuCores =
           Math.max(0, cpuMillis - previous.cpuMillis())
               / (double) (nowMillis - previous.clockMillis());
-      readings.put(key, new Reading(role, nowMillis, cpuMillis, cpuCores, residentBytes));
+      readings.put(
+          key, new Reading(key.agent(), role, nowMillis, cpuMillis, cpuCores, residentBytes));
     }
   }
 
-  private static MetricsSample.RoleUsage summarizeRole(List<Reading> roleReadings) {
+  private void addMachineReading(String agent, CpuTimes times) {
+    long nowMillis = EventLoop.getClockMillis();
+    MachineReading previous =
+        machineReadingByAgent.putIfAbsent(agent, new MachineReading(nowMillis, times, 0));
+    if (previous != null && nowMillis - previous.clockMillis() >= MIN_INTERVAL_MILLIS) {
+      machineReadingByAgent.put(
+          agent, new MachineReading(nowMillis, times, times.computeUtilization(previous.times())));
+    }
+  }
+
+  private double getMachineUtilization(Reading reading) {
+    MachineReading machine = machineReadingByAgent.get(reading.agent());
+    return machine == null ? 0 : machine.utilization();
+  }
+
+  private MetricsSample.RoleUsage summarizeRole(List<Reading> roleReadings) {
     var cpu = roleReadings.stream().mapToDouble(Reading::cpuCores).summaryStatistics();
     var memory = roleReadings.stream().mapToLong(Reading::residentBytes).summaryStatistics();
     return new MetricsSample.RoleUsage(
         roleReadings.getFirst().role(),
         roleReadings.size(),
-        roundCores(cpu.getSum()),
-        roundCores(cpu.getMax()),
+        roundToThousandths(cpu.getSum()),
+        roundToThousandths(cpu.getMax()),
         memory.getSum(),
-        memory.getMax());
+        memory.getMax(),
+        roundToThousandths(
+            roleReadings.stream().mapToDouble(this::getMachineUtilization).max().orElseThrow()));
   }
 
-  private static double roundCores(double cores) {
-    return Math.rint(cores * 1000) / 1000;
+  private static double roundToThousandths(double value) {
+    return Math.rint(value * 1000) / 1000;
   }
 
   private static long readOwnResidentBytes() {

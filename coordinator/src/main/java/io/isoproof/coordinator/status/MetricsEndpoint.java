@@ -93,6 +93,8 @@ public final class MetricsEndpoint implements AutoCloseable {
       gauges.addSample("processes", "role", usage.role(), usage.processCount());
       gauges.addSample("cpu_cores", "role", usage.role(), usage.cpuCores());
       gauges.addSample("resident_bytes", "role", usage.role(), usage.residentBytes());
+      gauges.addSample(
+          "max_machine_utilization", "role", usage.role(), usage.maxMachineUtilization());
     }
   }
 

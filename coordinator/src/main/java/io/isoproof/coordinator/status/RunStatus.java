@@ -58,11 +58,12 @@ public record RunStatus(
         text.append(
             String.format(
                 Locale.ROOT,
-                "%-12s %d running, %.2f cores, %s\n",
+                "%-12s %d running, %.2f cores, %s, busiest machine at %.0f%%\n",
                 usage.role(),
                 usage.processCount(),
                 usage.cpuCores(),
-                Quantities.formatSize(usage.residentBytes())));
+                Quantities.formatSize(usage.residentBytes()),
+                100 * usage.maxMachineUtilization()));
       }
     }
     return text.toString();

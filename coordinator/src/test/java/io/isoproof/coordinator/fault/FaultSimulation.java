@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /** One seeded schedule of faults, crashes, takeovers and recorder outages. */
 final class FaultSimulation {
-  private static final int STEP_COUNT = 40;
+  private static final int STEP_COUNT = 55;
 
   /** Exceeds every message delay, lease and heal timeout together. */
   private static final long QUIESCENCE_MILLIS = 40_000;
@@ -45,7 +45,7 @@ final class FaultSimulation {
 
   private void runRandomStep() {
     SimulatedAgent agent = agents.get("agent" + clock.drawInteger(agents.size()));
-    switch (clock.drawInteger(16)) {
+    switch (clock.drawInteger(22)) {
       case 0 -> startCoordinator();
       case 1 -> {
         coordinators.getLast().crashCoordinator();
@@ -59,6 +59,8 @@ final class FaultSimulation {
         }
       }
       case 6, 7, 8 -> coordinators.getFirst().startRandomFault();
+      case 9, 10 -> coordinators.getFirst().planRandomFault();
+      case 11, 12, 13, 14 -> coordinators.getLast().planRandomFault();
       default -> coordinators.getLast().startRandomFault();
     }
   }

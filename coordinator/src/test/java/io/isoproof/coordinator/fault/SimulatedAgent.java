@@ -91,7 +91,8 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
       FaultStatus status = machine == null ? null : call.invoke(machine);
       return status == null
           ? FaultEffects.Reply.fromFailure("unreachable")
-          : new FaultEffects.Reply(status.state(), status.detail(), status.undoCommand());
+          : new FaultEffects.Reply(
+              status.state(), status.detail(), status.undoCommand(), status.confirmationMillis());
     } catch (IOException | StaleEpochException e) {
       return FaultEffects.Reply.fromFailure(e.getMessage());
     } catch (Crash _) {
@@ -122,7 +123,8 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
   }
 
   @Override
-  public String applyFault(long faultId, Fault fault, long leaseMillis) throws IOException {
+  public String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+      throws IOException {
     injectFailure();
     assertThat(controlStreams.isIntentDurable(faultId))
         .as("fault %d has a durable intent", faultId)

@@ -26,6 +26,7 @@ final class SimulatedCoordinator implements FaultEffects {
   private final PlantedDefect defect;
   private final int epoch;
   private final FaultLog faultLog;
+  private FaultRecord plannedIntent;
   private int lastFaultId;
   private boolean running = true;
 
@@ -55,14 +56,23 @@ final class SimulatedCoordinator implements FaultEffects {
     running = false;
   }
 
-  void startRandomFault() {
+  /** Plans the next fault, or changes its agents if it is planned already. */
+  void planRandomFault() {
     if (running) {
       List<String> targets =
           agents.keySet().stream().filter(_ -> clock.drawInteger(3) > 0).toList();
-      faultLog.startFault(
-          FaultRecord.createIntent(++lastFaultId, PAUSE, targets, 0),
-          clock.getNowMillis(),
-          100L + clock.drawInteger(4_000));
+      plannedIntent = FaultRecord.createIntent(lastFaultId + 1, PAUSE, targets, 0);
+      faultLog.planFault(plannedIntent);
+    }
+  }
+
+  void startRandomFault() {
+    if (running) {
+      if (plannedIntent == null || plannedIntent.id() == lastFaultId || clock.drawInteger(4) == 0) {
+        planRandomFault();
+      }
+      lastFaultId++;
+      faultLog.startFault(plannedIntent, clock.getNowMillis(), 100L + clock.drawInteger(4_000));
     }
   }
 
@@ -90,6 +100,11 @@ final class SimulatedCoordinator implements FaultEffects {
   }
 
   @Override
+  public void withdrawIntent(int faultId) {
+    controlStreams.appendRecord(epoch, new ControlRecord.IntentWithdrawn(0, faultId), () -> {});
+  }
+
+  @Override
   public void applyFault(
       String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
     sendCall(
@@ -104,8 +119,7 @@ final class SimulatedCoordinator implements FaultEffects {
     sendCall(
         agent,
         machine -> machine.healFault(epoch, fault.id()),
-        reply ->
-            onReply.accept(ignoresFailure ? new Reply(FaultStatus.State.HEALED, "", null) : reply));
+        reply -> onReply.accept(ignoresFailure ? new Reply(FaultStatus.State.HEALED, "") : reply));
   }
 
   /** Delivers a request late, twice or never. A timeout can precede the delivery. */

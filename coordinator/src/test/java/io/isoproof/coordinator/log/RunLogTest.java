@@ -39,7 +39,7 @@ class RunLogTest {
             createStart(1),
             new ControlRecord.PhaseStarted(0, RunPhase.RUNNING, null),
             createSample(okCount),
-            INTENT.toApplied(2, 0, effective, null).toHealed(3),
+            INTENT.toApplied(2, 0, null, effective, null).toHealed(3),
             new ControlRecord.PhaseStarted(0, RunPhase.SWEEPING, null),
             createSample(1_000_000),
             new ControlRecord.SweepEnded(0, 0, sweepFailure))

@@ -25,8 +25,8 @@ import java.util.List;
 public final class QuorumWriter implements StateMachine {
   private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Limits the probes of all writers together to 2,000 a second for each recorder. */
-  private static final long PROBE_INTERVAL_NANOS_PER_WRITER = 500_000;
+  /** Limits the probes of all writers together to 900 a second for each recorder. */
+  private static final long PROBE_INTERVAL_NANOS_PER_WRITER = 1_100_000;
 
   private final int stream;
   private final BufferLimits limits;

@@ -137,7 +137,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
 
     writerCount = 1000;
     receiveReply(0, STORED, 0);
-    assertThat(countProbesInTenSeconds()).isEqualTo(20);
+    assertThat(countProbesInTenSeconds()).isEqualTo(9);
   }
 
   private int countProbesInTenSeconds() {

@@ -23,6 +23,14 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
     return record.healedAtMillis() == null ? "never" : axis.formatElapsedTime(getEndMicros());
   }
 
+  /** Returns the times from the scheduled start to the application and to its confirmation. */
+  public String formatLateness() {
+    FaultRecord.Timing timing = record.timing();
+    return timing == null
+        ? ""
+        : timing.applicationLatenessMillis() + " / " + record.latenessMillis() + " ms";
+  }
+
   public String formatDetail() {
     return Limits.truncateText(requireNonNullElse(record.detail(), ""));
   }
@@ -39,9 +47,13 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
         record.healedAtMillis() == null ? null : axis.toSeconds(getEndMicros()));
   }
 
-  /** A fault can take effect at any time between its intent and its confirmation. */
+  /** A fault can take effect at any time between its request and its confirmation. */
   private long getStartMicros() {
-    return record.intendedAtMillis() * 1000;
+    FaultRecord.Timing timing = record.timing();
+    return 1000
+        * (timing == null
+            ? record.intendedAtMillis()
+            : timing.scheduledAtMillis() + timing.requestLatenessMillis());
   }
 
   private long getEndMicros() {

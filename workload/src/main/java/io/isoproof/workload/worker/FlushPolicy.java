@@ -10,13 +10,19 @@ import java.time.Duration;
  * @param maxUnacknowledgedBatchCount further events wait for an acknowledgement
  */
 record FlushPolicy(Duration interval, int maxUnacknowledgedBatchCount) {
-  private static final Duration MAX_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MIN_CLOCK_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
   /** A deeper lookahead hides a longer wait, and so allows fewer and larger batches. */
   private static final long INTERVAL_NANOS_PER_LOOKAHEAD = 1_000_000;
 
   /** Keeps the run near 2,200 timer-driven batches a second. */
   private static final long INTERVAL_NANOS_PER_PROCESS = 450_000;
+
+  /** Keeps a large run near 1,000 a second (journal/fleet-scale.md). */
+  private static final long LARGE_RUN_INTERVAL_NANOS_PER_PROCESS = 1_000_000;
+
+  private static final int LARGE_RUN_PROCESS_COUNT = 50;
 
   /**
    * Slow recorders make workers wait, and each waiting worker requests a batch. Without a run-wide
@@ -28,9 +34,13 @@ record FlushPolicy(Duration interval, int maxUnacknowledgedBatchCount) {
   private static final int INTERVALS_PER_CLOCK_FLUSH = 8;
 
   static FlushPolicy forRun(int processCount, int lookahead) {
+    long nanosPerProcess =
+        processCount < LARGE_RUN_PROCESS_COUNT
+            ? INTERVAL_NANOS_PER_PROCESS
+            : LARGE_RUN_INTERVAL_NANOS_PER_PROCESS;
     long intervalNanos =
         Math.clamp(
-            INTERVAL_NANOS_PER_PROCESS * processCount,
+            nanosPerProcess * processCount,
             INTERVAL_NANOS_PER_LOOKAHEAD * Math.max(1, lookahead),
             MAX_INTERVAL.toNanos());
     return new FlushPolicy(
@@ -41,6 +51,6 @@ record FlushPolicy(Duration interval, int maxUnacknowledgedBatchCount) {
 
   /** Returns the time between batches that have only clock samples. */
   Duration getClockSampleInterval() {
-    return MAX_INTERVAL.plus(interval.multipliedBy(INTERVALS_PER_CLOCK_FLUSH));
+    return MIN_CLOCK_SAMPLE_INTERVAL.plus(interval.multipliedBy(INTERVALS_PER_CLOCK_FLUSH));
   }
 }

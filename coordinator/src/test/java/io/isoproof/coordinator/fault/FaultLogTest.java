@@ -1,0 +1,143 @@
+package io.isoproof.coordinator.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.coordinator.schedule.FaultSpecification;
+import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.coordinator.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class FaultLogTest {
+  private static final FaultSpecification PAUSE =
+      new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
+  private static final long START_MILLIS = 2_000;
+  private static final long DURATION_MILLIS = 5_000;
+
+  private final FakeEffects effects = new FakeEffects();
+  private final FaultLog faultLog = new FaultLog(effects, Duration.ofMinutes(1), List.of());
+
+  private static FaultRecord createIntent(String... agents) {
+    return FaultRecord.createIntent(1, PAUSE, List.of(agents), 0);
+  }
+
+  private void startFault(String... agents) {
+    effects.clockMillis = START_MILLIS;
+    faultLog.startFault(createIntent(agents), START_MILLIS, DURATION_MILLIS);
+  }
+
+  @Test
+  void plannedFaultIsAppliedAtItsStartWithoutAnotherWrite() {
+    faultLog.planFault(createIntent("a"));
+    effects.acknowledgements.remove().run();
+    faultLog.processTimers();
+    assertThat(effects.applyRequests).isEmpty();
+    assertThat(faultLog.listOpenFaults()).isEmpty();
+
+    startFault("a");
+
+    assertThat(effects.applyRequests).containsOnlyKeys("a");
+    assertThat(effects.records).hasSize(1);
+  }
+
+  @Test
+  void faultWhoseAgentsChangedWaitsUntilItsNewIntentIsDurable() {
+    faultLog.planFault(createIntent("a"));
+    startFault("b");
+
+    effects.acknowledgements.remove().run();
+    assertThat(effects.applyRequests).isEmpty();
+    effects.acknowledgements.remove().run();
+
+    assertThat(effects.applyRequests).containsOnlyKeys("b");
+    assertThat(effects.readLog().getLoggedFaults()).containsExactly(createIntent("b"));
+  }
+
+  @Test
+  void faultThatWasOnlyPlannedIsAbsentFromTheResults() {
+    faultLog.planFault(createIntent("a"));
+
+    faultLog.healAllFaults();
+    effects.acknowledgements.remove().run();
+
+    assertThat(effects.applyRequests).isEmpty();
+    assertThat(effects.readLog().getFaults()).isEmpty();
+  }
+
+  @Test
+  void recordHasTheLatenessOfTheRequestAndOfTheLastApplicationAndConfirmation() {
+    startFault("a", "b");
+    effects.clockMillis = START_MILLIS + 30;
+    effects.acknowledgements.remove().run();
+
+    confirmEffect("a", 200, 20);
+    confirmEffect("b", 400, 300);
+
+    FaultRecord fault = effects.readLog().getLoggedFaults().getFirst();
+    assertThat(fault.timing()).isEqualTo(new FaultRecord.Timing(START_MILLIS, 30, 180));
+    assertThat(fault.latenessMillis()).isEqualTo(400);
+  }
+
+  private void confirmEffect(String agent, long latenessMillis, long confirmationMillis) {
+    effects.clockMillis = START_MILLIS + latenessMillis;
+    effects
+        .applyRequests
+        .get(agent)
+        .accept(new FaultEffects.Reply(FaultStatus.State.APPLIED, "", null, confirmationMillis));
+  }
+
+  private static final class FakeEffects implements FaultEffects {
+    final List<ControlRecord> records = new ArrayList<>();
+    final Queue<Runnable> acknowledgements = new ArrayDeque<>();
+    final Map<String, Consumer<Reply>> applyRequests = new HashMap<>();
+    long clockMillis;
+
+    RunLog readLog() {
+      return RunLog.decodeRecords(records.stream().map(ControlRecord::encodeJson).toList());
+    }
+
+    @Override
+    public long getClockMillis() {
+      return clockMillis;
+    }
+
+    @Override
+    public long getWallTimeMillis() {
+      return clockMillis;
+    }
+
+    @Override
+    public void appendRecord(FaultRecord fault, Runnable onDurable) {
+      records.add(fault);
+      acknowledgements.add(onDurable);
+    }
+
+    @Override
+    public void withdrawIntent(int faultId) {
+      records.add(new ControlRecord.IntentWithdrawn(clockMillis, faultId));
+    }
+
+    @Override
+    public void applyFault(
+        String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
+      applyRequests.put(agent, onReply);
+    }
+
+    @Override
+    public void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply) {
+      throw new AssertionError("Unexpected heal request to " + agent);
+    }
+  }
+}
