@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,44 @@ class FaultToleranceTest {
   }
 
   @Test
+  void nodesWithEmptyMetadataFilesExitAndRestartWithAllData() throws Exception {
+    try (var _ = startLoad(3, Map.of())) {
+      // A term that restarted from 0 would be below that of these entries.
+      cluster.startNodes(List.of(killLeader()));
+      cluster.awaitCatchUp();
+      for (Node node : cluster.getNodes()) {
+        LocalCluster.waitUntil(
+            () -> {
+              boolean exited = !cluster.getProcess(node).isAlive();
+              truncateMetadata(node);
+              return exited;
+            });
+      }
+      cluster.startNodes(cluster.getNodes());
+      workload.awaitCommits(COMMITS_PER_STEP);
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+    for (Node node : cluster.getNodes()) {
+      assertThat(cluster.getLogFile(node))
+          .content()
+          .containsPattern("continuing from term ([2-9]|\\d\\d)");
+    }
+  }
+
+  @Test
+  void pacedClientsKeepIsolationAndDurabilityThroughAFailover() throws Exception {
+    cluster = new LocalCluster(directory, 3, Map.of());
+    cluster.limitNodesToOneCore();
+    cluster.startNodes(cluster.getNodes());
+    cluster.awaitCatchUp();
+    try (var _ = new Workers(cluster, cluster::openDatabase, 50, workload::runTransaction)) {
+      workload.awaitCommits(COMMITS_PER_STEP);
+      killLeader();
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  @Test
   void lostWriteBugShowsOnlyAfterAFailover() throws Exception {
     startLoad(3, Map.of("bug", "lost-write")).close();
     assertThat(workload.findViolations(cluster)).isEmpty();
@@ -173,6 +212,16 @@ class FaultToleranceTest {
     FileUtils.deleteFully(cluster.getDirectory(others.getLast()));
     cluster.startNodes(cluster.getNodes());
     workload.awaitCommits(COMMITS_PER_STEP);
+  }
+
+  /** Leaves the files as Ratis does when it rewrites them on a full disk. */
+  private void truncateMetadata(Node node) throws IOException {
+    try (Stream<Path> groups = Files.list(cluster.getDirectory(node).resolve("raft"))) {
+      Path logDirectory = groups.findAny().orElseThrow().resolve("current");
+      for (String name : List.of("raft-meta", "raft-meta.conf")) {
+        Files.write(logDirectory.resolve(name), new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+      }
+    }
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

@@ -27,6 +27,8 @@ final class LocalCluster implements AutoCloseable {
 
   private final Database database;
   private final Map<Node, Process> processes = new HashMap<>();
+  private final List<Database> additionalDatabases = new ArrayList<>();
+  private final List<String> javaOptions = new ArrayList<>();
   private Cluster cluster;
 
   LocalCluster(Path directory, int nodeCount, Map<String, String> options) {
@@ -45,6 +47,17 @@ final class LocalCluster implements AutoCloseable {
   /** Sets the plugin options of the nodes that start from now on. */
   void setOptions(Map<String, String> options) {
     cluster = new Cluster(cluster.runId(), cluster.nodes(), options);
+  }
+
+  /** Makes the nodes that start from now on size themselves for one core. */
+  void limitNodesToOneCore() {
+    javaOptions.add("-XX:ActiveProcessorCount=1");
+  }
+
+  /** Returns a handle with connections of its own, as a separate client process has. */
+  Database openDatabase() {
+    additionalDatabases.add(plugin.openDatabase(cluster));
+    return additionalDatabases.getLast();
   }
 
   List<Node> getNodes() {
@@ -75,9 +88,11 @@ final class LocalCluster implements AutoCloseable {
                   .createLauncher(cluster)
                   .orElseThrow()
                   .prepareStart(node, getDirectory(node), !processes.containsKey(node));
+      List<String> arguments = new ArrayList<>(command.arguments());
+      arguments.addAll(1, javaOptions);
       processes.put(
           node,
-          new ProcessBuilder(command.arguments())
+          new ProcessBuilder(arguments)
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()))
               .start());
@@ -131,5 +146,6 @@ final class LocalCluster implements AutoCloseable {
   public void close() {
     killNodes(processes.keySet());
     database.close();
+    additionalDatabases.forEach(Database::close);
   }
 }

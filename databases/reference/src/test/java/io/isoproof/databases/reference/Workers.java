@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference;
 
 import io.isoproof.api.Client;
+import io.isoproof.api.Database;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +27,21 @@ final class Workers implements AutoCloseable {
   private volatile boolean stopped;
 
   Workers(LocalCluster cluster, int workerCount, CheckedConsumer<Client, Exception> task) {
+    this(cluster, cluster::getDatabase, workerCount, task);
+  }
+
+  Workers(
+      LocalCluster cluster,
+      Supplier<Database> databases,
+      int workerCount,
+      CheckedConsumer<Client, Exception> task) {
     for (int index = 0; index < workerCount; index++) {
+      Database database = databases.get();
       results.add(
           threads.submit(
               () -> {
                 try (Client client =
-                    cluster
-                        .getDatabase()
-                        .openClient(cluster.getNodes().getFirst(), Duration.ofSeconds(10))) {
+                    database.openClient(cluster.getNodes().getFirst(), Duration.ofSeconds(10))) {
                   while (!stopped) {
                     task.accept(client);
                   }

@@ -8,17 +8,19 @@ import io.netty.channel.EventLoopGroup;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one connection to each node, and tracks the leader. While the leader answers, it sends no
  * probes. Otherwise it probes the other nodes, so a paused or partitioned leader is replaced
- * without waiting for a transaction timeout. Probes back off, because a thousand processes may send
- * them at once. Thread-safe.
+ * without waiting for a transaction timeout. A thousand processes may probe at once, so probes back
+ * off, and go to one node at a time if the nodes ask for pacing. Thread-safe.
  */
 final class LeaderLocator {
   private static final long CHECK_INTERVAL_MILLIS = 50;
@@ -29,7 +31,7 @@ final class LeaderLocator {
   private final Cluster cluster;
   private final EventLoopGroup eventLoop;
   private final Map<Node, NodeConnection> connections = new HashMap<>();
-  private final Map<Node, CompletableFuture<Long>> lastProbes = new HashMap<>();
+  private final Map<Node, CompletableFuture<NodeStatus>> lastProbes = new HashMap<>();
   private final ProbeBackoff backoff = new ProbeBackoff();
 
   /** After a partition, a new connection recovers sooner than one in TCP retransmission backoff. */
@@ -71,22 +73,19 @@ final class LeaderLocator {
     }
   }
 
-  /**
-   * Asks {@code node} for the term in which it leads, which is {@link Frames#NO_TERM} for a
-   * follower.
-   */
-  synchronized CompletableFuture<Long> requestLeaderTerm(Node node) {
+  /** Asks {@code node} for its status, and updates the leader from the reply. */
+  synchronized CompletableFuture<NodeStatus> requestStatus(Node node) {
     NodeConnection connection = getConnection(node);
     return connection
         .sendRequest(
             Frames.STATUS,
             Unpooled.wrappedBuffer(cluster.runId().getBytes(StandardCharsets.UTF_8)),
-            reply -> reply.body().readLong())
+            reply -> NodeStatus.readFrom(reply.body()))
         .orTimeout(connectionTimeout.toMillis(), TimeUnit.MILLISECONDS)
         .whenComplete(
-            (term, error) -> {
+            (status, error) -> {
               if (error == null) {
-                updateLeader(connection, term);
+                updateLeader(connection, status.leaderTerm());
               } else {
                 connection.close();
               }
@@ -110,22 +109,50 @@ final class LeaderLocator {
     }
     if (leader != null && leader.getSilenceDuration().compareTo(SILENCE_BEFORE_PROBES) < 0) {
       backoff.resetDelay();
-    } else if (backoff.tryStartRound(System.nanoTime(), connectionTimeout.dividedBy(2))) {
+    } else if (backoff.tryStartRound(
+        System.nanoTime(), getRequestInterval(), connectionTimeout.dividedBy(2))) {
       probeOtherNodes();
     }
   }
 
   private void probeOtherNodes() {
-    for (Node node : cluster.nodes()) {
-      if (!isProbePending(node) && (leader == null || !node.equals(leader.getNode()))) {
-        lastProbes.put(node, requestLeaderTerm(node));
+    List<Node> nodes = cluster.nodes().stream().filter(this::canProbe).toList();
+    if (nodes.size() > 1 && getRequestInterval().isPositive()) {
+      var _ =
+          probeNode(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())))
+              .thenAccept(this::probeReportedLeader);
+    } else {
+      for (Node node : nodes) {
+        var _ = probeNode(node);
       }
     }
   }
 
-  private boolean isProbePending(Node node) {
-    CompletableFuture<Long> probe = lastProbes.get(node);
-    return probe != null && !probe.isDone();
+  /** Returns the longest time between requests that any node has asked for. */
+  private Duration getRequestInterval() {
+    return connections.values().stream()
+        .map(NodeConnection::getRequestInterval)
+        .max(Duration::compareTo)
+        .orElse(Duration.ZERO);
+  }
+
+  private synchronized void probeReportedLeader(NodeStatus status) {
+    for (Node node : cluster.nodes()) {
+      if (node.name().equals(status.leaderName()) && canProbe(node)) {
+        var _ = probeNode(node);
+      }
+    }
+  }
+
+  private boolean canProbe(Node node) {
+    CompletableFuture<NodeStatus> probe = lastProbes.get(node);
+    return (probe == null || probe.isDone()) && (leader == null || !node.equals(leader.getNode()));
+  }
+
+  private CompletableFuture<NodeStatus> probeNode(Node node) {
+    CompletableFuture<NodeStatus> probe = requestStatus(node);
+    lastProbes.put(node, probe);
+    return probe;
   }
 
   private synchronized void updateLeader(NodeConnection connection, long term) {

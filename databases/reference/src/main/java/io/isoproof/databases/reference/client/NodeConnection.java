@@ -35,6 +35,7 @@ final class NodeConnection {
   private final Map<Long, PendingReply> pendingReplies = new HashMap<>();
   private long lastRequestId;
   private long silenceStartTime;
+  private volatile Duration requestInterval = Duration.ZERO;
 
   /**
    * Starts to connect. Requests wait for the connection, and {@link #close} cancels the attempt.
@@ -55,6 +56,11 @@ final class NodeConnection {
 
   boolean isOpen() {
     return connectAttempt.channel().isOpen();
+  }
+
+  /** Returns the time between requests that the node has asked for. */
+  Duration getRequestInterval() {
+    return requestInterval;
   }
 
   /** Returns how long requests have been pending without any reply. Call it on the event loop. */
@@ -109,6 +115,8 @@ final class NodeConnection {
         while (frame.isReadable()) {
           pending.abortListener().accept(Varints.readInt(frame));
         }
+      } else if (result == Frames.PACING_NOTICE) {
+        requestInterval = Duration.ofNanos(frame.readLong());
       } else {
         pendingReplies.remove(requestId);
         pending.reply().complete(new Reply(result, frame));

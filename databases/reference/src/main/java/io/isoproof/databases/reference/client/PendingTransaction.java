@@ -27,13 +27,19 @@ final class PendingTransaction {
   private record Result(@Nullable ErrorCode error, List<long[]> lists) {}
 
   private final Transaction transaction;
+  private final Duration timeout;
   private final AtomicReference<State> state = new AtomicReference<>(State.QUEUED);
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private volatile Node contactedNode;
 
-  PendingTransaction(Transaction transaction) {
+  PendingTransaction(Transaction transaction, Duration timeout) {
     this.transaction = transaction;
+    this.timeout = timeout;
     contactedNode = transaction.getNode();
+  }
+
+  Duration getTimeout() {
+    return timeout;
   }
 
   List<MicroOperation> getOperations() {
@@ -65,8 +71,8 @@ final class PendingTransaction {
   }
 
   /** Waits on the worker's thread, and stores the lists that were read in the transaction. */
-  void awaitCommit(Duration timeout) throws StoreException, InterruptedException {
-    Result received = awaitResult(timeout);
+  void awaitCommit() throws StoreException, InterruptedException {
+    Result received = awaitResult();
     if (received.error() != null) {
       throw new StoreException(received.error());
     }
@@ -78,7 +84,7 @@ final class PendingTransaction {
     }
   }
 
-  private Result awaitResult(Duration timeout) throws InterruptedException {
+  private Result awaitResult() throws InterruptedException {
     try {
       return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException e) {

@@ -15,12 +15,15 @@ final class ProbeBackoff {
   private long nextProbeTime;
 
   /** Returns whether a round is due at {@code nanoTime}, and if so schedules the next one. */
-  boolean tryStartRound(long nanoTime, Duration maxDelay) {
+  boolean tryStartRound(long nanoTime, Duration minDelay, Duration maxDelay) {
     if (delayNanos > 0 && nanoTime - nextProbeTime < 0) {
       return false;
     }
     delayNanos =
-        Math.clamp((long) (delayNanos * GROWTH_FACTOR), INITIAL_DELAY_NANOS, maxDelay.toNanos());
+        Math.clamp(
+            Math.max((long) (delayNanos * GROWTH_FACTOR), minDelay.toNanos()),
+            INITIAL_DELAY_NANOS,
+            maxDelay.toNanos());
     nextProbeTime = nanoTime + ThreadLocalRandom.current().nextLong(delayNanos / 2, delayNanos);
     return true;
   }

@@ -14,9 +14,9 @@ record ReferenceClient(TransactionSender sender, Duration timeout) implements Cl
     if (transaction.getOperations().size() > TransactionCodec.MAX_OPERATION_COUNT) {
       throw new StoreException(ErrorCode.TOO_MANY_OPERATIONS);
     }
-    PendingTransaction pending = new PendingTransaction(transaction);
+    PendingTransaction pending = new PendingTransaction(transaction, timeout);
     sender.enqueueTransaction(pending);
-    pending.awaitCommit(timeout);
+    pending.awaitCommit();
   }
 
   @Override

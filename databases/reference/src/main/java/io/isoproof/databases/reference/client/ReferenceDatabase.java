@@ -36,7 +36,7 @@ public final class ReferenceDatabase implements Database {
 
   @Override
   public boolean isReady(Node node) {
-    return locator.requestLeaderTerm(node).handle((_, error) -> error == null).join();
+    return locator.requestStatus(node).handle((_, error) -> error == null).join();
   }
 
   /** Waits for the first election, by committing an empty transaction. */
@@ -54,8 +54,8 @@ public final class ReferenceDatabase implements Database {
 
   private CompletableFuture<Boolean> checkLeadership(Node node) {
     return locator
-        .requestLeaderTerm(node)
-        .handle((term, error) -> error == null && term != Frames.NO_TERM)
+        .requestStatus(node)
+        .handle((status, error) -> error == null && status.leaderTerm() != Frames.NO_TERM)
         .completeOnTimeout(false, PRIMARY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the transactions of all workers to the leader, many to a request, on a thread of its own.
@@ -19,6 +22,9 @@ final class TransactionSender implements AutoCloseable {
   private static final long LINGER_NANOS = 100_000;
 
   private static final int TARGET_REQUEST_LENGTH = 16 << 10;
+
+  /** Pacing delays a transaction by at most this share of its timeout. */
+  private static final double MAX_DELAY_FRACTION = 0.4;
 
   private final LeaderLocator locator;
   private final BlockingQueue<PendingTransaction> queue = new LinkedTransferQueue<>();
@@ -40,17 +46,35 @@ final class TransactionSender implements AutoCloseable {
 
   private void sendRequests() {
     try {
+      long intervalStartTime = System.nanoTime();
+      Duration interval = Duration.ZERO;
       while (true) {
         PendingTransaction first = queue.take();
-        Thread.sleep(Duration.ofNanos(LINGER_NANOS));
-        sendRequest(locator.awaitLeader(), first);
+        long dueTime = intervalStartTime + chooseIntervalNanos(interval, first.getTimeout());
+        Thread.sleep(Duration.ofNanos(Math.max(LINGER_NANOS, dueTime - System.nanoTime())));
+        NodeConnection leader = locator.awaitLeader();
+        CountDownLatch replied = sendRequest(leader, first);
+        interval = leader.getRequestInterval();
+        if (interval.isPositive()) {
+          // The interval starts at the reply, so that an overloaded leader gets fewer requests.
+          replied.await(first.getTimeout().toNanos(), TimeUnit.NANOSECONDS);
+        }
+        intervalStartTime = System.nanoTime();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void sendRequest(NodeConnection leader, PendingTransaction first) {
+  /** The jitter spreads the requests of processes that found a new leader at the same time. */
+  private static long chooseIntervalNanos(Duration meanInterval, Duration timeout) {
+    double maxNanos =
+        Math.min(meanInterval.toNanos() * 1.25, timeout.toNanos() * MAX_DELAY_FRACTION);
+    return (long) (maxNanos * ThreadLocalRandom.current().nextDouble(0.6, 1));
+  }
+
+  /** Returns a latch that opens when the request has a reply or has failed. */
+  private CountDownLatch sendRequest(NodeConnection leader, PendingTransaction first) {
     List<PendingTransaction> transactions = new ArrayList<>();
     ByteBuf body = Unpooled.buffer();
     PendingTransaction next = first;
@@ -61,6 +85,7 @@ final class TransactionSender implements AutoCloseable {
       }
       next = body.readableBytes() < TARGET_REQUEST_LENGTH ? queue.poll() : null;
     }
+    CountDownLatch replied = new CountDownLatch(1);
     var _ =
         leader
             .sendRequest(
@@ -74,7 +99,9 @@ final class TransactionSender implements AutoCloseable {
                     transactions.forEach(
                         transaction -> transaction.reportError(ErrorCode.CONNECTION_LOST));
                   }
+                  replied.countDown();
                 });
+    return replied;
   }
 
   private byte handleReply(

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 public final class Frames {
   /**
    * Request type. The body is the run ID. The reply is the 64-bit term in which the node leads, or
-   * {@link #NO_TERM}.
+   * {@link #NO_TERM}, then the name of the leader if the node knows one.
    */
   public static final byte STATUS = 1;
 
@@ -42,6 +42,12 @@ public final class Frames {
    * request's transactions that aborted, so that their clients need not wait for replication.
    */
   public static final byte ABORT_NOTICE = 3;
+
+  /**
+   * Not a result, but a notice that precedes it. The body is the 64-bit number of nanoseconds that
+   * the client should leave between its requests from now on. It is 0 before the first notice.
+   */
+  public static final byte PACING_NOTICE = 4;
 
   public static final long NO_TERM = -1;
   public static final int MAX_REQUEST_LENGTH = 1 << 20;

@@ -8,13 +8,18 @@ import io.isoproof.databases.reference.transaction.CommitBatch;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -23,9 +28,12 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 /** This node's member of the Raft group. It runs until the process exits. Thread-safe. */
 public final class Replica {
   private static final int MAX_ENTRIES_PER_CHECKPOINT = 4096;
+  private static final Duration METADATA_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final TransactionEngine engine;
+  private final Supplier<Duration> minEntryInterval;
   private final StoreStateMachine stateMachine;
+  private final MetadataRepair metadataRepair;
   private final RaftServer server;
   private final RaftGroupId groupId;
   private final DivisionInfo raftState;
@@ -42,9 +50,11 @@ public final class Replica {
       Path directory,
       int retainedEntryCount,
       TransactionEngine engine,
-      CheckpointStore checkpoints)
+      CheckpointStore checkpoints,
+      Supplier<Duration> minEntryInterval)
       throws IOException {
     this.engine = engine;
+    this.minEntryInterval = minEntryInterval;
     CheckpointTransfer transfer = new CheckpointTransfer(checkpoints, cluster.nodes());
     transfer.startServer(node);
     stateMachine =
@@ -55,6 +65,8 @@ public final class Replica {
             Math.min(MAX_ENTRIES_PER_CHECKPOINT, retainedEntryCount));
     RaftGroup group = RaftSettings.createGroup(cluster);
     groupId = group.getGroupId();
+    metadataRepair = new MetadataRepair(directory, groupId);
+    metadataRepair.repairFile(checkpoints.getPosition().term());
     server =
         RaftServer.newBuilder()
             .setServerId(RaftSettings.getPeerId(node))
@@ -76,16 +88,25 @@ public final class Replica {
     return raftState.isLeaderReady() && raftState.getCurrentTerm() == term ? term : Frames.NO_TERM;
   }
 
+  /** Returns the name of the node that this one believes to be the leader. */
+  public Optional<String> findLeaderName() {
+    return Optional.ofNullable(raftState.getLeaderId()).map(RaftPeerId::toString);
+  }
+
   /** Blocks until replication has stopped because of an error. */
-  public void awaitFailure() {
-    stateMachine.awaitFailure();
+  public void awaitFailure() throws IOException, InterruptedException, ExecutionException {
+    while (!stateMachine.awaitFailure(METADATA_CHECK_INTERVAL)) {
+      metadataRepair.checkFile();
+    }
   }
 
   private void submitBatches() {
     try {
       while (true) {
         CommitBatch batch = engine.takeBatch();
-        long nextBatchTime = System.nanoTime() + engine.getBatchInterval().toNanos();
+        long nextBatchTime =
+            System.nanoTime()
+                + Math.max(engine.getBatchInterval().toNanos(), minEntryInterval.get().toNanos());
         submitBatch(batch);
         LockSupport.parkNanos(nextBatchTime - System.nanoTime());
       }

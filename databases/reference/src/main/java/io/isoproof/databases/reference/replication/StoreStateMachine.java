@@ -8,10 +8,14 @@ import io.isoproof.databases.reference.transaction.TransactionEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
@@ -66,9 +70,16 @@ final class StoreStateMachine extends BaseStateMachine {
     this.transfer = transfer;
   }
 
-  /** Blocks until Ratis has stopped or cannot write its log. */
-  void awaitFailure() {
-    failure.join();
+  /**
+   * Blocks until Ratis has stopped or cannot write its log. Returns false after {@code timeout}.
+   */
+  boolean awaitFailure(Duration timeout) throws InterruptedException, ExecutionException {
+    try {
+      failure.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
   }
 
   /** Returns the last term in which this node was elected and applied its own first entry. */

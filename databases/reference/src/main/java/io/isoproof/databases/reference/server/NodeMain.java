@@ -41,6 +41,7 @@ public final class NodeMain {
     TransactionExecutor executor =
         options.bug().createExecutor(documents, options.bugProbability(), options.staleness());
     TransactionEngine engine = new TransactionEngine(documents, executor);
+    RequestPacing pacing = new RequestPacing(Runtime.getRuntime().availableProcessors());
     Replica replica =
         new Replica(
             cluster,
@@ -48,7 +49,8 @@ public final class NodeMain {
             arguments.directory().resolve("raft"),
             options.retainedEntryCount(),
             engine,
-            checkpoints);
+            checkpoints,
+            pacing::getEntryInterval);
     new ServerBootstrap()
         .group(Frames.createEventLoop("client-port"))
         .channel(NioServerSocketChannel.class)
@@ -56,7 +58,7 @@ public final class NodeMain {
         .childHandler(
             Frames.createInitializer(
                 Frames.MAX_REQUEST_LENGTH,
-                () -> new RequestHandler(cluster.runId(), engine, replica)))
+                () -> new RequestHandler(cluster.runId(), engine, replica, pacing)))
         .bind(Port.CLIENT.getAddress(arguments.node()))
         .syncUninterruptibly();
     LOGGER.info("Listening on {}", arguments.node().formatAddress());

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,17 +22,31 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final String runId;
   private final TransactionEngine engine;
   private final Replica replica;
+  private final RequestPacing pacing;
+  private Duration announcedInterval = Duration.ZERO;
 
-  RequestHandler(String runId, TransactionEngine engine, Replica replica) {
+  RequestHandler(String runId, TransactionEngine engine, Replica replica, RequestPacing pacing) {
     this.runId = runId;
     this.engine = engine;
     this.replica = replica;
+    this.pacing = pacing;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    pacing.addConnection();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    pacing.removeConnection();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
     long requestId = request.readLong();
     byte type = request.readByte();
+    queuePacingNotice(context.channel(), requestId);
     switch (type) {
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
       case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
@@ -39,12 +54,26 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  private void queuePacingNotice(Channel channel, long requestId) {
+    Duration interval = pacing.getRequestInterval();
+    if (!interval.equals(announcedInterval)) {
+      announcedInterval = interval;
+      channel.write(
+          Frames.createFrame(channel, requestId, Frames.PACING_NOTICE)
+              .writeLong(interval.toNanos()));
+    }
+  }
+
   private void reportStatus(Channel channel, long requestId, ByteBuf request) {
     if (!runId.equals(request.toString(StandardCharsets.UTF_8))) {
       throw new IllegalArgumentException("The client does not belong to run " + runId);
     }
-    channel.writeAndFlush(
-        Frames.createFrame(channel, requestId, Frames.OK).writeLong(replica.getLeaderTerm()));
+    ByteBuf reply =
+        Frames.createFrame(channel, requestId, Frames.OK).writeLong(replica.getLeaderTerm());
+    replica
+        .findLeaderName()
+        .ifPresent(name -> reply.writeCharSequence(name, StandardCharsets.UTF_8));
+    channel.writeAndFlush(reply);
   }
 
   private void executeTransactions(Channel channel, long requestId, ByteBuf request) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ProbeBackoffTest {
   private final ProbeBackoff backoff = new ProbeBackoff();
+  private Duration minDelay = Duration.ZERO;
 
   @Test
   void increasesTheDelayUpToTheMaximumUntilItIsReset() {
@@ -18,9 +19,16 @@ class ProbeBackoffTest {
     assertThat(countRounds(100, 101)).isBetween(6L, 9L);
   }
 
+  @Test
+  void startsAtTheMinimumDelay() {
+    minDelay = Duration.ofSeconds(2);
+    assertThat(countRounds(0, 1)).isOne();
+  }
+
   private long countRounds(long startSecond, long endSecond) {
     return LongStream.range(startSecond * 1_000, endSecond * 1_000)
-        .filter(millis -> backoff.tryStartRound(millis * 1_000_000, Duration.ofSeconds(5)))
+        .filter(
+            millis -> backoff.tryStartRound(millis * 1_000_000, minDelay, Duration.ofSeconds(5)))
         .count();
   }
 }

@@ -19,14 +19,20 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,21 +59,32 @@ class ReferenceClientTest {
   private final Queue<MicroOperation> receivedOperations = new ConcurrentLinkedQueue<>();
   private final AtomicInteger probeCount = new AtomicInteger();
   private volatile long leaderTerm = 1;
+  private volatile Duration requestInterval = Duration.ZERO;
   private Database database;
   private Node node;
 
   @BeforeEach
-  void startNode() throws InterruptedException {
+  void openDatabase() throws InterruptedException {
+    node = startNode(0, () -> leaderTerm);
+    database = new ReferenceDatabase(new Cluster("test", List.of(node), Map.of()));
+  }
+
+  private Node startNode(int index, LongSupplier reportedTerm) throws InterruptedException {
     Channel listener =
         new ServerBootstrap()
             .group(eventLoop)
             .channel(NioServerSocketChannel.class)
-            .childHandler(Frames.createInitializer(Frames.MAX_REQUEST_LENGTH, ScriptedHandler::new))
+            .childHandler(
+                Frames.createInitializer(
+                    Frames.MAX_REQUEST_LENGTH, () -> new ScriptedHandler(reportedTerm)))
             .bind("127.0.0.1", 0)
             .sync()
             .channel();
-    node = new Node(0, "n1", "127.0.0.1", ((InetSocketAddress) listener.localAddress()).getPort());
-    database = new ReferenceDatabase(new Cluster("test", List.of(node), Map.of()));
+    return new Node(
+        index,
+        "n" + (index + 1),
+        "127.0.0.1",
+        ((InetSocketAddress) listener.localAddress()).getPort());
   }
 
   @AfterEach
@@ -116,6 +133,46 @@ class ReferenceClientTest {
   }
 
   @Test
+  void pacedClientSendsNothingWhileARequestIsUnanswered() throws Exception {
+    requestInterval = Duration.ofMillis(1);
+    script.add(Response.SILENCE);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<String> unanswered = executor.submit(() -> runAppends(1, Duration.ofSeconds(30)));
+      while (!script.isEmpty()) {
+        Thread.sleep(10);
+      }
+      assertThat(runAppends(1, Duration.ofMillis(300))).isEqualTo("NO_LEADER FAILED");
+      unanswered.cancel(true);
+    }
+    assertThat(receivedOperations).hasSize(1);
+  }
+
+  @Test
+  void requestIntervalAboveTheTimeoutFailsNoTransaction() throws Exception {
+    requestInterval = Duration.ofHours(1);
+    Collections.addAll(script, Response.COMMIT, Response.COMMIT);
+    database.setUp();
+    assertThat(runAppends(1, Duration.ofSeconds(5))).isEqualTo("committed");
+  }
+
+  @Test
+  void pacedClientProbesOneNodeAndThenTheLeaderThatItNames() throws Exception {
+    requestInterval = Duration.ofSeconds(10);
+    List<Node> nodes = new ArrayList<>(List.of(node));
+    while (nodes.size() < 9) {
+      nodes.add(startNode(nodes.size(), () -> Frames.NO_TERM));
+    }
+    database.close();
+    database = new ReferenceDatabase(new Cluster("test", nodes, Map.of()));
+    assertThat(database.isReady(nodes.getLast())).isTrue();
+    probeCount.set(0);
+    script.add(Response.COMMIT);
+
+    assertThat(runAppends(1, Duration.ofSeconds(30))).isEqualTo("committed");
+    assertThat(probeCount).hasValueBetween(1, 2);
+  }
+
+  @Test
   void rejectsATransactionOverTheSizeLimit() throws Exception {
     assertThat(runAppends(TransactionCodec.MAX_OPERATION_COUNT + 1, Duration.ofSeconds(30)))
         .isEqualTo("TOO_MANY_OPERATIONS FAILED");
@@ -134,13 +191,25 @@ class ReferenceClientTest {
   }
 
   private final class ScriptedHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    private final LongSupplier reportedTerm;
+
+    ScriptedHandler(LongSupplier reportedTerm) {
+      this.reportedTerm = reportedTerm;
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf request)
         throws InterruptedException {
       ByteBuf reply = Unpooled.buffer().writeLong(request.readLong());
+      context.write(
+          reply.copy().writeByte(Frames.PACING_NOTICE).writeLong(requestInterval.toNanos()));
       if (request.readByte() == Frames.STATUS) {
         probeCount.incrementAndGet();
-        context.writeAndFlush(reply.writeByte(Frames.OK).writeLong(leaderTerm));
+        context.writeAndFlush(
+            reply
+                .writeByte(Frames.OK)
+                .writeLong(reportedTerm.getAsLong())
+                .writeBytes(node.name().getBytes(StandardCharsets.UTF_8)));
         return;
       }
       receivedOperations.addAll(TransactionCodec.readOperations(request));
