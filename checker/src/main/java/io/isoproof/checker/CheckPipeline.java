@@ -13,6 +13,7 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.Proof;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -105,7 +106,22 @@ final class CheckPipeline implements AutoCloseable {
     searchGraph();
     int previousEvidence = reportedEvidence;
     reportedEvidence = collector.measureEvidence();
-    return reportedEvidence == previousEvidence ? List.of() : collector.collectInterimProofs();
+    return reportedEvidence == previousEvidence
+        ? List.of()
+        : collector.collectInterimProofs(policy.forbiddenTypes());
+  }
+
+  /** Returns the result for what was analyzed so far, without what needs the whole history. */
+  CheckResult computeInterimResult() {
+    searchGraph();
+    return ResultFactory.createResult(
+        options,
+        policy,
+        collector.collectInterimProofs(policy.searchedTypes()).stream()
+            .distinct()
+            .collect(Collectors.groupingBy(Proof::type)),
+        history.getGaps(),
+        inference.computeStatistics());
   }
 
   @Override

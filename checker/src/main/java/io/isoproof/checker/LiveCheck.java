@@ -17,6 +17,9 @@ public final class LiveCheck implements AutoCloseable {
   /** The next search starts after this many times the duration of the last one. */
   private static final int SEARCH_PAUSE_FACTOR = 8;
 
+  /** During the final sweep, a search that is put off can delay the verdict. */
+  private static final int SWEEP_SEARCH_PAUSE_FACTOR = 4;
+
   private final HistorySource history;
   private final CheckOptions options;
   private final Duration pollInterval;
@@ -44,10 +47,11 @@ public final class LiveCheck implements AutoCloseable {
     boolean hasNewBlocks = pipeline.consumeBlocks();
     hasUnsearchedBlocks |= hasNewBlocks;
     long startNanos = System.nanoTime();
-    if (hasUnsearchedBlocks && (startNanos - nextSearchNanos >= 0 || !pausesBetweenSearches())) {
+    if (hasUnsearchedBlocks && (startNanos - nextSearchNanos >= 0 || pollInterval.isZero())) {
       hasUnsearchedBlocks = false;
       reportProofs(pipeline.findInterimProofs());
-      nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * SEARCH_PAUSE_FACTOR;
+      int pauseFactor = pipeline.hasSweepBegun() ? SWEEP_SEARCH_PAUSE_FACTOR : SEARCH_PAUSE_FACTOR;
+      nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * pauseFactor;
     }
     return hasNewBlocks ? Duration.ZERO : pollInterval;
   }
@@ -64,6 +68,16 @@ public final class LiveCheck implements AutoCloseable {
     return pipeline.listIncompleteKeys(cursor, pageSize);
   }
 
+  public boolean hasSweepBegun() {
+    return pipeline.hasSweepBegun();
+  }
+
+  /** Returns the anomalies and statistics so far. Later blocks can still change a valid verdict. */
+  public CheckResult computeInterimResult() {
+    hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    return pipeline.computeInterimResult();
+  }
+
   /** Refreshes and analyzes the history until it is complete, and returns the result. */
   public CheckResult awaitResult() throws InterruptedException {
     for (history.refresh(); !history.isComplete(); history.refresh()) {
@@ -78,11 +92,6 @@ public final class LiveCheck implements AutoCloseable {
   @Override
   public void close() {
     pipeline.close();
-  }
-
-  /** The final sweep changes old pages, and work that is put off then delays the verdict. */
-  private boolean pausesBetweenSearches() {
-    return !pollInterval.isZero() && !pipeline.hasSweepBegun();
   }
 
   private void reportProofs(List<Proof> proofs) {

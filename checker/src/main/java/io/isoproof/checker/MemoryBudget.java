@@ -4,7 +4,9 @@ import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MappedPageLimiter.Retention;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.Storage;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /**
  * Divides a memory limit among the Java heap, the JVM itself, off-heap state and the mapped pages
@@ -30,6 +32,9 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
   /** Summaries get most of this much state before the rest is split evenly. */
   private static final long SUMMARY_PRIORITY_BYTES = 512L << 20;
 
+  /** The key index gets most of this much of their share. It suffices for 14 million keys. */
+  private static final long INDEX_PRIORITY_BYTES = 384L << 20;
+
   int limitThreadCount(int threadCount) {
     return Math.clamp(getHeapBytes() / HEAP_BYTES_PER_THREAD, 1, threadCount);
   }
@@ -46,13 +51,15 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     long mappedBytes = Math.min(offHeapBytes / 3, MAX_MAPPED_BYTES);
     long stateBytes = offHeapBytes - (isHardLimit ? mappedBytes : 0);
     long bulkBytes = Math.max(stateBytes / 5, (stateBytes - SUMMARY_PRIORITY_BYTES) / 2);
+    long keyBytes = stateBytes - bulkBytes;
+    long indexBytes = Math.max(keyBytes / 2, Math.min(keyBytes * 3 / 4, INDEX_PRIORITY_BYTES));
     MappedPageLimiter limiter = new MappedPageLimiter(mappedBytes);
     Retention summaryRetention = isHardLimit ? Retention.UNLOAD_LAST : Retention.KEEP;
+    Consumer<MemorySegment> summaryListener =
+        mapping -> limiter.addMapping(mapping, summaryRetention);
     return new Storage(
-        new MemoryPool(
-            stateBytes - bulkBytes,
-            scratchDirectory,
-            mapping -> limiter.addMapping(mapping, summaryRetention)),
+        new MemoryPool(indexBytes, scratchDirectory, summaryListener),
+        new MemoryPool(keyBytes - indexBytes, scratchDirectory, summaryListener),
         new MemoryPool(
             bulkBytes,
             scratchDirectory,

@@ -58,11 +58,11 @@ final class ProofCollector {
         .sum();
   }
 
-  /** Returns proofs of forbidden types from a history that is still growing. */
-  List<Proof> collectInterimProofs() {
+  /** Returns proofs of {@code types} from a history that is still growing. */
+  List<Proof> collectInterimProofs(Set<AnomalyType> types) {
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
-    for (AnomalyType type : policy.forbiddenTypes()) {
+    for (AnomalyType type : types) {
       if (type.isCycle()) {
         cycles.addAll(search.findExamples(type, policy.getExampleCount(type)));
       } else {

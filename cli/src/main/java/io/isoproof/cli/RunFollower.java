@@ -18,6 +18,7 @@ import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import io.isoproof.report.CheckReport;
+import io.isoproof.report.ReportWarmUp;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -41,6 +42,9 @@ final class RunFollower {
   /** How often the history is read while a request waits for it. */
   private static final Duration REQUEST_POLL_INTERVAL = Duration.ofMillis(25);
 
+  /** The next warm-up starts after this many times the duration of the last one. */
+  private static final int WARM_UP_PAUSE_FACTOR = 100;
+
   private final Path directory;
   private final CheckOptions options;
   private final Consumer<CheckerMessage> output;
@@ -49,6 +53,7 @@ final class RunFollower {
   private final BlockingQueue<CheckerMessage> requests = new LinkedBlockingQueue<>();
   private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
   private @Nullable IncompleteKeys lastKeys;
+  private long nextWarmUpNanos = System.nanoTime();
 
   RunFollower(Path directory, CheckOptions options, Consumer<CheckerMessage> output) {
     this.directory = directory;
@@ -82,10 +87,29 @@ final class RunFollower {
         request = null;
       }
       Duration pause = check.analyzeNewBlocks();
+      if (request == null && !pause.isZero() && isWarmUpDue()) {
+        warmUpReporting();
+      }
       request =
           pollLatestRequest(
               request, request == null || pause.isZero() ? pause : REQUEST_POLL_INTERVAL);
     }
+  }
+
+  private boolean isWarmUpDue() {
+    return System.nanoTime() - nextWarmUpNanos >= 0
+        && history.getTransactionCount() > 0
+        && !check.hasSweepBegun();
+  }
+
+  /** Proofs and reports take several times as long in code that has never run. */
+  private void warmUpReporting() {
+    long startNanos = System.nanoTime();
+    ReportWarmUp.formatAndDiscard(
+        new CheckReport(
+            directory.toString(), check.computeInterimResult(), RunLog.readFromHistory(history)),
+        history);
+    nextWarmUpNanos = System.nanoTime() + (System.nanoTime() - startNanos) * WARM_UP_PAUSE_FACTOR;
   }
 
   /** Returns the request that replaces {@code pending}, or else {@code pending}. */

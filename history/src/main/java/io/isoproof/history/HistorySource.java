@@ -26,6 +26,11 @@ public interface HistorySource extends AutoCloseable {
     readBlock(blockIndex, target);
   }
 
+  /** As {@link #readBlock}, but leaves the micro-operations, keys and elements unspecified. */
+  default void readTimes(int blockIndex, TransactionBlock target) {
+    readBlock(blockIndex, target);
+  }
+
   /** Decodes a block's outcomes and wall-time columns. The others are left unspecified. */
   default void readWallTimes(int blockIndex, TransactionBlock target) {
     readBlockWithWallTimes(blockIndex, target);

@@ -8,6 +8,9 @@ package io.isoproof.checker.inference;
 final class ArchiveHandle {
   static final int NO_SWEEP_READER = -1;
 
+  /** The bit that {@link #needsFinishing} tests. */
+  static final long NEEDS_FINISHING = 1;
+
   private static final int ADDRESS_BITS = 48;
   private static final int SWEEP_SHIFT = ADDRESS_BITS + 1;
   private static final int MAX_SWEEP_OFFSET = (1 << (Long.SIZE - SWEEP_SHIFT)) - 2;
@@ -19,7 +22,7 @@ final class ArchiveHandle {
       throw new IllegalStateException(
           "address " + address + " has more than " + ADDRESS_BITS + " bits");
     }
-    return address << 1 | (needsFinishing ? 1 : 0);
+    return address << 1 | (needsFinishing ? NEEDS_FINISHING : 0);
   }
 
   static long getAddress(long handle) {
@@ -28,7 +31,7 @@ final class ArchiveHandle {
 
   /** Returns the result of {@link KeyFinisher#needsFinishing} for the archived state. */
   static boolean needsFinishing(long handle) {
-    return (handle & 1) != 0;
+    return (handle & NEEDS_FINISHING) != 0;
   }
 
   /** Returns the reader's rank minus the sweep's first rank, or {@link #NO_SWEEP_READER}. */

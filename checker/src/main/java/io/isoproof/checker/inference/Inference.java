@@ -80,7 +80,7 @@ public final class Inference {
         new WorkerLocal<>(
             pool, () -> new InferenceWorker(context, storage.summaryPool(), storage.bulkPool()));
     partitions =
-        Stream.generate(() -> new KeyPartition(settings, storage.summaryPool()))
+        Stream.generate(() -> new KeyPartition(settings, storage.indexPool()))
             .limit(settings.partitionCount())
             .toList();
     int shardCount =
@@ -242,7 +242,7 @@ public final class Inference {
 
   private void retimeBlock(int blockIndex, InferenceWorker worker) {
     long baseRank = history.getBlockBase(blockIndex);
-    history.readBlock(blockIndex, worker.block);
+    history.readTimes(blockIndex, worker.block);
     summaries.set(blockIndex, BlockSummary.scanBlock(worker.block, baseRank, context));
     if (settings.orderScope() == OrderScope.REALTIME) {
       timeline.replaceBlock(worker.block, baseRank, worker.timePageBuilder);

@@ -1,7 +1,10 @@
 package io.isoproof.checker.inference;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.OffHeapLongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,6 +37,7 @@ final class KeyPartition {
   /** Archive handles. The handle of a key that is active again is stale. */
   private final OffHeapLongMap archivedKeys;
 
+  private final LongArrayList prefetchedHandles = new LongArrayList();
   private long idleRanks;
   private long nextEvictionRank;
   private int nextEvictionSize;
@@ -42,10 +46,10 @@ final class KeyPartition {
   private long keyCount;
   private long archivedReadCount;
 
-  KeyPartition(InferenceSettings settings, MemoryPool summaryPool) {
+  KeyPartition(InferenceSettings settings, MemoryPool indexPool) {
     budgetBytes = settings.getPartitionBudgetBytes();
     idleRanks = settings.idleRanks();
-    archivedKeys = new OffHeapLongMap(summaryPool);
+    archivedKeys = new OffHeapLongMap(indexPool);
   }
 
   long getKeyCount() {
@@ -59,6 +63,9 @@ final class KeyPartition {
 
   /** Applies the groups {@code [fromGroup, toGroup)}. Blocks must be passed in order. */
   void analyzeGroups(GroupedBlock block, int fromGroup, int toGroup, InferenceWorker worker) {
+    if (requireNonNull(block.summary).sweepCount() > 0) {
+      prefetchArchivedKeys(block.keys, fromGroup, toGroup);
+    }
     for (int group = fromGroup; group < toGroup; group++) {
       KeyState state = activeKeys.get(block.keys[group]);
       if (state == null) {
@@ -117,14 +124,32 @@ final class KeyPartition {
   private void visitUnfinishedKeys(KeyArchive archive, Consumer<KeyState> visitor) {
     KeyState state = new KeyState();
     archivedKeys.forEach(
+        ArchiveHandle.NEEDS_FINISHING,
         (key, handle) -> {
-          if (ArchiveHandle.needsFinishing(handle)
-              && !activeKeys.containsKey(key)
-              && archive.isFinishingDue(handle)) {
+          if (!activeKeys.containsKey(key) && archive.isFinishingDue(handle)) {
             archive.loadKey(key, handle, state);
             visitor.accept(state);
           }
         });
+  }
+
+  /** Short loops let the processor overlap the cache misses of consecutive keys. */
+  private void prefetchArchivedKeys(long[] keys, int from, int to) {
+    long sum = 0;
+    for (int index = from; index < to; index++) {
+      sum += archivedKeys.prefetchKey(keys[index]);
+    }
+    prefetchedHandles.clear();
+    for (int index = from; index < to; index++) {
+      long handle = archivedKeys.get(keys[index]);
+      if (handle != OffHeapLongMap.ABSENT) {
+        prefetchedHandles.add(handle);
+      }
+    }
+    for (int index = 0; index < prefetchedHandles.size(); index++) {
+      sum += NativeMemory.getLong(ArchiveHandle.getAddress(prefetchedHandles.getLong(index)));
+    }
+    prefetchedHandles.add(sum); // The compiler would remove loads whose result is unused.
   }
 
   /** Returns the new active state of a group's key, or null if the archive absorbed the group. */

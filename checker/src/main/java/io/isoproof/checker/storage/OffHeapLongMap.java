@@ -1,19 +1,23 @@
 package io.isoproof.checker.storage;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
- * An open-addressing map from longs to non-zero longs. One thread at a time may modify it; any
- * thread may read it while none does.
+ * An open-addressing map from longs to non-zero longs. A large table consists of segments of one
+ * size, so that the growth of one map reuses what that of another released. One thread at a time
+ * may modify it; any thread may read it while none does.
  */
 public final class OffHeapLongMap {
   public static final long ABSENT = 0;
 
   private static final int SLOT_BYTES = 2 * Long.BYTES;
   private static final long INITIAL_CAPACITY = 64;
+  private static final int SEGMENT_SHIFT = 9;
+  private static final long SEGMENT_SLOTS = 1 << SEGMENT_SHIFT;
 
   private final MemoryPool pool;
-  private long tableAddress;
+  private long[] segments = LongArrays.EMPTY_ARRAY;
   private long capacity;
   private long size;
 
@@ -31,6 +35,11 @@ public final class OffHeapLongMap {
     return size == 0 ? ABSENT : getValue(findSlot(key));
   }
 
+  /** Loads the first slot that a lookup of {@code key} reads, and returns an arbitrary number. */
+  public long prefetchKey(long key) {
+    return size == 0 ? ABSENT : getValue(getSlot(getHomeIndex(key)));
+  }
+
   public void put(long key, long value) {
     if (size >= capacity * 4 / 5) {
       growTable();
@@ -43,13 +52,17 @@ public final class OffHeapLongMap {
     NativeMemory.putLong(slot + Long.BYTES, value);
   }
 
-  public void forEach(EntryConsumer consumer) {
-    scanTable(tableAddress, capacity, consumer);
+  /** Visits the entries whose value has any bit of {@code valueMask}. */
+  public void forEach(long valueMask, EntryConsumer consumer) {
+    for (long segment : segments) {
+      scanSegment(segment, getSegmentBytes(), valueMask, consumer);
+    }
   }
 
-  private static void scanTable(long address, long slotCount, EntryConsumer consumer) {
-    for (long slot = address; slot < address + slotCount * SLOT_BYTES; slot += SLOT_BYTES) {
-      if (getValue(slot) != ABSENT) {
+  private static void scanSegment(
+      long address, long byteCount, long valueMask, EntryConsumer consumer) {
+    for (long slot = address; slot < address + byteCount; slot += SLOT_BYTES) {
+      if ((getValue(slot) & valueMask) != 0) {
         consumer.accept(NativeMemory.getLong(slot), getValue(slot));
       }
     }
@@ -59,10 +72,22 @@ public final class OffHeapLongMap {
     return NativeMemory.getLong(slot + Long.BYTES);
   }
 
+  private long getSegmentBytes() {
+    return Math.min(capacity, SEGMENT_SLOTS) * SLOT_BYTES;
+  }
+
+  private long getHomeIndex(long key) {
+    return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(key), capacity);
+  }
+
+  private long getSlot(long index) {
+    return segments[(int) (index >>> SEGMENT_SHIFT)] + (index & (SEGMENT_SLOTS - 1)) * SLOT_BYTES;
+  }
+
   private long findSlot(long key) {
-    long index = Math.unsignedMultiplyHigh(HashCommon.murmurHash3(key), capacity);
+    long index = getHomeIndex(key);
     while (true) {
-      long slot = tableAddress + index * SLOT_BYTES;
+      long slot = getSlot(index);
       if (getValue(slot) == ABSENT || NativeMemory.getLong(slot) == key) {
         return slot;
       }
@@ -71,16 +96,32 @@ public final class OffHeapLongMap {
   }
 
   private void growTable() {
-    long oldAddress = tableAddress;
-    long oldCapacity = capacity;
-    capacity = Math.max(INITIAL_CAPACITY, oldCapacity * 3 / 2);
-    long byteCount = capacity * SLOT_BYTES;
-    Extent extent = pool.allocateExtent(byteCount, byteCount);
-    tableAddress = extent.address();
-    pool.releaseRange(tableAddress + byteCount, extent.byteCount() - byteCount);
-    NativeMemory.clearBytes(tableAddress, byteCount);
+    long[] oldSegments = segments;
+    long oldSegmentBytes = getSegmentBytes();
+    capacity =
+        capacity < SEGMENT_SLOTS
+            ? Math.max(INITIAL_CAPACITY, capacity * 2)
+            : Math.ceilDiv(segments.length * 4L, 3) * SEGMENT_SLOTS;
+    segments = allocateSegments(Math.toIntExact(Math.ceilDiv(capacity, SEGMENT_SLOTS)));
     size = 0;
-    scanTable(oldAddress, oldCapacity, this::put);
-    pool.releaseRange(oldAddress, oldCapacity * SLOT_BYTES);
+    for (long segment : oldSegments) {
+      scanSegment(segment, oldSegmentBytes, -1, this::put);
+      pool.releaseRange(segment, oldSegmentBytes);
+    }
+  }
+
+  private long[] allocateSegments(int count) {
+    long byteCount = getSegmentBytes();
+    long[] addresses = new long[count];
+    for (int index = 0; index < count; ) {
+      Extent extent = pool.allocateExtent(byteCount, (count - index) * byteCount);
+      long usedBytes = 0;
+      for (; index < count && usedBytes + byteCount <= extent.byteCount(); usedBytes += byteCount) {
+        addresses[index++] = extent.address() + usedBytes;
+      }
+      NativeMemory.clearBytes(extent.address(), usedBytes);
+      pool.releaseRange(extent.address() + usedBytes, extent.byteCount() - usedBytes);
+    }
+    return addresses;
   }
 }

@@ -90,12 +90,6 @@ final class BlockPlanner {
         .allMatch(entry -> frontier.get((int) entry.getKey()) >= entry.getValue());
   }
 
-  /** Returns whether batches were planned early that the seal then left out. */
-  boolean hasPassedSeal() {
-    return frontier.int2LongEntrySet().stream()
-        .anyMatch(entry -> entry.getLongValue() > getLimit(entry.getIntKey()));
-  }
-
   private long getLimit(int stream) {
     return seal == null ? Long.MAX_VALUE : seal.batchCounts().getOrDefault(stream, 0L);
   }

@@ -67,6 +67,13 @@ final class BlockSequence {
   private record Publication(
       long endRank, int knownBlockCount, int settledCount, @Nullable Timeline timeline) {}
 
+  /** How much of a block to decode. Each constant includes those before it. */
+  enum Columns {
+    TIMES,
+    OPERATIONS,
+    ALL
+  }
+
   void addBlocks(List<StoredBlock> added) {
     int firstIndex = blocks.size();
     blocks.addAll(added);
@@ -126,14 +133,18 @@ final class BlockSequence {
     return blockIndex == 0 ? 0 : publications.get(blockIndex - 1).endRank();
   }
 
-  void readBlock(int blockIndex, TransactionBlock target, boolean withWallTimes) {
+  void readBlock(int blockIndex, TransactionBlock target, Columns columns) {
     RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
     StoredBlock block = blocks.get(blockIndex);
     int[] rowStreams =
         block.readRows(
             segment -> {
-              decoder.decodeRows(segment, target);
-              if (withWallTimes) {
+              if (columns == Columns.TIMES) {
+                decoder.decodeRowsWithoutOperations(segment, target);
+              } else {
+                decoder.decodeRows(segment, target);
+              }
+              if (columns == Columns.ALL) {
                 WallTimes.decodeWallTimes(segment, target);
               }
               return decoder.getRowStreams();

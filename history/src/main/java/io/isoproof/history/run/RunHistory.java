@@ -62,6 +62,7 @@ public final class RunHistory implements HistorySource {
   private long lastProgressNanos = System.nanoTime();
   private long nextLogScanNanos = lastProgressNanos;
   private boolean sealSeen;
+  private @Nullable Seal finalSeal;
   private volatile HistorySource unpaired = new InMemoryHistory(List.of());
   private volatile ImportMetadata importMetadata = ImportMetadata.NONE;
   private volatile boolean complete;
@@ -148,10 +149,11 @@ public final class RunHistory implements HistorySource {
 
   /**
    * Returns whether a followed history, once complete, has the same transactions as {@link #open}
-   * would give. If not, it has true batches that the seal leaves out. Check the run again then.
+   * would give. If not, it has true records that the seal leaves out. Check the run again then.
    */
   public boolean matchesColdReading() {
-    return !planner.hasPassedSeal();
+    return finalSeal == null
+        || !ExcessBatches.hasRecordsPastSeal(blocks.getPlannedBlocks(), finalSeal);
   }
 
   @Override
@@ -178,12 +180,17 @@ public final class RunHistory implements HistorySource {
 
   @Override
   public void readBlock(int blockIndex, TransactionBlock target) {
-    decodeBlock(blockIndex, target, false);
+    decodeBlock(blockIndex, target, BlockSequence.Columns.OPERATIONS);
   }
 
   @Override
   public void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
-    decodeBlock(blockIndex, target, true);
+    decodeBlock(blockIndex, target, BlockSequence.Columns.ALL);
+  }
+
+  @Override
+  public void readTimes(int blockIndex, TransactionBlock target) {
+    decodeBlock(blockIndex, target, BlockSequence.Columns.TIMES);
   }
 
   @Override
@@ -292,6 +299,7 @@ public final class RunHistory implements HistorySource {
   }
 
   private void completeHistory(RunCopies.Scan scan, @Nullable Seal seal) {
+    finalSeal = seal;
     addSegments(planner.planRemaining(scan, seal, copies::scanAllCopies));
     if (seal != null) {
       importMetadata = seal.importMetadata();
@@ -315,9 +323,9 @@ public final class RunHistory implements HistorySource {
     return spillFile.storeSegment(new SegmentRepair(summary).rebuildSegment(copies, gaps));
   }
 
-  private void decodeBlock(int blockIndex, TransactionBlock target, boolean withWallTimes) {
+  private void decodeBlock(int blockIndex, TransactionBlock target, BlockSequence.Columns columns) {
     if (isStored(blockIndex)) {
-      blocks.readBlock(blockIndex, target, withWallTimes);
+      blocks.readBlock(blockIndex, target, columns);
     } else {
       unpaired.readBlock(0, target);
     }

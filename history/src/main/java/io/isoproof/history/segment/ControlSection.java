@@ -12,7 +12,16 @@ import java.util.List;
 
 /** The encoding of a segment's control records. */
 final class ControlSection {
+  /** The length of a section without records, which most segments have and no reader fetches. */
+  static final int EMPTY_LENGTH = measureEmptySection();
+
   private ControlSection() {}
+
+  private static int measureEmptySection() {
+    ColumnWriter columns = new ColumnWriter(ColumnWriter.NO_COMPRESSION);
+    writeRecords(columns, List.of());
+    return columns.toChecksummedArray().length;
+  }
 
   static void writeRecords(ColumnWriter columns, List<ControlRecord> records) {
     LongArrayList streams = new LongArrayList();

@@ -147,7 +147,9 @@ public final class Segment {
 
   /** Returns the control records, in batch order. */
   public List<ControlRecord> readControlRecords() {
-    return ControlSection.readRecords(readSection(Section.CONTROL));
+    return requireNonNull(extents.get(Section.CONTROL)).length() == ControlSection.EMPTY_LENGTH
+        ? List.of()
+        : ControlSection.readRecords(readSection(Section.CONTROL));
   }
 
   int getLength() {

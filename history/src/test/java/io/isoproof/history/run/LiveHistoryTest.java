@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.simulation.RunFiles;
@@ -104,6 +105,24 @@ class LiveHistoryTest {
       assertThat(TimedRow.readRows(live).size())
           .isGreaterThan(RunHistoryTest.readWholeHistory(directory).size());
       assertThat(live.matchesColdReading()).isFalse();
+    }
+  }
+
+  @Test
+  void toleratesBatchesWithoutRecordsPastTheSeal() throws IOException {
+    List<Batch> sealed = SimulatedRun.createShortRun(1).getBatches();
+    List<Batch> stored = new ArrayList<>(sealed);
+    stored.add(new Batch(99, 0, new BatchEncoder().finishBatch()));
+    Path copy = RunFiles.writeCopy(directory, 0, stored, 1);
+    try (RunHistory live = RunHistory.follow(directory, Duration.ZERO)) {
+      live.refresh();
+      assertThat(live.tryPublishBatches(Map.of(99, 1L))).isTrue();
+      RunFiles.writeSeal(copy, 1, sealed);
+      live.refresh();
+
+      assertThat(live.matchesColdReading()).isTrue();
+      TimedRow.assertSameHistory(
+          RunHistoryTest.readWholeHistory(directory), TimedRow.readRows(live));
     }
   }
 

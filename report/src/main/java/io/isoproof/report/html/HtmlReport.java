@@ -16,6 +16,11 @@ public final class HtmlReport {
 
   public static void writeReport(CheckReport report, HistorySource history, Path directory)
       throws IOException {
+    TextFiles.replaceFile(directory.resolve(FILE_NAME), formatReport(report, history, directory));
+  }
+
+  /** Returns the page that {@link #writeReport} writes to {@code directory}. */
+  public static String formatReport(CheckReport report, HistorySource history, Path directory) {
     TimeAxis axis = TimeAxis.create(report.runLog(), history);
     List<FaultView> faults =
         report.runLog().getFaults().stream().map(fault -> new FaultView(fault, axis)).toList();
@@ -36,7 +41,6 @@ public final class HtmlReport {
             anomalies.renderGroups(report.listPermittedProofFiles()),
             faults,
             plots);
-    TextFiles.replaceFile(
-        directory.resolve(FILE_NAME), Templates.renderTemplate("report.jte", page));
+    return Templates.renderTemplate("report.jte", page);
   }
 }

@@ -1,0 +1,28 @@
+package io.isoproof.report;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.proof.json.ProofJson;
+import io.isoproof.report.html.HtmlReport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Gets the code of every format loaded and compiled before someone waits for a report. */
+public final class ReportWarmUp {
+  private ReportWarmUp() {}
+
+  /** Formats {@code report} as {@link ReportDirectory} does, and writes nothing. */
+  public static void formatAndDiscard(CheckReport report, HistorySource history) {
+    Path directory = Path.of(report.historyPath());
+    // Without recorded samples, the plots would need a pass over all transactions.
+    HistorySource plottedHistory =
+        report.runLog().getSamples().isEmpty() ? new InMemoryHistory(List.of()) : history;
+    HtmlReport.formatReport(report, plottedHistory, directory);
+    TextReport.formatReport(report, directory);
+    JunitXml.formatReport(report);
+    ResultsJson.formatReport(report);
+    Stream.concat(report.listProofFiles().stream(), report.listPermittedProofFiles().stream())
+        .forEach(file -> ProofJson.toJsonTree(file.proof()));
+  }
+}
