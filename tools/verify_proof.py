@@ -3,17 +3,16 @@
 
 Verifies proofs by the rules of docs/proof-format.md, independently of Isoproof's code. Requires Python 3.10.
 Exits with 0 if every proof holds, and with 1 otherwise."""
+
 import hashlib
 import json
 import sys
+from collections import defaultdict
 from itertools import combinations, permutations, product
 from pathlib import Path
 from types import SimpleNamespace
 
-# The cycle classes, most severe first, each with the edge kinds that it excludes.
-CYCLE_CLASSES = {"G0": {"wr", "rw", "snapshot-ww"}, "G1c": {"rw", "snapshot-ww"},
-                 "G-single-item": set(), "G-nonadjacent-item": set(), "G2-item": set()}
-# The direct anomalies whose type differs from the kind of their claim.
+CYCLE_CLASSES = ["G0", "G1c", "G-single-item", "G-nonadjacent-item", "G2-item"]
 DIRECT_TYPES = {"aborted-read": "G1a", "intermediate-read": "G1b", "reordered-appends": "incompatible-order"}
 
 
@@ -22,24 +21,34 @@ def require(condition, message):
         raise ValueError(message)
 
 
-def has_duplicates(values):
-    return len(set(values)) < len(values)
-
-
-def are_compatible(first, second):
-    return first[:len(second)] == second[:len(first)]
+def build_dict(pairs, key_name="field"):
+    require(len(dict(pairs)) == len(pairs), f"repeated {key_name}")
+    return dict(pairs)
 
 
 def occurs_before(first, second, values):
-    return second in values and first in values[:values.index(second)]
+    return second in values and first in values[: values.index(second)]
 
 
-def get_appends(operations, key):
-    return [operation.element for operation in operations if operation.kind == "append" and operation.key == key]
+def are_incompatible(read, other):
+    return read.key == other.key and any(first != second for first, second in zip(read.elements, other.elements))
 
 
-def get_reads(operations):
-    return [operation for operation in operations if operation.kind == "read" and operation.elements is not None]
+def index_operations(transaction):
+    """Adds `appends`, the elements by key, and `reads`, the reads that a rule may use, by operation index."""
+    transaction.appends, transaction.reads, expected, read_keys = defaultdict(list), {}, defaultdict(list), set()
+    for index, operation in enumerate(transaction.operations):
+        require(operation.kind in ("append", "read"), f"unknown operation kind {operation.kind}")
+        appends, suffix = transaction.appends[operation.key], expected[operation.key]
+        if operation.kind == "append":
+            appends.append(operation.element)
+            suffix.append(operation.element)
+        elif operation.elements is not None and transaction.outcome == "ok":
+            start = 0 if operation.key in read_keys else len(operation.elements) - len(suffix)
+            operation.is_consistent = operation.elements[start:] == suffix
+            operation.reader, operation.earlier_appends = transaction, set(appends)
+            transaction.reads[index], expected[operation.key] = operation, list(operation.elements)
+            read_keys.add(operation.key)
 
 
 def has_process_order(source, target):
@@ -47,209 +56,191 @@ def has_process_order(source, target):
 
 
 def has_real_time_order(source, target, evidence):
-    stream, stamp = source.timing.stream, source.timing.endStamp
-    if evidence.kind == "skew-bound" and evidence.bound >= 0:
-        stamp += evidence.bound
-    elif evidence.kind == "message-chain" and evidence.samples:
+    stream, stamp, holds = source.timing.stream, source.timing.endStamp, evidence.kind == "line-order"
+    if evidence.kind == "skew-bound":
+        stamp, holds = stamp + evidence.bound, evidence.bound >= 0
+    elif evidence.kind == "message-chain":
+        holds = len(evidence.samples) > 0
         for request, reply in zip(evidence.samples[0::2], evidence.samples[1::2], strict=True):
-            if not (request.stream == stream and stamp < request.sendStamp and request.reading < reply.reading
-                    and (request.recorder, request.incarnation) == (reply.recorder, reply.incarnation)):
-                return False
+            holds &= request.stream == stream and stamp < request.sendStamp and request.reading < reply.reading
+            holds &= request.recorder == reply.recorder and request.incarnation == reply.incarnation
             stream, stamp = reply.stream, reply.receiveStamp
-    elif evidence.kind != "line-order":
-        return False
-    return source.outcome == "ok" and stream == target.timing.stream and stamp < target.timing.startStamp
+    return holds and source.outcome == "ok" and stream == target.timing.stream and stamp < target.timing.startStamp
+
+
+def derive_dependencies(source, target, read):
+    """Yields (kind, elements...) for each edge from `source` to `target` that holds with `read`."""
+    pairs = list(product(source.appends[read.key], target.appends[read.key]))
+    yield from (("ww", a, b) for a, b in pairs if a in read.elements and not occurs_before(b, a, read.elements))
+    if read.reader is target:
+        yield from (("wr", element) for element in source.appends[read.key] if element in read.elements)
+    if read.reader is source:
+        yield from (("rw", element) for element in target.appends[read.key] if element not in read.elements)
+        yield from (("snapshot-ww", a, b) for a, b in pairs if b not in read.elements)
+
+
+def classify_cycle(kinds):
+    """Returns the index in CYCLE_CLASSES of a cycle whose edges have `kinds`."""
+    if kinds.count("rw") > 1:
+        return 4 if ("rw", "rw") in zip(kinds, kinds[1:] + kinds[:1]) else 3
+    return 2 if "rw" in kinds or "snapshot-ww" in kinds else int("wr" in kinds)
+
+
+def find_closed_walks(successors, start):
+    """Yields the edge kinds of walks from `start` to itself, among them a shortest one of each class."""
+    queue, visited = [(start, [])], set()
+    for rank, path in queue:
+        for kind, target in successors[rank]:
+            kinds = [*path, kind]
+            # The added ww keeps the last edge of an open path from counting as adjacent to the first.
+            state = (target, classify_cycle([*kinds, "ww"]), "rw" in kinds, kinds[0] == "rw", kind == "rw")
+            if target == start:
+                yield kinds
+            elif state not in visited:
+                visited.add(state)
+                queue.append((target, kinds))
 
 
 class Verifier:
-    """Verifies the claim of one proof, and records which transactions and witnesses the claim uses."""
+    """Verifies the claim of one proof, and tracks the transactions and witnesses that the claim has not used."""
 
     def __init__(self, proof):
-        self.proof, self.used = proof, set()
-        self.tables = {"transaction": {entry.rank: entry for entry in proof.transactions},
-                       "commit witness": {entry.transaction: entry for entry in proof.commitWitnesses},
-                       "clock witness": {(entry.source, entry.to): entry for entry in proof.clockWitnesses}}
+        pairs = [(("transaction", entry.rank), entry) for entry in proof.transactions]
+        pairs += [(("commit witness", entry.transaction), entry) for entry in proof.commitWitnesses]
+        pairs += [(("clock witness", vars(entry)["from"], entry.to), entry) for entry in proof.clockWitnesses]
+        self.proof, self.entries, self.unused = proof, build_dict(pairs, "rank or witness"), set(dict(pairs))
 
-    def get_entry(self, table, key):
-        require(key in self.tables[table], f"{table} {key} is missing")
-        self.used.add((table, key))
-        return self.tables[table][key]
+    def get_entry(self, *name):
+        require(name in self.entries, f"{name} is missing")
+        self.unused.discard(name)
+        return self.entries[name]
 
-    def get_read(self, transaction, operation, key=None):
-        reader = self.get_entry("transaction", transaction)
-        reads = get_reads(reader.operations[operation:operation + 1])
-        require(reader.outcome == "ok" and operation >= 0 and reads and key in (None, reads[0].key),
-                f"operation {operation} of transaction {transaction} is not a committed read of the expected key")
-        return reads[0]
+    def get_read(self, transaction, operation):
+        reads = self.get_entry("transaction", transaction).reads
+        require(operation in reads, f"operation {operation} of transaction {transaction} is not a committed read")
+        return reads[operation]
 
-    def get_commit_observer(self, rank):
-        """Requires that `rank` is committed, and returns the rank of the ok transaction that shows it."""
-        writer = self.get_entry("transaction", rank)
+    def get_commit_observer(self, writer):
+        """Requires that `writer` is committed, and returns the ok transaction that shows it."""
         if writer.outcome == "ok":
-            return rank
-        witness = self.get_entry("commit witness", rank)
+            return writer
+        witness = self.get_entry("commit witness", writer.rank)
         read = self.get_read(**vars(witness.read))
-        require(writer.outcome == "indeterminate" and witness.element in read.elements
-                and witness.element in get_appends(writer.operations, read.key), f"transaction {rank} is not committed")
-        return witness.read.transaction
+        is_observed = witness.element in read.elements and witness.element in writer.appends[read.key]
+        require(writer.outcome == "indeterminate" and is_observed, f"transaction {writer.rank} is not committed")
+        return read.reader
 
     def has_ended_before(self, source, target):
-        evidence = self.get_entry("clock witness", (source, target)).evidence
-        return has_real_time_order(*(self.get_entry("transaction", rank) for rank in (source, target)), evidence)
+        return has_real_time_order(source, target, self.get_entry("clock witness", source.rank, target.rank).evidence)
 
-    def is_valid_edge(self, edge):
-        source, target = self.get_entry("transaction", edge.source), self.get_entry("transaction", edge.to)
+    def is_valid_edge(self, edge, source, target):
         if edge.kind == "process":
             return has_process_order(source, target)
         if edge.kind == "realtime":
-            return self.has_ended_before(edge.source, edge.to)
-        source_appends, target_appends = (get_appends(end.operations, edge.key) for end in (source, target))
-        if edge.kind == "ww":
-            elements = self.get_read(**vars(edge.witness), key=edge.key).elements
-            return (edge.fromElement in source_appends and edge.toElement in target_appends
-                    and edge.fromElement in elements and not occurs_before(edge.toElement, edge.fromElement, elements))
-        elements = self.get_read(edge.to if edge.kind == "wr" else edge.source, edge.operation, edge.key).elements
-        if edge.kind == "wr":
-            return edge.element in source_appends and edge.element in elements
-        if edge.kind == "rw":
-            return edge.element in target_appends and edge.element not in elements
-        return (edge.kind == "snapshot-ww" and edge.fromElement in source_appends
-                and edge.toElement in target_appends and edge.toElement not in elements)
+            return self.has_ended_before(source, target)
+        reader = target if edge.kind == "wr" else source
+        read = self.get_read(**vars(edge.witness)) if edge.kind == "ww" else self.get_read(reader.rank, edge.operation)
+        elements = [edge.element] if edge.kind in ("wr", "rw") else [edge.fromElement, edge.toElement]
+        return read.key == edge.key and (edge.kind, *elements) in derive_dependencies(source, target, read)
 
-    def derive_edge_kinds(self, source, target, reads):
-        for read in reads:
-            source_appends, target_appends = (get_appends(end.operations, read.key) for end in (source, target))
-            if any(first in read.elements and not occurs_before(second, first, read.elements)
-                   for first, second in product(source_appends, target_appends)):
-                yield "ww"
-            if target.outcome == "ok" and read in target.operations and set(source_appends) & set(read.elements):
-                yield "wr"
-            if source.outcome == "ok" and read in source.operations and set(target_appends) - set(read.elements):
-                yield from ("rw", "snapshot-ww") if source_appends else ("rw",)
-        if self.proof.type not in CYCLE_CLASSES and has_process_order(source, target):
-            yield "process"
-        if any(has_real_time_order(source, target, witness.evidence) for witness in self.proof.clockWitnesses):
-            yield "realtime"
-
-    def verify_minimality(self, edges, cycle_class):
-        members = [self.get_entry("transaction", edge.source) for edge in edges]
-        reads = [read for member in members if member.outcome == "ok" for read in get_reads(member.operations)]
-        reads += [self.get_read(**vars(edge.witness)) for edge in edges if edge.kind == "ww"]
-        reads += [self.get_read(**vars(read)) for read in getattr(self.proof.claim, "conflictingReads", [])]
-        discarded_keys = {read.key for read in reads if has_duplicates(read.elements)}
-        discarded_keys |= {first.key for first, second in combinations(reads, 2)
-                           if first.key == second.key and not are_compatible(first.elements, second.elements)}
-        reads = [read for read in reads if read.key not in discarded_keys]
-        successors = {member.rank: [] for member in members}
+    def derive_successors(self, members, claim):
+        """Returns the graph of steps 1 to 4 of the minimality rule, as a set of (kind, target rank) for each rank."""
+        witnesses = [edge.witness for edge in claim.edges if edge.kind == "ww"] + getattr(claim, "conflictingReads", [])
+        reads = [self.get_read(**vars(witness)) for witness in witnesses]
+        reads += [read for member in members for read in member.reads.values()]
+        discarded_keys = {read.key for read in reads if len(set(read.elements)) < len(read.elements)}
+        discarded_keys |= {read.key for read, other in combinations(reads, 2) if are_incompatible(read, other)}
+        reads, successors = [read for read in reads if read.key not in discarded_keys], defaultdict(set)
         for source, target in permutations(members, 2):
-            for kind in set(self.derive_edge_kinds(source, target, reads)) - CYCLE_CLASSES[cycle_class]:
-                successors[source.rank].append((target.rank, kind == "rw" and cycle_class != "G2-item"))
-        # A state is (rank, whether the next edge must not be rw). Every G-nonadjacent cycle has a rotation whose
-        # first edge is not rw, so searching only those also keeps the last edge from being adjacent to an rw edge.
-        for start in successors:
-            states = {(start, cycle_class == "G-nonadjacent-item")}
-            for length in range(1, len(edges)):
-                states = {(target, is_rw or (excludes_rw and cycle_class == "G-single-item"))
-                          for rank, excludes_rw in states for target, is_rw in successors[rank]
-                          if not (is_rw and excludes_rw)}
-                require(all(rank != start for rank, _ in states), f"not minimal: a cycle of {length} edges exists")
+            kinds = {kind for read in reads for kind, *_ in derive_dependencies(source, target, read)}
+            if self.proof.type not in CYCLE_CLASSES and has_process_order(source, target):
+                kinds.add("process")
+            if any(has_real_time_order(source, target, witness.evidence) for witness in self.proof.clockWitnesses):
+                kinds.add("realtime")
+            successors[source.rank] |= {(kind, target.rank) for kind in kinds}
+        return successors
 
-    def verify_cycle(self, edges):
-        """Returns the type of the cycle."""
-        adjacent = list(zip(edges, edges[1:] + edges[:1]))
-        require(len(edges) >= 2 and all(edge.to == successor.source for edge, successor in adjacent)
-                and not has_duplicates([edge.source for edge in edges]), "edges do not form a simple cycle")
-        for edge in edges:
-            self.get_commit_observer(edge.source)
-            require(self.is_valid_edge(edge), f"{edge.kind} edge from {edge.source} to {edge.to} does not hold")
-        kinds = [edge.kind for edge in edges]
-        cycle_class = next(name for name, excluded in CYCLE_CLASSES.items() if excluded.isdisjoint(kinds))
-        if kinds.count("rw") > 1:
-            has_adjacent_rw = any(edge.kind == successor.kind == "rw" for edge, successor in adjacent)
-            cycle_class = "G2-item" if has_adjacent_rw else "G-nonadjacent-item"
-        self.verify_minimality(edges, cycle_class)
-        return cycle_class + ("-realtime" if "realtime" in kinds else "-process" if "process" in kinds else "")
+    def verify_cycle(self, claim):
+        members = [self.get_entry("transaction", vars(edge)["from"]) for edge in claim.edges]
+        require(len({member.rank for member in members}) == len(members) >= 2, "edges do not form a simple cycle")
+        for edge, source, target in zip(claim.edges, members, members[1:] + members[:1]):
+            self.get_commit_observer(source)
+            holds = edge.to == target.rank and self.is_valid_edge(edge, source, target)
+            require(holds, f"{edge.kind} edge from {source.rank} to {edge.to} does not hold")
+        kinds, successors = [edge.kind for edge in claim.edges], self.derive_successors(members, claim)
+        for walk in (walk for member in members for walk in find_closed_walks(successors, member.rank)):
+            require(len(walk) >= len(kinds) or classify_cycle(walk) > classify_cycle(kinds), f"not minimal: {walk}")
+        suffix = "-realtime" if "realtime" in kinds else "-process" if "process" in kinds else ""
+        return CYCLE_CLASSES[classify_cycle(kinds)] + suffix
+
+    def is_valid_writer_claim(self, claim, read):
+        writer, element, elements = self.get_entry("transaction", claim.writer), claim.element, read.elements
+        appends = writer.appends[read.key]
+        require(element in appends, f"writer {claim.writer} does not append {element} to key {read.key}")
+        if claim.kind == "lost-write":
+            is_ordered = self.has_ended_before(self.get_commit_observer(writer), read.reader)
+            return is_ordered and read.reader.sweep is True and element not in elements
+        require(element in elements, f"the read of key {read.key} lacks {element}")
+        if claim.kind == "intermediate-read":
+            is_intermediate = occurs_before(element, claim.laterElement, appends) and claim.laterElement not in elements
+            return is_intermediate and writer is not read.reader
+        if claim.kind == "reordered-appends":
+            pair = (claim.earlierElement, element)
+            return occurs_before(*pair, appends) and not occurs_before(*pair, elements)
+        if claim.kind == "dirty-update":
+            failed = self.get_entry("transaction", claim.failedWriter)
+            is_aborted = failed.outcome == "fail" and claim.failedElement in failed.appends[read.key]
+            return is_aborted and writer.outcome != "fail" and occurs_before(claim.failedElement, element, elements)
+        return claim.kind == "aborted-read" and writer.outcome == "fail"
 
     def is_valid_direct_claim(self, claim):
-        read, index = self.get_read(**vars(claim.read)), claim.read.operation
-        key, elements, reader = read.key, read.elements, self.get_entry("transaction", claim.read.transaction)
-        if claim.kind in ("aborted-read", "intermediate-read", "dirty-update", "reordered-appends", "lost-write"):
-            writer = self.get_entry("transaction", claim.writer)
-            appends = get_appends(writer.operations, key)
-            require(claim.element in appends, f"writer {claim.writer} does not append {claim.element} to key {key}")
-        match claim.kind:
-            case "aborted-read":
-                return writer.outcome == "fail" and claim.element in elements
-            case "intermediate-read":
-                return (writer is not reader and occurs_before(claim.element, claim.laterElement, appends)
-                        and claim.element in elements and claim.laterElement not in elements)
-            case "dirty-update":
-                failed = self.get_entry("transaction", claim.failedWriter)
-                return (failed.outcome == "fail" and claim.failedElement in get_appends(failed.operations, key)
-                        and writer.outcome != "fail" and occurs_before(claim.failedElement, claim.element, elements))
-            case "internal":
-                expected, has_read = [], False
-                for operation in reader.operations[:index]:
-                    expected += get_appends([operation], key)
-                    if get_reads([operation]) and operation.key == key:
-                        expected, has_read = list(operation.elements), True
-                return elements != expected if has_read else elements[::-1][:len(expected)] != expected[::-1]
-            case "future-read":
-                return claim.element in elements and claim.element in get_appends(reader.operations[index:], key)
-            case "duplicate-elements":
-                return elements.count(claim.element) > 1
-            case "incompatible-order":
-                return not are_compatible(elements, self.get_read(**vars(claim.otherRead), key=key).elements)
-            case "reordered-appends":
-                return (occurs_before(claim.earlierElement, claim.element, appends) and claim.element in elements
-                        and not occurs_before(claim.earlierElement, claim.element, elements))
-            case "garbage-read":
-                return claim.element in elements and not any(
-                    claim.element in get_appends(other.operations, key) for other in self.proof.transactions)
-            case "lost-update":
-                other = self.get_entry("transaction", claim.otherRead.transaction)
-                return other is not reader and read == self.get_read(**vars(claim.otherRead)) and all(
-                    get_appends(operations[start:], key) and not get_appends(operations[:start], key) for
-                    operations, start in ((reader.operations, index), (other.operations, claim.otherRead.operation)))
-            case "lost-write":
-                return (claim.element not in elements and reader.sweep is True
-                        and self.has_ended_before(self.get_commit_observer(claim.writer), reader.rank))
-        return False
-
-    def verify_claim(self):
-        proof, claim = self.proof, self.proof.claim
-        operations = [operation for transaction in proof.transactions for operation in transaction.operations]
-        require(all(operation.kind in ("append", "read") for operation in operations), "unknown operation kind")
-        appends = [(operation.key, operation.element) for operation in operations if operation.kind == "append"]
-        require(not has_duplicates(appends), "an element is appended to the same key twice")
-        require(claim.kind == "cycle" or self.is_valid_direct_claim(claim), f"{claim.kind} claim does not hold")
-        expected = self.verify_cycle(claim.edges) if claim.kind == "cycle" else DIRECT_TYPES.get(claim.kind, claim.kind)
-        require(proof.type == expected, f"type is {proof.type}, expected {expected}")
-        require(len(self.used) == len(proof.transactions + proof.commitWitnesses + proof.clockWitnesses),
-                "a transaction or a witness is unused or repeated")
+        read = self.get_read(**vars(claim.read))
+        if claim.kind == "internal":
+            return not read.is_consistent
+        if claim.kind == "future-read":
+            return claim.element in (set(read.reader.appends[read.key]) - read.earlier_appends) & set(read.elements)
+        if claim.kind == "duplicate-elements":
+            return read.elements.count(claim.element) > 1
+        if claim.kind == "garbage-read":
+            has_writer = any(claim.element in writer.appends[read.key] for writer in self.proof.transactions)
+            return claim.element in read.elements and not has_writer
+        if claim.kind == "incompatible-order":
+            return are_incompatible(read, self.get_read(**vars(claim.otherRead)))
+        if claim.kind == "lost-update":
+            other = self.get_read(**vars(claim.otherRead))
+            are_equal = other.reader is not read.reader and (other.key, other.elements) == (read.key, read.elements)
+            return are_equal and all(r.reader.appends[r.key] and not r.earlier_appends for r in (read, other))
+        return self.is_valid_writer_claim(claim, read)
 
 
-def build_object(fields):
-    """Maps a JSON object to attributes. `from` is a Python keyword, so that field becomes `source`."""
-    names = ["source" if name == "from" else name for name, _ in fields]
-    require(not has_duplicates(names), f"an object repeats a field: {names}")
-    return SimpleNamespace(**{name: value for name, (_, value) in zip(names, fields)})
+def verify_proof(text):
+    """Returns the type of the anomaly that the JSON document `text` proves."""
+    document = json.loads(text, object_pairs_hook=build_dict)
+    proof = json.loads(text, object_hook=lambda fields: SimpleNamespace(**fields))
+    require((proof.format, proof.version) == ("isoproof-proof", 1), "unsupported format or version")
+    del document["digest"]
+    canonical = json.dumps(document, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    require(hashlib.sha256(canonical.encode()).hexdigest() == proof.digest, "digest does not match")
+    appends, verifier, claim = [], Verifier(proof), proof.claim
+    for transaction in proof.transactions:
+        index_operations(transaction)
+        appends += [(key, element) for key, elements in transaction.appends.items() for element in elements]
+    require(len(set(appends)) == len(appends), "an element is appended to the same key twice")
+    require(claim.kind == "cycle" or verifier.is_valid_direct_claim(claim), f"{claim.kind} claim does not hold")
+    expected = verifier.verify_cycle(claim) if claim.kind == "cycle" else DIRECT_TYPES.get(claim.kind, claim.kind)
+    require(proof.type == expected, f"type is {proof.type}, expected {expected}")
+    require(not verifier.unused, f"the claim does not use {verifier.unused}")
+    return expected
 
 
 def verify_file(path):
     try:
-        text = Path(path).read_text(encoding="utf-8-sig")
-        proof, document = json.loads(text, object_pairs_hook=build_object), json.loads(text)
-        require((proof.format, proof.version) == ("isoproof-proof", 1), "unsupported format or version")
-        del document["digest"]
-        canonical = json.dumps(document, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
-        require(hashlib.sha256(canonical.encode()).hexdigest() == proof.digest, "digest does not match")
-        Verifier(proof).verify_claim()
+        anomaly_type = verify_proof(Path(path).read_text(encoding="utf-8-sig"))
     except (OSError, ValueError, AttributeError, LookupError, TypeError, RecursionError) as error:
         print(f"{path}: rejected: {error}")
         return False
-    condition = " if no other transaction appends the element" if proof.type == "garbage-read" else ""
-    print(f"{path}: {proof.type} holds{condition}")
+    condition = " if no other transaction appends the element" if anomaly_type == "garbage-read" else ""
+    print(f"{path}: {anomaly_type} holds{condition}")
     return True
 
 
