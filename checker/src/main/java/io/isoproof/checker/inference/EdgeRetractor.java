@@ -25,8 +25,10 @@ final class EdgeRetractor {
   EdgeRetractor(InferenceContext context) {
     history = context.history();
     graph = context.graph();
-    context.retractions().forEach(retraction -> retractions.put(retraction.getKey(), retraction));
-    context.retractions().clear();
+    context
+        .retractions()
+        .drainRetractions()
+        .forEach(retraction -> retractions.put(retraction.getKey(), retraction));
   }
 
   List<WorkerPool.Task> createTasks(WorkerLocal<InferenceWorker> workers) {

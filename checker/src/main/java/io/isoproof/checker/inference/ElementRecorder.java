@@ -181,7 +181,7 @@ final class ElementRecorder {
     }
     state.conflictingReader = reader;
     if (state.resolvedLength > 0) {
-      context.retractions().add(new Retraction(state));
+      context.retractions().addRetraction(new Retraction(state));
     }
     state.ordered = false;
   }

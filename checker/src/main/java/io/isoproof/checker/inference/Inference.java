@@ -19,9 +19,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,7 +34,8 @@ public final class Inference {
   /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
   private static final int MIN_BATCH_SIZE = 32;
 
-  private static final int PHASES_PER_LATE_EDGE_COUNT = 8;
+  /** How many partitions are finished between two counts of the queued edges, at least. */
+  private static final int MIN_FINISH_GROUP_SIZE = 16;
 
   private final HistorySource history;
   private final InferenceSettings settings;
@@ -42,6 +43,7 @@ public final class Inference {
   private final Timeline timeline;
   private final WorkerPool pool;
   private final HeapLimiter heapLimiter;
+  private final BuildScheduler buildScheduler;
   private final InferenceContext context;
   private final WorkerLocal<InferenceWorker> workers;
   private final List<KeyPartition> partitions;
@@ -49,10 +51,9 @@ public final class Inference {
   private final List<BlockSummary> summaries = new ArrayList<>();
   private final LostWriteDetector lostWriteDetector;
   private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
-  private List<KeyFinisher> finishers = List.of();
+  private final List<KeyFinisher> finishers = new ArrayList<>();
   private int decodedBlockCount;
-  private int builtPageCount;
-  private long phaseCount;
+
   private long blockBytes = 6 << 20;
 
   public Inference(
@@ -74,18 +75,22 @@ public final class Inference {
             settings,
             graph,
             new FindingSampler(),
-            new ConcurrentLinkedQueue<>(),
+            new RetractionQueue(),
             new AtomicLong(Long.MAX_VALUE));
+    buildScheduler = new BuildScheduler(context);
+    ArchiveAllocators allocators = new ArchiveAllocators(storage, settings.partitionCount());
     workers =
-        new WorkerLocal<>(
-            pool, () -> new InferenceWorker(context, storage.summaryPool(), storage.bulkPool()));
+        new WorkerLocal<>(pool, () -> new InferenceWorker(context, allocators, storage.bulkPool()));
     partitions =
         Stream.generate(() -> new KeyPartition(settings, storage.indexPool()))
             .limit(settings.partitionCount())
             .toList();
     int shardCount =
         settings.orderScope().includes(OrderScope.PROCESS) ? ProcessOrder.SHARD_COUNT : 0;
-    processShards = IntStream.range(0, shardCount).mapToObj(ProcessOrder::new).toList();
+    processShards =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> new ProcessOrder(shard, storage.summaryPool()))
+            .toList();
     lostWriteDetector = new LostWriteDetector(context, summaries);
   }
 
@@ -103,14 +108,15 @@ public final class Inference {
     List<GroupedBlock> decoded = List.of();
     while (decodedBlockCount < blockCount || !decoded.isEmpty()) {
       List<WorkerPool.Task> tasks = new ArrayList<>();
-      List<GraphPage> laggingPages = selectLaggingPages();
-      addBuildTasks(selectSweepPages(), tasks);
+      List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
+      addBuildTasks(buildScheduler.selectSweepPages(getAnalyzedCount()), tasks);
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
       addAnalysisTasks(decoded, tasks);
       addBuildTasks(laggingPages, tasks);
       pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
+      retractEdgesIfOverBudget();
       heapLimiter.enforceLimit();
       blockBytes =
           (long)
@@ -125,15 +131,13 @@ public final class Inference {
 
   /** Draws the conclusions that need the whole history. No block may follow. */
   public void finishHistory() {
-    finishers =
-        pool.mapInputs(
-            partitions,
-            (worker, partition) -> {
-              KeyFinisher finisher =
-                  new KeyFinisher(context, workers.get(worker), lostWriteDetector);
-              partition.finishKeys(finisher, workers.get(worker).archive);
-              return finisher;
-            });
+    spareBlocks.clear();
+    int groupSize = Math.max(MIN_FINISH_GROUP_SIZE, 2 * pool.getWorkerCount());
+    for (List<KeyPartition> group :
+        partitions.stream().gather(Gatherers.windowFixed(groupSize)).toList()) {
+      buildPages(buildScheduler.selectPagesWithLateEdges());
+      finishers.addAll(pool.mapInputs(group, this::finishPartition));
+    }
     List<KeyFinisher.AuxiliaryVertex> vertices =
         finishers.stream()
             .flatMap(finisher -> finisher.getAuxiliaryVertices().stream())
@@ -149,9 +153,7 @@ public final class Inference {
   public void publishGraph() {
     workers.listValues().forEach(worker -> worker.edges.flush());
     pool.runTasks(new EdgeRetractor(context).createTasks(workers));
-    List<WorkerPool.Task> tasks = new ArrayList<>();
-    addBuildTasks(graph.listChangedPages(0, graph.getPageCount()), tasks);
-    pool.runTasks(tasks);
+    buildPages(graph.listChangedPages(0, graph.getPageCount()));
     timeline.publish(workers.get(0).timePageBuilder);
     heapLimiter.enforceLimit();
   }
@@ -308,42 +310,24 @@ public final class Inference {
     }
   }
 
-  /**
-   * Returns the pages to build for the first time, and older ones if late edges fill their budget.
-   */
-  private List<GraphPage> selectLaggingPages() {
-    int fromPage = builtPageCount;
-    builtPageCount = findFirstDeferredPage();
-    if (++phaseCount % PHASES_PER_LATE_EDGE_COUNT == 0
-        && graph.countPendingEdges(fromPage) > settings.getMaxLateEdgeCount()) {
-      fromPage = 0;
+  private void retractEdgesIfOverBudget() {
+    if (context.retractions().estimateEdgeCount() > settings.getMaxLateEdgeCount()) {
+      pool.runTasks(new EdgeRetractor(context).createTasks(workers));
+      buildPages(buildScheduler.selectPagesWithLateEdges());
     }
-    return graph.listChangedPages(fromPage, builtPageCount);
   }
 
-  /** Building lags by {@code buildLagRanks}, or by less if the queued edges fill their budget. */
-  private int findFirstDeferredPage() {
-    int minPage =
-        Math.max(
-            builtPageCount,
-            graph.getPageIndex(Math.max(0, getAnalyzedCount() - settings.buildLagRanks())));
-    int page = graph.getPageIndex(getAnalyzedCount());
-    long edgeCount = 0;
-    while (page > minPage && edgeCount < settings.getMaxLaggingEdgeCount()) {
-      edgeCount += graph.getPage(--page).getPendingCount();
-    }
-    return page;
+  private KeyFinisher finishPartition(int workerIndex, KeyPartition partition) {
+    InferenceWorker worker = workers.get(workerIndex);
+    KeyFinisher finisher = new KeyFinisher(context, worker, lostWriteDetector);
+    partition.finishKeys(finisher, worker.archive);
+    return finisher;
   }
 
-  /** Returns the pages of the final sweep that have enough queued edges for a distant part. */
-  private List<GraphPage> selectSweepPages() {
-    if (!hasSweepBegun()) {
-      return List.of();
-    }
-    int fromPage = Math.max(builtPageCount, graph.getPageIndex(context.firstSweepRank().get()));
-    return graph.listChangedPages(fromPage, graph.getPageCount()).stream()
-        .filter(page -> page.getPendingCount() > settings.minDistantEdgeCount())
-        .toList();
+  private void buildPages(List<GraphPage> pages) {
+    List<WorkerPool.Task> tasks = new ArrayList<>();
+    addBuildTasks(pages, tasks);
+    pool.runTasks(tasks);
   }
 
   private void addBuildTasks(List<GraphPage> pages, List<WorkerPool.Task> tasks) {

@@ -2,7 +2,6 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.history.HistorySource;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -16,5 +15,5 @@ record InferenceContext(
     InferenceSettings settings,
     DependencyGraph graph,
     FindingSampler findings,
-    Queue<Retraction> retractions,
+    RetractionQueue retractions,
     AtomicLong firstSweepRank) {}

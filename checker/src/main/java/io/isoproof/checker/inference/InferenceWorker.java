@@ -22,14 +22,13 @@ final class InferenceWorker {
   final PageBuilder pageBuilder;
   final TimePageBuilder timePageBuilder;
 
-  InferenceWorker(InferenceContext context, MemoryPool summaryPool, MemoryPool bulkPool) {
+  InferenceWorker(InferenceContext context, ArchiveAllocators allocators, MemoryPool bulkPool) {
     grouper = new BlockGrouper(context.settings().partitionCount());
     edges = new EdgeBuffer(context.graph());
     recorder = new ElementRecorder(context);
     resolver = new DependencyResolver(edges, context.findings());
     analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
-    archive =
-        new KeyArchive(context, edges, new BumpAllocator(summaryPool), new BumpAllocator(bulkPool));
+    archive = new KeyArchive(context, edges, allocators);
     PackedColumnWriter columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));
     pageBuilder =
         new PageBuilder(context.graph(), columnWriter, context.settings().minDistantEdgeCount());

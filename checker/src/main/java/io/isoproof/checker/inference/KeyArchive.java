@@ -2,7 +2,6 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
-import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
@@ -30,8 +29,7 @@ final class KeyArchive {
   private final InferenceContext context;
   private final EdgeBuffer edges;
   private final EdgePredictor predictor;
-  private final BumpAllocator summaryAllocator;
-  private final BumpAllocator bulkAllocator;
+  private final ArchiveAllocators allocators;
   private final VarintWriter writer = new VarintWriter();
   private final VarintReader reader = new VarintReader();
   private final KeyDetailsCodec detailsCodec = new KeyDetailsCodec(writer, reader);
@@ -46,15 +44,10 @@ final class KeyArchive {
   /** See {@link KeyFinisher#addDecisiveWriters}. */
   private final LongArrayList decisiveWriters = new LongArrayList();
 
-  KeyArchive(
-      InferenceContext context,
-      EdgeBuffer edges,
-      BumpAllocator summaryAllocator,
-      BumpAllocator bulkAllocator) {
+  KeyArchive(InferenceContext context, EdgeBuffer edges, ArchiveAllocators allocators) {
     this.context = context;
     this.edges = edges;
-    this.summaryAllocator = summaryAllocator;
-    this.bulkAllocator = bulkAllocator;
+    this.allocators = allocators;
     predictor = new EdgePredictor(edges);
   }
 
@@ -66,7 +59,8 @@ final class KeyArchive {
     acceptsLateReaders = state.isResolved() && !state.hasPartialWriter() && !hasPrediction;
     lastWriter = state.lastWriter;
     detailsCodec.writeDetails(state);
-    detailsAddress = writer.storeRecord(getDetailsAllocator(needsFinishing), 0);
+    detailsAddress =
+        writer.storeRecord(allocators.getDetailsAllocator(state.key, needsFinishing), 0);
     decisiveWriters.clear();
     if (needsFinishing && !hasPrediction) {
       KeyFinisher.addDecisiveWriters(state, decisiveWriters);
@@ -74,7 +68,8 @@ final class KeyArchive {
     writeHeader(needsFinishing);
     orderCodec.writeValues(state.orderValues, length);
     return ArchiveHandle.pack(
-        writer.storeRecord(summaryAllocator, READER_SLOT_BYTES), needsFinishing);
+        writer.storeRecord(allocators.getSummaryAllocator(state.key), READER_SLOT_BYTES),
+        needsFinishing);
   }
 
   /**
@@ -121,8 +116,9 @@ final class KeyArchive {
     readSummary(key, handle, state);
     long summaryBytes = reader.getAddress() - address;
     readDetails(handle, state);
-    summaryAllocator.releaseRange(address, summaryBytes);
-    getDetailsAllocator(ArchiveHandle.needsFinishing(handle))
+    allocators.getSummaryAllocator(key).releaseRange(address, summaryBytes);
+    allocators
+        .getDetailsAllocator(key, ArchiveHandle.needsFinishing(handle))
         .releaseRange(detailsAddress, reader.getAddress() - detailsAddress);
     if (ArchiveHandle.needsFinishing(handle)) {
       removePredictedEdges(state);
@@ -132,10 +128,6 @@ final class KeyArchive {
   /** Removes the edges that were predicted when a loaded {@code state} was archived. */
   void removePredictedEdges(KeyState state) {
     predictor.removePredictedEdges(state);
-  }
-
-  private BumpAllocator getDetailsAllocator(boolean needsFinishing) {
-    return needsFinishing ? summaryAllocator : bulkAllocator;
   }
 
   private void writeHeader(boolean needsFinishing) {

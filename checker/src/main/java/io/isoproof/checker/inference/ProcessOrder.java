@@ -2,11 +2,12 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.OffHeapLongMap;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * Links each transaction that did not fail to the previous ok transaction of its process. An
@@ -18,11 +19,13 @@ final class ProcessOrder {
   private static final int NONE = -1;
 
   private final int shard;
-  private final Long2LongOpenHashMap lastRanks = new Long2LongOpenHashMap();
 
-  ProcessOrder(int shard) {
+  /** The rank of each process's last ok transaction, plus 1. Every timeout adds a process. */
+  private final OffHeapLongMap endRanks;
+
+  ProcessOrder(int shard, MemoryPool pool) {
     this.shard = shard;
-    lastRanks.defaultReturnValue(NONE);
+    endRanks = new OffHeapLongMap(pool);
   }
 
   /** Adds the edges within a block, and stores in {@code target} what the other edges need. */
@@ -57,7 +60,7 @@ final class ProcessOrder {
   void linkToEarlierBlocks(GroupedBlock block, EdgeBuffer edges) {
     for (int index = 0; index < block.processHeads.size(); index += 2) {
       long process = block.processHeads.getLong(index);
-      long previousRank = ownsProcess(process) ? lastRanks.get(process) : NONE;
+      long previousRank = ownsProcess(process) ? endRanks.get(process) - 1 : NONE;
       if (previousRank != NONE) {
         edges.addEdge(previousRank, block.processHeads.getLong(index + 1), EdgeKind.PROCESS);
       }
@@ -65,7 +68,7 @@ final class ProcessOrder {
     for (int index = 0; index < block.processTails.size(); index += 2) {
       long process = block.processTails.getLong(index);
       if (ownsProcess(process)) {
-        lastRanks.put(process, block.processTails.getLong(index + 1));
+        endRanks.put(process, block.processTails.getLong(index + 1) + 1);
       }
     }
   }

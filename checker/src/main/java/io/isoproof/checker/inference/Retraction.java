@@ -38,6 +38,10 @@ final class Retraction {
     return key;
   }
 
+  int getElementCount() {
+    return nextWriters.length - 1;
+  }
+
   long getFirstRank() {
     return firstRank;
   }
