@@ -2,6 +2,7 @@ package io.isoproof.workload.worker;
 
 import io.isoproof.history.Outcome;
 import io.isoproof.workload.Histograms;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -11,14 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts one process's transactions. Thread-safe. */
 final class WorkerMetrics {
+  private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(2);
+
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
   private final AtomicLong sweptKeyCount = new AtomicLong();
-  private final Recorder latencies = new Recorder(Histograms.SIGNIFICANT_DIGITS);
+
+  /** Has a fixed range: concurrent resizing can leave a histogram that cannot be decoded. */
+  private final Recorder latencies =
+      new Recorder(MAX_LATENCY_MICROS, Histograms.SIGNIFICANT_DIGITS);
+
   private final AtomicReference<@Nullable String> lastError = new AtomicReference<>();
 
   void countTransaction(Outcome outcome, long latencyMicros) {
     outcomeCounts.incrementAndGet(outcome.getCode());
-    latencies.recordValue(latencyMicros);
+    latencies.recordValue(Math.min(latencyMicros, MAX_LATENCY_MICROS));
   }
 
   void countSweptKeys(int keyCount) {
@@ -37,8 +44,11 @@ final class WorkerMetrics {
     return outcomeCounts.get(outcome.getCode());
   }
 
+  /** Returns the latencies since the last call, in a histogram no larger than they need. */
   Histogram takeLatencies() {
-    return latencies.getIntervalHistogram();
+    Histogram histogram = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+    histogram.add(latencies.getIntervalHistogram());
+    return histogram;
   }
 
   @Nullable String takeLastError() {
