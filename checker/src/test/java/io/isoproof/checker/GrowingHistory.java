@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Reveals one more block of a history at each refresh. Most blocks have no times at first, and get
@@ -46,6 +47,14 @@ final class GrowingHistory implements HistorySource {
     List<Integer> blockIndexes = List.copyOf(retimedBlocks);
     retimedBlocks.clear();
     return blockIndexes;
+  }
+
+  @Override
+  public List<RecordedTransaction> listOpenInvocations() {
+    return IntStream.range(blockCount, whole.getBlockCount())
+        .mapToObj(whole::readTransactions)
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

@@ -79,6 +79,18 @@ class LiveCheckTest {
   }
 
   @Test
+  void openInvocationMakesKeysIncompleteOnlyIfAReadShowsItsCommit() {
+    HistorySource history =
+        revealRowByRow("rx1", "sweep rw1 rx ry rz", "info aw1 ax1 ay1", "info az1");
+    history.refresh();
+    history.refresh();
+
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
+      assertThat(listAllPages(check)).containsExactlyInAnyOrder((long) 'x', (long) 'y');
+    }
+  }
+
+  @Test
   void incompleteKeysMatchTheirDefinitionAndLeaveTheResultUnchanged() throws InterruptedException {
     int incompleteCount = 0;
     for (long seed = 0; seed < 300; seed++) {

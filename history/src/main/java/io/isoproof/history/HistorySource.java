@@ -101,6 +101,14 @@ public interface HistorySource extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Returns the invocations of a growing history that have no completion yet, as the indeterminate
+   * transactions that they become if none follows.
+   */
+  default List<RecordedTransaction> listOpenInvocations() {
+    return List.of();
+  }
+
   /** Returns false while {@link #refresh} may still add blocks. */
   default boolean isComplete() {
     return true;

@@ -3,19 +3,26 @@ package io.isoproof.report;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.proof.AnomalyType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Everything that the output formats state about one history.
  *
  * @param historyPath the run directory or file, as the user can pass it to a command
- * @param result the checker's result; a valid one becomes unknown if the run tested too little
+ * @param result the checker's result; a valid one becomes unknown if the run tested too little, and
+ *     so does one whose only anomalies are lost writes that were not reread
  * @param runLog empty for a history that no run recorded
  */
 public record CheckReport(String historyPath, CheckResult result, RunLog runLog) {
   public CheckReport {
+    if (result.verdict() == Verdict.INVALID
+        && result.proofs().keySet().equals(Set.of(AnomalyType.LOST_WRITE))) {
+      result = runLog.findRereadFailure().map(result::withUnknownVerdict).orElse(result);
+    }
     List<String> unknownReasons = runLog.findUnknownReasons();
     if (result.verdict() != Verdict.INVALID && !unknownReasons.isEmpty()) {
       String checkerReason = result.verdict() == Verdict.UNKNOWN ? result.reason() + " " : "";

@@ -2,6 +2,7 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /**
  * A line on a worker process's standard input, after its configuration. Every request is
@@ -13,6 +14,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(WorkerRequest.Stop.class),
   @JsonSubTypes.Type(WorkerRequest.Probe.class),
   @JsonSubTypes.Type(WorkerRequest.Sweep.class),
+  @JsonSubTypes.Type(WorkerRequest.Reread.class),
   @JsonSubTypes.Type(WorkerRequest.Exit.class)
 })
 public sealed interface WorkerRequest {
@@ -30,7 +32,7 @@ public sealed interface WorkerRequest {
   /**
    * Runs transactions until one that appends commits, then lists {@code taskId} as completed.
    *
-   * @param taskId unique among the run's probes and sweeps
+   * @param taskId unique among the run's probes, sweeps and rereads
    */
   record Probe(long taskId) implements WorkerRequest {}
 
@@ -43,6 +45,13 @@ public sealed interface WorkerRequest {
    */
   record Sweep(long taskId, int shareIndex, int shareCount, long invocationTotal)
       implements WorkerRequest {}
+
+  /**
+   * Reads {@code keys} once more as part of the sweep, then lists {@code taskId} as completed.
+   *
+   * @param passIndex consecutive passes read a key on consecutive nodes
+   */
+  record Reread(long taskId, List<Long> keys, int passIndex) implements WorkerRequest {}
 
   /** Abandons all tasks, waits until every completion is recorded, and exits. */
   record Exit() implements WorkerRequest {}

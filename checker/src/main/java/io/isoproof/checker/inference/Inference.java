@@ -10,6 +10,8 @@ import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.storage.HeapLimiter;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.OrderScope;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -180,7 +182,28 @@ public final class Inference {
           .forEach(keys::addAll);
       from = to;
     }
-    return new KeyPage(keys, from < partitions.size() ? from : null);
+    if (cursor == 0) {
+      history.listOpenInvocations().forEach(open -> keys.addAll(listKeysMissingAppendsOf(open)));
+    }
+    return new KeyPage(keys.stream().distinct().toList(), from < partitions.size() ? from : null);
+  }
+
+  /**
+   * A dead worker's open invocation is in no block yet. It committed if a read returned an append.
+   */
+  private List<Long> listKeysMissingAppendsOf(RecordedTransaction invocation) {
+    boolean observed = false;
+    List<Long> keys = new ArrayList<>();
+    for (MicroOperation operation : invocation.microOperations()) {
+      if (operation instanceof MicroOperation.Append(long key, long value)) {
+        KeyView view = loadKey(0, key);
+        observed |= view.findReader(value).isPresent();
+        if (view.isMissingFromSweep(value)) {
+          keys.add(key);
+        }
+      }
+    }
+    return observed ? keys : List.of();
   }
 
   public FindingSampler getFindings() {

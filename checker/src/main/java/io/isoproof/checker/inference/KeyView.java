@@ -44,4 +44,11 @@ public final class KeyView {
         ? OptionalLong.empty()
         : OptionalLong.of(state.elements.getReader(element));
   }
+
+  /** Returns whether the final sweep read the key, and none of its reads returned {@code value}. */
+  boolean isMissingFromSweep(long value) {
+    int element = state.elements.findElement(value);
+    return state.sweepReader != KeyState.NONE
+        && (element < 0 || !state.collectSweptElements().get(element));
+  }
 }

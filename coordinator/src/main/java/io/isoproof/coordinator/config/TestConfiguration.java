@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run tests. It is stored with the history and sent over the network, so it holds no secret,
@@ -96,6 +97,8 @@ public record TestConfiguration(
    * @param heal for a heal to be confirmed, before the fault is reported as stuck
    * @param recovery for the database to commit again after the last heal
    * @param settle the delay between that commit and the final sweep
+   * @param reread for the next key that lacks a committed append to catch up; null in a history
+   *     that predates this setting
    */
   public record Timeouts(
       Duration startup,
@@ -105,7 +108,14 @@ public record TestConfiguration(
       Duration recovery,
       Duration settle,
       Duration sweep,
-      Duration check) {}
+      @Nullable Duration reread,
+      Duration check) {
+    static final Duration DEFAULT_REREAD = Duration.ofSeconds(30);
+
+    public Duration resolveReread() {
+      return requireNonNullElse(reread, DEFAULT_REREAD);
+    }
+  }
 
   /** Returns the process names of every role except agents, which are known only at run time. */
   public Map<TargetRole, List<String>> listProcessNames() {

@@ -63,7 +63,15 @@ public final class TestFileParser {
       List.of("recorders", "max-size", "keep-runs", "clock-faults");
   static final List<String> TIMEOUT_KEYS =
       List.of(
-          "startup", "recorder-majority", "agent", "heal", "recovery", "settle", "sweep", "check");
+          "startup",
+          "recorder-majority",
+          "agent",
+          "heal",
+          "recovery",
+          "settle",
+          "sweep",
+          "reread",
+          "check");
   static final List<String> FLEET_KEYS =
       List.of("coordinators", "credentials", "agents", "join-timeout");
   private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
@@ -239,6 +247,7 @@ public final class TestFileParser {
         section.getDuration("recovery", Duration.ofMinutes(3)),
         section.getDuration("settle", Duration.ofSeconds(2)),
         section.getDuration("sweep", runDuration.plusMinutes(3)),
+        section.getDuration("reread", Timeouts.DEFAULT_REREAD),
         section.getDuration("check", runDuration.plusMinutes(10)));
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
+  @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
   @JsonSubTypes.Type(FaultRecord.class),
   @JsonSubTypes.Type(MetricsSample.class)
 })
@@ -33,6 +34,7 @@ public sealed interface ControlRecord
         ControlRecord.ProcessExited,
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
+        ControlRecord.RereadsEnded,
         FaultRecord,
         MetricsSample {
 
@@ -83,6 +85,14 @@ public sealed interface ControlRecord
 
   /** Cancels the intent of a fault that was logged ahead of its start, and never started. */
   record IntentWithdrawn(long timeMillis, int faultId) implements ControlRecord {}
+
+  /**
+   * The end of the rereads that follow a complete sweep.
+   *
+   * @param failure why the rereads are incomplete, or null if what is still missing is lost
+   */
+  record RereadsEnded(long timeMillis, long durationMillis, @Nullable String failure)
+      implements ControlRecord {}
 
   default String encodeJson() {
     try {

@@ -4,6 +4,7 @@ import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.coordinator.log.ControlRecord.PhaseStarted;
 import io.isoproof.coordinator.log.ControlRecord.ProcessExited;
+import io.isoproof.coordinator.log.ControlRecord.RereadsEnded;
 import io.isoproof.coordinator.log.ControlRecord.SweepEnded;
 import io.isoproof.coordinator.log.ControlRecord.WorkerAssigned;
 import io.isoproof.history.HistorySource;
@@ -33,6 +34,7 @@ public final class RunLog {
   private final List<MetricsSample> workloadSamples = new ArrayList<>();
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
   private @Nullable SweepEnded sweep;
+  private @Nullable RereadsEnded rereads;
   private long workloadMillis;
 
   /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
@@ -94,6 +96,7 @@ public final class RunLog {
         }
       }
       case SweepEnded end -> sweep = end;
+      case RereadsEnded end -> rereads = end;
     }
   }
 
@@ -140,6 +143,25 @@ public final class RunLog {
 
   public Optional<SweepEnded> findSweep() {
     return Optional.ofNullable(sweep);
+  }
+
+  public Optional<RereadsEnded> findRereads() {
+    return Optional.ofNullable(rereads);
+  }
+
+  /**
+   * Returns why an append that the sweep lacks may be delayed instead of lost, with the next step.
+   * It is empty if the rereads finished, and for a history whose configuration has none.
+   */
+  public Optional<String> findRereadFailure() {
+    return findRunStart()
+        .map(start -> start.configuration().timeouts().reread())
+        .map(_ -> rereads == null ? "the run ended first" : rereads.failure())
+        .map(
+            failure ->
+                "The final sweep lacks a committed append, but its rereads did not finish ("
+                    + failure
+                    + "), so the database may only have lagged. Run 'isoproof heal' if the run's processes died, or repeat the run.");
   }
 
   /** Returns the last logged state of each fault, in schedule order. */

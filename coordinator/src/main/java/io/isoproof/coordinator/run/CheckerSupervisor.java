@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +39,7 @@ final class CheckerSupervisor {
       List.of("results.json", "report.html", "junit.xml", "proofs");
   private static final int MAX_FINAL_ATTEMPT_COUNT = 5;
 
-  /** How long the checker's recorder may lag behind the seal. Moving repeats the whole check. */
+  /** How long the checker's recorder may lag behind a request. Moving repeats the whole check. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(45);
 
   private final RunContext context;
@@ -49,6 +51,8 @@ final class CheckerSupervisor {
   private Supplier<List<Placement.Location>> eligibleRecorders;
   private @Nullable String agentName;
   private CheckerMessage.@Nullable CheckFinished result;
+  private CheckerMessage.@Nullable IncompleteKeys incompleteKeys;
+  private long keyRequestId;
   private int startCount;
 
   CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
@@ -112,8 +116,42 @@ final class CheckerSupervisor {
       } else if (message instanceof CheckerMessage.CheckFinished finished
           && agent.getName().equals(agentName)) {
         result = finished;
+      } else if (message instanceof CheckerMessage.IncompleteKeys page
+          && page.requestId() == keyRequestId) {
+        incompleteKeys = page;
       }
     }
+  }
+
+  /**
+   * Returns a page of the keys that lack a committed append in the history recorded so far, or
+   * empty if recording failed or no checker answered.
+   */
+  Optional<CheckerMessage.IncompleteKeys> listIncompleteKeys(int cursor) {
+    long requestId = context.log().allocateRequestId();
+    keyRequestId = requestId;
+    incompleteKeys = null;
+    eligibleRecorders =
+        () ->
+            recorders.listRecorders(
+                status -> RecorderSupervisor.isActive(status) && !status.full());
+    RecordedPrefix prefix = new RecordedPrefix();
+    Consumer<Map<Integer, Long>> sendIfPending =
+        lengths -> {
+          if (keyRequestId == requestId) {
+            sendMessage(
+                new CheckerMessage.ListIncompleteKeys(
+                    requestId, prefix.addReading(lengths), cursor));
+          }
+        };
+    awaitAnswer(
+        () -> recorders.requestWorkerStreamLengths(sendIfPending),
+        () -> incompleteKeys != null || recorders.findRecordingFailure().isPresent(),
+        true,
+        context.getTimeouts().check(),
+        startCount + MAX_FINAL_ATTEMPT_COUNT);
+    keyRequestId = 0;
+    return Optional.ofNullable(incompleteKeys);
   }
 
   /**
@@ -161,26 +199,49 @@ final class CheckerSupervisor {
       agentName = null;
       result = null;
     }
-    JsonNode request =
-        Json.MAPPER.valueToTree(
-            new CheckerMessage.FinishCheck(sealed, context.log().listUnacknowledgedRecords()));
+    CheckerMessage request =
+        new CheckerMessage.FinishCheck(sealed, context.log().listUnacknowledgedRecords());
+    awaitAnswer(() -> sendMessage(request), () -> result != null, false, timeout, maxStartCount);
+    return Optional.ofNullable(result);
+  }
+
+  /**
+   * Repeats {@code sendRequest} to whichever checker runs, until {@code isFinished}.
+   *
+   * @param awaitsRecorders whether the wait goes on while no recorder is eligible
+   */
+  private void awaitAnswer(
+      Runnable sendRequest,
+      BooleanSupplier isFinished,
+      boolean awaitsRecorders,
+      Duration timeout,
+      int maxStartCount) {
     Throttle resendThrottle = new Throttle(Duration.ofSeconds(1));
     long catchUpDeadlineMillis = EventLoop.getClockMillis() + CATCH_UP_TIMEOUT.toMillis();
     context
         .loop()
         .runUntil(
             () -> {
-              if (result != null || startCount > maxStartCount) {
+              if (isFinished.getAsBoolean() || startCount > maxStartCount) {
                 return true;
               }
-              findReadyAgent()
-                  .filter(agent -> agent.isRunning(NAME) && resendThrottle.tryAcquire())
-                  .ifPresent(
-                      agent -> agent.postRequest(new AgentRequest.SendToChecker(NAME, request)));
-              return EventLoop.getClockMillis() > catchUpDeadlineMillis && !retainEligibleAgent();
+              if (findReadyAgent().filter(agent -> agent.isRunning(NAME)).isPresent()
+                  && resendThrottle.tryAcquire()) {
+                sendRequest.run();
+              }
+              return EventLoop.getClockMillis() > catchUpDeadlineMillis
+                  && !retainEligibleAgent()
+                  && !awaitsRecorders;
             },
             timeout);
-    return Optional.ofNullable(result);
+  }
+
+  private void sendMessage(CheckerMessage message) {
+    findReadyAgent()
+        .ifPresent(
+            agent ->
+                agent.postRequest(
+                    new AgentRequest.SendToChecker(NAME, Json.MAPPER.valueToTree(message))));
   }
 
   /** Abandons a checker whose recorder is not eligible. Returns false if no recorder is. */

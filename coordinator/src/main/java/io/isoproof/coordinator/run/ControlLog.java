@@ -25,6 +25,7 @@ final class ControlLog {
   private final ControlClient client;
   private final SortedMap<Long, ControlRecord> unacknowledgedRecords = new TreeMap<>();
   private long recordCount;
+  private int requestCount;
   private int epoch;
   private boolean closed;
 
@@ -43,6 +44,11 @@ final class ControlLog {
   /** Returns 0 unless {@link #acquireEpoch} has succeeded. */
   int getEpoch() {
     return epoch;
+  }
+
+  /** Returns an ID that no coordinator of this run has used. */
+  long allocateRequestId() {
+    return (long) epoch << Integer.SIZE | requestCount++;
   }
 
   void appendRecord(ControlRecord record) {

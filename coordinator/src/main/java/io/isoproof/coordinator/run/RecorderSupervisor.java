@@ -11,8 +11,10 @@ import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,6 +102,13 @@ final class RecorderSupervisor {
     return pollCount >= freshPollCount && hasMajority()
         ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
         : OptionalLong.empty();
+  }
+
+  /** Passes lengths that cover every recorded batch to {@code consumer}, if a majority answers. */
+  void requestWorkerStreamLengths(Consumer<Map<Integer, Long>> consumer) {
+    context
+        .loop()
+        .handleCompletion(client.getWorkerStreamLengths(STATUS_TIMEOUT), consumer, _ -> {});
   }
 
   boolean areAllActive() {

@@ -131,10 +131,13 @@ final class RunPhases {
       }
     }
     healFaults(earlyEnd.orElse(null));
-    if (workloadStarted
-        && context.getConfiguration().durability()
-        && predecessorLog.findSweep().isEmpty()) {
-      sweepKeys();
+    if (workloadStarted && context.getConfiguration().durability()) {
+      ControlRecord.SweepEnded sweep = predecessorLog.findSweep().orElseGet(this::sweepKeys);
+      if (sweep.failure() == null
+          && phase == RunPhase.SWEEPING
+          && predecessorLog.findRereads().isEmpty()) {
+        rereadKeys();
+      }
     }
   }
 
@@ -215,7 +218,7 @@ final class RunPhases {
             GRACE_PERIOD.plusMillis(2 * workload.timeoutMillis()));
   }
 
-  private void sweepKeys() {
+  private ControlRecord.SweepEnded sweepKeys() {
     BooleanSupplier recordingFailed = () -> recorders.findRecordingFailure().isPresent();
     nodes
         .awaitReadiness(GRACE_PERIOD, recordingFailed)
@@ -229,16 +232,34 @@ final class RunPhases {
       failure = sweep.sweepKeys();
     }
     long durationMillis = EventLoop.getClockMillis() - startMillis;
+    var end =
+        new ControlRecord.SweepEnded(
+            System.currentTimeMillis(), durationMillis, failure.orElse(null));
+    context.log().appendRecord(end);
+    printOutcome("the final sweep", durationMillis, failure);
+    return end;
+  }
+
+  private void rereadKeys() {
+    long startMillis = EventLoop.getClockMillis();
+    Optional<String> failure =
+        new Rereads(context, new WorkerTasks(context, workers, recorders), checker)
+            .rereadIncompleteKeys();
+    long durationMillis = EventLoop.getClockMillis() - startMillis;
     context
         .log()
         .appendRecord(
-            new ControlRecord.SweepEnded(
+            new ControlRecord.RereadsEnded(
                 System.currentTimeMillis(), durationMillis, failure.orElse(null)));
+    printOutcome("the search for missing appends", durationMillis, failure);
+  }
+
+  private void printOutcome(String step, long durationMillis, Optional<String> failure) {
     context.printMessage(
-        "the final sweep "
+        step
             + failure
-                .map(reason -> "failed: " + reason)
-                .orElse("took " + Quantities.formatMillis(durationMillis)));
+                .map(reason -> " failed: " + reason)
+                .orElse(" took " + Quantities.formatMillis(durationMillis)));
   }
 
   private boolean sealHistory() {

@@ -64,6 +64,28 @@ class RunLogTest {
   }
 
   @Test
+  void missingAppendsAreLostOnlyAfterFinishedRereads() {
+    assertThat(replayRecords(createStart(1)).findRereadFailure()).isPresent();
+    assertThat(
+            replayRecords(createStart(1), new ControlRecord.RereadsEnded(0, 0, "timeout"))
+                .findRereadFailure())
+        .get()
+        .asString()
+        .contains("rereads did not finish (timeout)");
+    assertThat(
+            replayRecords(createStart(1), new ControlRecord.RereadsEnded(0, 0, null))
+                .findRereadFailure())
+        .isEmpty();
+  }
+
+  @Test
+  void historyWithoutARereadTimeoutNeedsNoRereads() {
+    String start = createStart(1).encodeJson().replaceFirst("\"reread\":[^,]*,", "");
+
+    assertThat(RunLog.decodeRecords(List.of(start)).findRereadFailure()).isEmpty();
+  }
+
+  @Test
   void importedHistoryHasNoUnknownReason() {
     assertThat(replayRecords().findUnknownReasons()).isEmpty();
   }

@@ -162,6 +162,13 @@ public final class RunHistory implements HistorySource {
   }
 
   @Override
+  public List<RecordedTransaction> listOpenInvocations() {
+    return complete
+        ? List.of()
+        : new UnpairedInvocations(blocks.getPlannedBlocks()).getTransactions();
+  }
+
+  @Override
   public boolean isComplete() {
     return complete;
   }

@@ -3,6 +3,7 @@ package io.isoproof.history.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchEncoder;
@@ -77,6 +78,7 @@ class LiveHistoryTest {
         second.appendBatches(added);
         live.refresh();
       }
+      List<RecordedTransaction> openInvocations = live.listOpenInvocations();
       List<TimedRow> beforeSeal = TimedRow.readRows(live);
       assertThat(live.isComplete()).isFalse();
       RunFiles.writeSeal(second.path, 1, batches);
@@ -85,6 +87,8 @@ class LiveHistoryTest {
 
       assertThat(live.isComplete()).isTrue();
       assertThat(live.getGaps()).isEmpty();
+      assertThat(openInvocations)
+          .containsAnyElementsOf(live.readTransactions(live.getBlockCount() - 1));
       assertThat(beforeSeal.size()).isGreaterThan(rows.size() * 2 / 3);
       assertThat(live.matchesColdReading()).isTrue();
       assertEquals(beforeSeal, rows.subList(0, beforeSeal.size()));
@@ -256,6 +260,8 @@ class LiveHistoryTest {
       run.restartRecorder(recorder);
     }
     run.killProcess(2);
+    run.advanceMillis(6_000);
+    run.restartAllProcesses(500, 2);
     run.advanceMillis(6_000);
     run.finishRun();
     return run.getBatches();

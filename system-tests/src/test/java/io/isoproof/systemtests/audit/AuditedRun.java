@@ -1,8 +1,8 @@
 package io.isoproof.systemtests.audit;
 
-import io.isoproof.api.DatabasePlugin;
 import io.isoproof.coordinator.log.MetricsSample;
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.ReferenceWrapperPlugin;
 import io.isoproof.systemtests.TestRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +36,6 @@ final class AuditedRun implements AutoCloseable {
   /** Starts {@code isoproof run} with the further command-line {@code options}. */
   AuditedRun(Path directory, long seed, int recorderCount, String... options) throws Exception {
     journalDirectory = Files.createDirectory(directory.resolve("journals"));
-    Path services = Files.createDirectories(directory.resolve("plugin/META-INF/services"));
-    Files.writeString(
-        services.resolve(DatabasePlugin.class.getName()), JournalingPlugin.class.getName());
-    Path classes =
-        Path.of(JournalingPlugin.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     int rate = Integer.getInteger("isoproof.audit.rate", 1_000);
     String testFile =
         """
@@ -50,7 +45,7 @@ final class AuditedRun implements AutoCloseable {
       consistency-models: strong-snapshot-isolation
       database:
         plugin: %s
-        plugin-jars: [plugin, "%s"]
+        plugin-jars: %s
         nodes: %d
         options: {%s: "%s"}
       workload: {workers: 24, processes: 3, live-keys: 100, lookahead: %d, rate: %d}
@@ -63,7 +58,7 @@ final class AuditedRun implements AutoCloseable {
                 seed,
                 recorderCount,
                 JournalingPlugin.NAME,
-                classes,
+                ReferenceWrapperPlugin.installPlugin(directory, JournalingPlugin.class),
                 NODE_COUNT,
                 JournalingPlugin.DIRECTORY_OPTION,
                 journalDirectory,

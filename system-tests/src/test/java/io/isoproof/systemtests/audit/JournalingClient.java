@@ -4,10 +4,11 @@ import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
+import io.isoproof.systemtests.ForwardingClient;
 import java.io.IOException;
 
 /** Journals what {@code delegate} is asked and what it answers. Owned by one worker's thread. */
-record JournalingClient(Client delegate, ClientJournal journal) implements Client {
+record JournalingClient(Client delegate, ClientJournal journal) implements ForwardingClient {
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
     long startNanos = System.nanoTime();
@@ -20,26 +21,6 @@ record JournalingClient(Client delegate, ClientJournal journal) implements Clien
       throw e;
     }
     appendCall(transaction, startNanos, "ok");
-  }
-
-  @Override
-  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
-    return delegate.classifyError(error, transaction);
-  }
-
-  @Override
-  public String describeError(Exception error) {
-    return delegate.describeError(error);
-  }
-
-  @Override
-  public boolean isConnected() {
-    return delegate.isConnected();
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 
   private void appendCall(Transaction transaction, long startNanos, String outcome)

@@ -57,10 +57,12 @@ final class Session implements AutoCloseable {
     return client != null;
   }
 
-  /** Makes the next client connect to the next node. */
-  void switchNode() {
-    closeClient();
-    node = getNode(node.index() + 1);
+  /** Makes the next transaction run on the node with {@code nodeIndex}. */
+  void selectNode(int nodeIndex) {
+    if (node.index() != nodeIndex) {
+      closeClient();
+      node = getNode(nodeIndex);
+    }
   }
 
   /** Records and runs one transaction, and returns whether it committed. Switches node if not. */
@@ -68,7 +70,8 @@ final class Session implements AutoCloseable {
     if (tryConnect() && runInvocation(context.log.addInvocation(operations, sweep)) == Outcome.OK) {
       return true;
     }
-    switchNode();
+    closeClient();
+    node = getNode(node.index() + 1);
     return false;
   }
 
@@ -81,7 +84,6 @@ final class Session implements AutoCloseable {
     context.log.addCompletion(invocation, completion);
     context.metrics.countTransaction(outcome, completion.timing().latencyMicros());
     if (outcome == Outcome.OK) {
-      context.recentAppends.addAppends(invocation.operations);
       consecutiveFailureCount = 0;
       return outcome;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Turns requests, which may be repeated, into a sequence of tasks that each run once. Thread-safe.
  */
 final class TaskQueue {
-  /** The workload, a probe or a sweep. */
+  /** The workload, a probe, a sweep or a reread. */
   static final class Task {
     private final WorkerRequest request;
     private final Phase phase;
@@ -52,6 +52,7 @@ final class TaskQueue {
       }
       case WorkerRequest.Probe probe -> addTask(request, Phase.PROBING, probe.taskId());
       case WorkerRequest.Sweep sweep -> addTask(request, Phase.SWEEPING, sweep.taskId());
+      case WorkerRequest.Reread reread -> addTask(request, Phase.SWEEPING, reread.taskId());
       case WorkerRequest.Stop _ -> cancelTasks(Phase.RUNNING, Phase.PROBING);
       case WorkerRequest.Exit _ -> {
         exitRequested = true;

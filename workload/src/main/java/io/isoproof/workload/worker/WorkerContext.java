@@ -14,11 +14,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What the workers of one process share. Every member is thread-safe. */
 final class WorkerContext {
-  /** The sweep reads the keys of these appends in addition to its shares. */
-  private static final long RUN_WIDE_RECENT_APPEND_COUNT = 25_600;
-
-  private static final int MAX_RECENT_APPENDS_PER_WORKER = 64;
-
   final WorkerConfiguration configuration;
   final Duration timeout;
   final Database database;
@@ -27,7 +22,6 @@ final class WorkerContext {
   final OperationLog log;
   final KeySpace keySpace;
   final TransactionGenerator generator;
-  final RecentAppends recentAppends;
   final Watchdog watchdog;
   final WorkerMetrics metrics = new WorkerMetrics();
   private final AtomicLongArray processCounts;
@@ -46,13 +40,6 @@ final class WorkerContext {
     keySpace = new KeySpace(configuration.workload(), configuration.totalWorkerCount());
     generator =
         new TransactionGenerator(configuration.workload(), keySpace, configuration.streamId());
-    recentAppends =
-        new RecentAppends(
-            Math.clamp(
-                    RUN_WIDE_RECENT_APPEND_COUNT / configuration.totalWorkerCount(),
-                    1,
-                    MAX_RECENT_APPENDS_PER_WORKER)
-                * configuration.workerCount());
     watchdog = new Watchdog(timeout.multipliedBy(2));
     processCounts = new AtomicLongArray(configuration.workerCount());
   }

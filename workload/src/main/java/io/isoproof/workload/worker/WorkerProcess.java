@@ -95,7 +95,7 @@ public final class WorkerProcess implements AutoCloseable {
     try {
       for (TaskQueue.Task task = tasks.awaitTask(); task != null; task = tasks.awaitTask()) {
         boolean completed = runTask(task);
-        recordFinalClockSamples();
+        recordClockSamples();
         tasks.finishTask(completed);
         reportStatus();
       }
@@ -105,8 +105,11 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  /** The first round trip bounds the end of the last transaction, and the second records it. */
-  private void recordFinalClockSamples() throws InterruptedException {
+  /**
+   * The first round trip separates earlier transactions from later ones in real time, and the
+   * second records it.
+   */
+  private void recordClockSamples() throws InterruptedException {
     for (int roundTrip = 0; roundTrip < 2; roundTrip++) {
       Thread.sleep(CLOCK_SAMPLE_DELAY);
       context.log.awaitAllRecorded();
@@ -115,7 +118,12 @@ public final class WorkerProcess implements AutoCloseable {
 
   private boolean runTask(TaskQueue.Task task) throws InterruptedException {
     return switch (task.getRequest()) {
-      case WorkerRequest.Sweep sweep -> Sweeper.sweepShare(context, sweep, task::isCancelled);
+      case WorkerRequest.Sweep sweep -> {
+        recordClockSamples();
+        yield new Sweeper(context, task::isCancelled).readShare(sweep);
+      }
+      case WorkerRequest.Reread reread ->
+          new Sweeper(context, task::isCancelled).rereadKeys(reread);
       case WorkerRequest.Probe _ -> CommitProbe.commitAppend(context, task::isCancelled);
       case WorkerRequest.Start start -> {
         Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), task::isCancelled);

@@ -108,10 +108,19 @@ class WorkerProcessTest {
   }
 
   @Test
-  void sweepRereadsWhatAStaleNodeLacks() throws Exception {
+  void rereadPassesReachEveryNode() throws Exception {
     plugin.staleNodeIndex = 0;
     startWorkload(2, 3_000);
-    runSweep();
+    runProbe();
+    assertThat(plugin.getKeysWithUnreadAppend()).isNotEmpty();
+
+    for (int passIndex = 0; passIndex < 2; passIndex++) {
+      long taskId = 3L + passIndex;
+      process.submitRequest(
+          new WorkerRequest.Reread(
+              taskId, List.copyOf(plugin.getKeysWithUnreadAppend()), passIndex));
+      waitUntil(() -> completedTaskIds.contains(taskId));
+    }
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
   }
@@ -180,9 +189,13 @@ class WorkerProcessTest {
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
   }
 
-  private void runSweep() throws InterruptedException {
+  private void runProbe() throws InterruptedException {
     process.submitRequest(new WorkerRequest.Probe(1));
     waitUntil(() -> completedTaskIds.contains(1L));
+  }
+
+  private void runSweep() throws InterruptedException {
+    runProbe();
     process.submitRequest(new WorkerRequest.Sweep(2, 0, 1, writer.invocationCount.get()));
     waitUntil(() -> completedTaskIds.contains(2L));
   }

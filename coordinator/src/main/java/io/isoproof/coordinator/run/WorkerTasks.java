@@ -1,0 +1,108 @@
+package io.isoproof.coordinator.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.workload.WorkerRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/**
+ * Runs tasks on the worker processes, one at a time on each. A task moves to another process when
+ * its holder dies or makes no progress. Owned by the event loop.
+ */
+final class WorkerTasks {
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Bounds the database's load in a run with many worker processes. */
+  private static final int MAX_PARALLELISM = 64;
+
+  private final RunContext context;
+  private final WorkerSupervisor workers;
+  private final RecorderSupervisor recorders;
+  private final Map<Long, WorkerRequest> pendingTasks = new LinkedHashMap<>();
+  private final Map<WorkerSlot, Assignment> assignments = new HashMap<>();
+
+  private record Assignment(long taskId, long startMillis) {}
+
+  WorkerTasks(RunContext context, WorkerSupervisor workers, RecorderSupervisor recorders) {
+    this.context = context;
+    this.workers = workers;
+    this.recorders = recorders;
+  }
+
+  /** Returns the number of tasks into which bulk reads should be split. */
+  int getParallelism() {
+    return Math.min(workers.getProcesses().size(), MAX_PARALLELISM);
+  }
+
+  int countPendingTasks() {
+    return pendingTasks.size();
+  }
+
+  /** Adds the request that {@code requestFactory} creates for a new task ID. */
+  void addTask(LongFunction<WorkerRequest> requestFactory) {
+    long taskId = context.log().allocateRequestId();
+    pendingTasks.put(taskId, requestFactory.apply(taskId));
+  }
+
+  /** Runs the added tasks. Returns why they did not all complete, if they did not. */
+  Optional<String> runTasks(Duration timeout, Supplier<String> timeoutReason) {
+    context
+        .loop()
+        .runUntil(
+            () -> {
+              releaseAssignments();
+              assignTasks();
+              return pendingTasks.isEmpty() || recorders.findRecordingFailure().isPresent();
+            },
+            timeout);
+    return pendingTasks.isEmpty()
+        ? Optional.empty()
+        : Optional.of(recorders.findRecordingFailure().orElseGet(timeoutReason));
+  }
+
+  private void releaseAssignments() {
+    assignments.forEach(
+        (process, assignment) -> {
+          if (process.hasCompletedTask(assignment.taskId())) {
+            pendingTasks.remove(assignment.taskId());
+          }
+        });
+    assignments
+        .entrySet()
+        .removeIf(
+            entry ->
+                !entry.getKey().isResponsive()
+                    || !pendingTasks.containsKey(entry.getValue().taskId()));
+  }
+
+  private void assignTasks() {
+    Set<Long> unattendedTasks = new LinkedHashSet<>(pendingTasks.keySet());
+    assignments.forEach(
+        (process, assignment) -> {
+          if (EventLoop.getClockMillis()
+                  - Math.max(assignment.startMillis(), process.getProgressMillis())
+              < STALL_TIMEOUT.toMillis()) {
+            unattendedTasks.remove(assignment.taskId());
+          }
+        });
+    Iterator<Long> taskIds = unattendedTasks.iterator();
+    for (WorkerSlot process : workers.getProcesses()) {
+      if (taskIds.hasNext() && !assignments.containsKey(process) && process.isResponsive()) {
+        assignments.put(process, new Assignment(taskIds.next(), EventLoop.getClockMillis()));
+      }
+    }
+    assignments.forEach(
+        (process, assignment) ->
+            process.sendRequest(requireNonNull(pendingTasks.get(assignment.taskId()))));
+  }
+}

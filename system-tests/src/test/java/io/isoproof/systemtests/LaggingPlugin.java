@@ -1,0 +1,42 @@
+package io.isoproof.systemtests;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Transaction;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+
+/**
+ * The reference store, except that read-only transactions find some of the run's first keys empty
+ * on each node that has a file of its name in the lag directory.
+ */
+public final class LaggingPlugin extends ReferenceWrapperPlugin {
+  static final String NAME = "lagging";
+  static final String DIRECTORY_OPTION = "lag-directory";
+  static final int LAGGING_KEY_COUNT = 16;
+
+  public LaggingPlugin() {
+    super(NAME, DIRECTORY_OPTION);
+  }
+
+  @Override
+  protected UnaryOperator<Client> createClientWrapper(Path lagDirectory) {
+    return client -> new LaggingClient(client, lagDirectory);
+  }
+
+  private record LaggingClient(Client delegate, Path lagDirectory) implements ForwardingClient {
+    @Override
+    public void executeTransaction(Transaction transaction) throws Exception {
+      boolean lagging = Files.exists(lagDirectory.resolve(transaction.getNode().name()));
+      delegate.executeTransaction(transaction);
+      if (lagging && transaction.isReadOnly()) {
+        for (MicroOperation operation : transaction.getOperations()) {
+          if (operation instanceof MicroOperation.Read read && read.key() < LAGGING_KEY_COUNT) {
+            read.setResult();
+          }
+        }
+      }
+    }
+  }
+}
