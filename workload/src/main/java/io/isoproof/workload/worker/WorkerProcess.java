@@ -11,8 +11,6 @@ import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -31,8 +29,7 @@ public final class WorkerProcess implements AutoCloseable {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
-  private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
+  private final AlignedTimer timer = new AlignedTimer(termination::completeExceptionally);
   private final TaskQueue tasks = new TaskQueue();
   private final Consumer<WorkerStatus> statusListener;
   private final WorkerContext context;
@@ -56,10 +53,10 @@ public final class WorkerProcess implements AutoCloseable {
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
     context = new WorkerContext(configuration, plugin, clock, log);
-    schedulePeriodically(log::flushOperations, flushPolicy.interval());
-    schedulePeriodically(log::flushClockSamples, flushPolicy.getClockSampleInterval());
-    schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
-    schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
+    timer.schedulePeriodically(log::flushOperations, flushPolicy.interval());
+    timer.schedulePeriodically(log::flushClockSamples, flushPolicy.getClockSampleInterval());
+    timer.schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
+    timer.schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
     Thread.ofPlatform()
         .name("tasks")
         .daemon()
@@ -86,7 +83,7 @@ public final class WorkerProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    timer.close();
     context.log.close();
     context.database.close();
   }
@@ -149,18 +146,5 @@ public final class WorkerProcess implements AutoCloseable {
             Histograms.encodeHistogram(metrics.takeLatencies()),
             Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
             metrics.takeLastError()));
-  }
-
-  private void schedulePeriodically(Runnable action, Duration interval) {
-    Runnable checkedAction =
-        () -> {
-          try {
-            action.run();
-          } catch (RuntimeException | Error e) {
-            termination.completeExceptionally(e);
-          }
-        };
-    var _ =
-        timer.scheduleWithFixedDelay(checkedAction, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 }
