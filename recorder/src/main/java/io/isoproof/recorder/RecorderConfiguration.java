@@ -16,8 +16,12 @@ public record RecorderConfiguration(
     RecorderGroup group, int index, Path directory, long maxBytes, ClockFault clockFault) {
   public static final long UNLIMITED_BYTES = Long.MAX_VALUE;
 
-  /** JVM options for a recorder process; journal/recorder-storage.md compares the collectors. */
-  public static final List<String> JAVA_OPTIONS = List.of("-Xmx384m");
+  /**
+   * JVM options for a recorder process. On one core the default collector pauses for up to 250 ms
+   * (journal/recorder-latency.md).
+   */
+  public static final List<String> JAVA_OPTIONS =
+      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=384m", "-Xmx1g");
 
   public RecorderConfiguration {
     if (index < 0 || index >= group.addresses().size()) {
