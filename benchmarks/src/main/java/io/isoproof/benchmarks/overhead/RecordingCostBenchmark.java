@@ -37,6 +37,10 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   private static final int NODE_COUNT = 9;
   private static final int RECORDER_COUNT = 3;
   private static final Duration COMPILATION_TIME = Duration.ofSeconds(20);
+
+  /** The discarding writer and the start and exit of workers cause further compilation. */
+  private static final int WARM_UP_ROUND_COUNT = 4;
+
   private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(1);
 
   /** One configuration, with its measurement from each round. */
@@ -118,7 +122,10 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
       throw new IllegalStateException(
           "No transaction committed within " + COMPILATION_TIME.toSeconds() + " s");
     }
-    runRounds(meter, Stream.concat(recording.stream(), discarding.stream()).toList());
+    List<Series> allSeries = Stream.concat(recording.stream(), discarding.stream()).toList();
+    runRounds(meter, List.of(recording.getFirst(), discarding.getFirst()), WARM_UP_ROUND_COUNT);
+    allSeries.forEach(series -> series.measurements().clear());
+    runRounds(meter, allSeries, roundCount);
     for (int index = 0; index < lookaheads.length; index++) {
       System.out.printf(
           "lookahead %d: %s without recording, %s with it, cost %s%n",
@@ -135,7 +142,7 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   }
 
   /** Each round has a random order, so that the store's periodic work favours no series. */
-  private void runRounds(RateMeter meter, List<Series> allSeries)
+  private static void runRounds(RateMeter meter, List<Series> allSeries, int roundCount)
       throws InterruptedException, ExecutionException {
     List<Series> order = new ArrayList<>(allSeries);
     for (int round = 1; round <= roundCount; round++) {
