@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.recorder.CpuPriority;
 import io.isoproof.transport.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -28,6 +29,7 @@ final class FollowCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CpuPriority.lowerProcess();
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     CheckOptions defaults =
         HistoryCheck.createOptions(

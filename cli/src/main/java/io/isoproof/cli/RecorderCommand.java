@@ -2,6 +2,7 @@ package io.isoproof.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.CpuPriority;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.network.RecorderServer;
@@ -71,6 +72,7 @@ public final class RecorderCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     while (true) {
       try (RecorderServer server = startServer()) {
+        CpuPriority.lowerCompilerThreads();
         Throwable failure = server.awaitFailure();
         if (!(failure instanceof DamagedFileException || failure instanceof UncheckedIOException)) {
           throw new IllegalStateException("recorder " + index + " failed", failure);

@@ -1,6 +1,7 @@
 package io.isoproof.recorder.network;
 
 import io.isoproof.history.storage.Membership;
+import io.isoproof.recorder.CpuPriority;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecorderStatus;
@@ -38,7 +39,7 @@ public final class RecorderServer implements AutoCloseable {
   /** One thread more than compaction uses, so that peers' reads never wait for it. */
   private final ExecutorService backgroundThreads =
       Executors.newFixedThreadPool(
-          COMPACTION_PARALLELISM + 1, Thread.ofPlatform().name("storage-", 0).daemon().factory());
+          COMPACTION_PARALLELISM + 1, RecorderServer::createBackgroundThread);
 
   private @Nullable RecorderStore store;
   private State loggedState = State.UNREACHABLE;
@@ -113,6 +114,17 @@ public final class RecorderServer implements AutoCloseable {
                       replica.isActive(), replica.getWorkerStreamLengths());
               case GetStoredSamples _ -> storedSamples;
               default -> throw new IllegalArgumentException("unsupported request " + request);
+            });
+  }
+
+  private static Thread createBackgroundThread(Runnable body) {
+    return Thread.ofPlatform()
+        .name("storage")
+        .daemon()
+        .unstarted(
+            () -> {
+              CpuPriority.lowerCurrentThread();
+              body.run();
             });
   }
 
