@@ -14,11 +14,13 @@ fleet:
 database:
   plugin: reference
   nodes: 9
+  options: {read-concern: local} # Keeps the mean latency under the 8 ms that this rate allows.
 
 workload:
   workers: 400
   processes: 4
   rate: 50000
+  lookahead: 8
 
 recording:
   recorders: 5

@@ -70,23 +70,31 @@ JIT compiler was still warming up, so only neighbouring rows compare.
 | Pass | Setting | Rate |
 |---|---|---|
 | 1 | Batches 1 ms apart, 8 in flight | 40 |
-| 1 | The same, and aborts are reported before replication (**chosen**, `b68af8e`) | 45 |
+| 1 | The same, and aborts are reported before replication but not flushed (`b68af8e`) | 45 |
 | 1 | 2 ms apart | 49 |
 | 1 | 0.5 ms apart, 2 or 3 in flight | 48, 50 |
-| 2 | The chosen setting | 49 |
+| 2 | That of `b68af8e` | 49 |
 | 2 | 0.5 ms apart, 3 in flight | 47 |
 | 2 | 3 in flight, background followers served every 40 ms | 45 |
-| 2 | The chosen setting, with `guest_halt_poll_ns` at 1.5 ms instead of 0 | 60 |
+| 2 | That of `b68af8e`, with `guest_halt_poll_ns` at 1.5 ms instead of 0 | 60 |
 | 2 | 0.5 ms apart, 3 in flight, with halt polling | 59 |
 
 A fifth of the transactions abort, and each used to wait for the commits in its request. The abort
-notice is written but not flushed, so it shares the next reply's packet. Batch settings made no
+notice was written but not flushed, so that it shared the next reply's packet. Batch settings made no
 difference once the JVMs were warm. Halt polling is a setting of the guest kernel, which trades idle
 CPU time for wake-up latency; the deployment page mentions it.
 
 **Wrong guess:** that these two were enough. With the same settings and another leader the rate was
-45,000, because round trips between the VMs ranged from 0.8 to 3.7 ms. The night therefore ran on the
-14 closest of 26 machines.
+45,000, because round trips between the VMs ranged from 0.8 to 3.7 ms. The 14 closest of 26 machines
+averaged 49,500 over 14 minutes with faults. Polling for 0.2 ms was slower, and polling on three
+virtual CPUs of four shortened the tail but not the mean.
+
+`read-concern: local` then let read-only transactions skip replication too, and changed nothing.
+**Wrong guess:** that the next reply was at most a millisecond away. Socket counters showed 150
+replies a second on each connection: the workers of one process move in a convoy, so an unflushed
+result usually waited for its own request's commit. With the flush (**chosen**), the median latency
+fell from about 7.4 to 4.8 ms and the run held its limit of 55,000 a second. The flush was not
+measured without local reads.
 
 ## Ratis defaults that had to change
 

@@ -5,17 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.bugs.Bug;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.storage.LogPosition;
 import io.isoproof.databases.reference.transaction.CommitBatch;
+import io.isoproof.databases.reference.transaction.ReadConcern;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,7 @@ public final class EngineFixture implements AutoCloseable {
   public final CheckpointStore checkpoints;
   public final DocumentStore documents;
   public final TransactionEngine engine;
-  public final List<Integer> abortedIndexes = new ArrayList<>();
+  private boolean lastResultEarly;
   private CompletableFuture<Void> lastReply;
   private LogPosition position;
 
@@ -40,11 +41,18 @@ public final class EngineFixture implements AutoCloseable {
   }
 
   public EngineFixture(Path directory, Bug bug, double probability) throws IOException {
+    this(directory, bug, probability, ReadConcern.MAJORITY);
+  }
+
+  public EngineFixture(Path directory, Bug bug, double probability, ReadConcern readConcern)
+      throws IOException {
     checkpoints = new CheckpointStore(directory);
     documents = new DocumentStore(checkpoints);
     engine =
         new TransactionEngine(
-            documents, bug.createExecutor(documents, probability, Duration.ofHours(1)));
+            documents,
+            bug.createExecutor(documents, probability, Duration.ofHours(1)),
+            readConcern);
     position = checkpoints.getPosition();
     startTerm();
   }
@@ -61,11 +69,23 @@ public final class EngineFixture implements AutoCloseable {
     ByteBuf request = Unpooled.buffer();
     ByteBuf reply = Unpooled.buffer();
     TransactionCodec.writeOperations(request, operations);
-    lastReply = engine.executeTransactions(position.term(), request, reply, abortedIndexes::addAll);
-    List<long[]> lists = TransactionCodec.readResult(reply, operations);
+    ByteBuf earlyResults = Unpooled.buffer();
+    lastReply =
+        engine.executeTransactions(position.term(), request, reply, earlyResults::writeBytes);
+    lastResultEarly = earlyResults.isReadable();
+    assertThat(reply.isReadable()).isNotEqualTo(lastResultEarly);
+    if (lastResultEarly) {
+      assertThat(Varints.readInt(earlyResults)).isZero();
+    }
+    List<long[]> lists =
+        TransactionCodec.readResult(lastResultEarly ? earlyResults : reply, operations);
     return lists == null
         ? ABORTED
         : lists.stream().map(Arrays::toString).collect(Collectors.joining(" "));
+  }
+
+  public boolean isLastResultEarly() {
+    return lastResultEarly;
   }
 
   public CompletableFuture<Void> getLastReply() {

@@ -3,7 +3,6 @@ package io.isoproof.databases.reference.client;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.Port;
-import io.isoproof.databases.reference.protocol.Varints;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -17,8 +16,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 
 /**
  * One TCP connection to a node. Its methods are thread-safe; its state is owned by the event loop.
@@ -28,7 +27,8 @@ final class NodeConnection {
   /** A reply, whose {@code body} is valid only during the callbacks of its future. */
   record Reply(byte result, ByteBuf body) {}
 
-  private record PendingReply(CompletableFuture<Reply> reply, IntConsumer abortListener) {}
+  private record PendingReply(
+      CompletableFuture<Reply> reply, Consumer<ByteBuf> earlyResultListener) {}
 
   private final Node node;
   private final ChannelFuture connectAttempt;
@@ -76,9 +76,9 @@ final class NodeConnection {
     return sendRequest(type, body, decoder, _ -> {});
   }
 
-  /** Also passes each index of a {@link Frames#ABORT_NOTICE} to {@code abortListener}. */
+  /** Also passes the body of {@link Frames#EARLY_RESULTS} to {@code earlyResultListener}. */
   <T> CompletableFuture<T> sendRequest(
-      byte type, ByteBuf body, Function<Reply, T> decoder, IntConsumer abortListener) {
+      byte type, ByteBuf body, Function<Reply, T> decoder, Consumer<ByteBuf> earlyResultListener) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     CompletableFuture<T> decodedReply = reply.thenApply(decoder);
     connectAttempt.addListener(
@@ -88,7 +88,7 @@ final class NodeConnection {
             if (pendingReplies.isEmpty()) {
               silenceStartTime = System.nanoTime();
             }
-            pendingReplies.put(++lastRequestId, new PendingReply(reply, abortListener));
+            pendingReplies.put(++lastRequestId, new PendingReply(reply, earlyResultListener));
             channel.writeAndFlush(
                 Frames.createFrame(channel, lastRequestId, type).writeBytes(body));
           } else {
@@ -111,10 +111,8 @@ final class NodeConnection {
       PendingReply pending =
           Objects.requireNonNull(
               pendingReplies.get(requestId), "The reply has an unknown request ID");
-      if (result == Frames.ABORT_NOTICE) {
-        while (frame.isReadable()) {
-          pending.abortListener().accept(Varints.readInt(frame));
-        }
+      if (result == Frames.EARLY_RESULTS) {
+        pending.earlyResultListener().accept(frame);
       } else if (result == Frames.PACING_NOTICE) {
         requestInterval = Duration.ofNanos(frame.readLong());
       } else {

@@ -62,6 +62,10 @@ final class PendingTransaction {
     return state.compareAndSet(State.SENT, State.QUEUED);
   }
 
+  boolean hasResult() {
+    return result.isDone();
+  }
+
   void reportCommit(List<long[]> lists) {
     result.complete(new Result(null, lists));
   }

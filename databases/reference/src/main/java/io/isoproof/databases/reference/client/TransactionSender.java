@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.client;
 
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.Varints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -92,7 +93,7 @@ final class TransactionSender implements AutoCloseable {
                 Frames.EXECUTE,
                 body,
                 reply -> handleReply(leader, transactions, reply),
-                index -> transactions.get(index).reportError(ErrorCode.WRITE_CONFLICT))
+                results -> deliverEarlyResults(transactions, results))
             .whenComplete(
                 (_, error) -> {
                   if (error != null) {
@@ -108,7 +109,9 @@ final class TransactionSender implements AutoCloseable {
       NodeConnection leader, List<PendingTransaction> transactions, NodeConnection.Reply reply) {
     switch (reply.result()) {
       case Frames.OK ->
-          transactions.forEach(transaction -> deliverResult(transaction, reply.body()));
+          transactions.stream()
+              .filter(transaction -> !transaction.hasResult())
+              .forEach(transaction -> deliverResult(transaction, reply.body()));
       case Frames.NOT_LEADER -> {
         // The only retry: this node states that it executed none of the transactions.
         locator.invalidateLeader(leader);
@@ -122,6 +125,12 @@ final class TransactionSender implements AutoCloseable {
           transactions.forEach(transaction -> transaction.reportError(ErrorCode.LEADERSHIP_LOST));
     }
     return reply.result();
+  }
+
+  private static void deliverEarlyResults(List<PendingTransaction> transactions, ByteBuf results) {
+    while (results.isReadable()) {
+      deliverResult(transactions.get(Varints.readInt(results)), results);
+    }
   }
 
   private static void deliverResult(PendingTransaction transaction, ByteBuf results) {

@@ -38,10 +38,10 @@ public final class Frames {
   public static final byte COMMIT_UNKNOWN = 2;
 
   /**
-   * Not a result, but a notice that precedes it. The body lists, as varints, the indexes of the
-   * request's transactions that aborted, so that their clients need not wait for replication.
+   * Precedes the reply to {@link #EXECUTE}. The body has the index and the result of each
+   * transaction that need not wait for replication. The reply omits those results.
    */
-  public static final byte ABORT_NOTICE = 3;
+  public static final byte EARLY_RESULTS = 3;
 
   /**
    * Not a result, but a notice that precedes it. The body is the 64-bit number of nanoseconds that

@@ -40,7 +40,7 @@ public final class NodeMain {
     DocumentStore documents = new DocumentStore(checkpoints);
     TransactionExecutor executor =
         options.bug().createExecutor(documents, options.bugProbability(), options.staleness());
-    TransactionEngine engine = new TransactionEngine(documents, executor);
+    TransactionEngine engine = new TransactionEngine(documents, executor, options.readConcern());
     RequestPacing pacing = new RequestPacing(Runtime.getRuntime().availableProcessors());
     Replica replica =
         new Replica(

@@ -1,14 +1,12 @@
 package io.isoproof.databases.reference.server;
 
 import io.isoproof.databases.reference.protocol.Frames;
-import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -86,7 +84,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     try {
       engine
           .executeTransactions(
-              leaderTerm, request, reply, indexes -> queueAbortNotice(channel, requestId, indexes))
+              leaderTerm, request, reply, results -> sendEarlyResults(channel, requestId, results))
           .whenComplete(
               (_, error) -> {
                 if (error != null) {
@@ -100,11 +98,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  /** The notice is not flushed: it shares a packet with the next reply on this connection. */
-  private static void queueAbortNotice(Channel channel, long requestId, IntList abortedIndexes) {
-    ByteBuf notice = Frames.createFrame(channel, requestId, Frames.ABORT_NOTICE);
-    abortedIndexes.forEach(index -> Varints.writeLong(notice, index));
-    channel.write(notice);
+  private static void sendEarlyResults(Channel channel, long requestId, ByteBuf results) {
+    channel.writeAndFlush(
+        Frames.createFrame(channel, requestId, Frames.EARLY_RESULTS).writeBytes(results));
   }
 
   @Override

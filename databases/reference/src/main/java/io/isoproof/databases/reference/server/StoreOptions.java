@@ -2,15 +2,21 @@ package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.PluginOption;
 import io.isoproof.databases.reference.bugs.Bug;
+import io.isoproof.databases.reference.transaction.ReadConcern;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 
 /** The parsed plugin options. {@link #DEFINITIONS} describes them. */
 public record StoreOptions(
-    Bug bug, double bugProbability, Duration staleness, int retainedEntryCount) {
+    Bug bug,
+    double bugProbability,
+    Duration staleness,
+    int retainedEntryCount,
+    ReadConcern readConcern) {
   private static final PluginOption BUG =
       PluginOption.ofChoice(
           "bug",
@@ -29,9 +35,15 @@ public record StoreOptions(
           "retained-log-entries",
           "The number of log entries that a node keeps for lagging nodes",
           "131072");
+  private static final PluginOption READ_CONCERN =
+      PluginOption.ofChoice(
+          "read-concern",
+          "Whether a read-only transaction waits for a majority",
+          "majority",
+          "local");
 
   public static final List<PluginOption> DEFINITIONS =
-      List.of(BUG, BUG_PROBABILITY, STALENESS, RETAINED_ENTRIES);
+      List.of(BUG, BUG_PROBABILITY, STALENESS, RETAINED_ENTRIES, READ_CONCERN);
 
   /**
    * Parses {@code options}, with defaults for those that are absent.
@@ -46,7 +58,8 @@ public record StoreOptions(
         options.containsKey(STALENESS.name())
             ? Duration.ofMillis((long) parseNumber(options, STALENESS, 1, 2_000))
             : bug.getDefaultStaleness(),
-        (int) parseNumber(options, RETAINED_ENTRIES, 100, 1_000_000));
+        (int) parseNumber(options, RETAINED_ENTRIES, 100, 1_000_000),
+        ReadConcern.valueOf(getText(options, READ_CONCERN).toUpperCase(Locale.ROOT)));
   }
 
   private static String getText(Map<String, String> options, PluginOption option) {

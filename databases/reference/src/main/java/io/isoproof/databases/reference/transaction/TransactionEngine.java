@@ -9,8 +9,6 @@ import io.isoproof.databases.reference.storage.LogPosition;
 import io.isoproof.databases.reference.storage.PrefetchedDocuments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -30,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry takes effect only if its Raft term is the term of the state that its transactions
  * read. That one rule makes snapshots current without a clock: the entry was created after the
  * reads, and precedes every entry of a later leader, so no later leader had committed anything at
- * the time of the reads. Read-only transactions therefore wait for an entry too.
+ * the time of the reads. Read-only transactions therefore wait for an entry too, except under
+ * {@link ReadConcern#LOCAL}.
  *
  * <p>Thread-safe. The client event loop, the batch submitter and the Ratis apply thread share this
  * object's monitor.
@@ -43,11 +42,14 @@ public final class TransactionEngine {
 
   private final DocumentStore documents;
   private final TransactionExecutor executor;
+  private final ReadConcern readConcern;
   private final Deque<CommitBatch> openBatches = new ArrayDeque<>();
   private final Map<Long, CommitBatch> replicatingBatches = new HashMap<>();
   private long lastBatchId;
 
-  public TransactionEngine(DocumentStore documents, TransactionExecutor executor) {
+  public TransactionEngine(
+      DocumentStore documents, TransactionExecutor executor, ReadConcern readConcern) {
+    this.readConcern = readConcern;
     this.documents = documents;
     this.executor = executor;
   }
@@ -57,11 +59,11 @@ public final class TransactionEngine {
    * results are valid once the returned future completes. If it fails, the outcomes are unknown.
    *
    * @param leaderTerm a term in which this node was elected
-   * @param abortListener receives the indexes of the transactions that aborted, if any, before the
-   *     future completes
+   * @param earlyResultListener receives, before the future completes, the index and the result of
+   *     each transaction that does not wait for replication. {@code output} omits those results.
    */
   public CompletableFuture<Void> executeTransactions(
-      long leaderTerm, ByteBuf input, ByteBuf output, Consumer<IntList> abortListener) {
+      long leaderTerm, ByteBuf input, ByteBuf output, Consumer<ByteBuf> earlyResultListener) {
     List<TransactionRequest> transactions = new ArrayList<>();
     while (input.isReadable()) {
       transactions.add(new TransactionRequest(TransactionCodec.readOperations(input)));
@@ -76,12 +78,13 @@ public final class TransactionEngine {
             .toArray();
     if (bulkKeys.length == 0) {
       return executeInOpenBatch(
-          leaderTerm, transactions, PrefetchedDocuments.NONE, output, abortListener);
+          leaderTerm, transactions, PrefetchedDocuments.NONE, output, earlyResultListener);
     }
     return CompletableFuture.supplyAsync(() -> documents.prefetchDocuments(bulkKeys))
         .thenCompose(
             prefetched ->
-                executeInOpenBatch(leaderTerm, transactions, prefetched, output, abortListener));
+                executeInOpenBatch(
+                    leaderTerm, transactions, prefetched, output, earlyResultListener));
   }
 
   private synchronized CompletableFuture<Void> executeInOpenBatch(
@@ -89,23 +92,28 @@ public final class TransactionEngine {
       List<TransactionRequest> transactions,
       PrefetchedDocuments prefetched,
       ByteBuf output,
-      Consumer<IntList> abortListener) {
+      Consumer<ByteBuf> earlyResultListener) {
     if (leaderTerm != documents.getAppliedPosition().term()) {
       return CompletableFuture.failedFuture(
           new IOException("Term " + leaderTerm + " is not the applied term"));
     }
     documents.usePrefetched(prefetched);
     CommitBatch batch = getOpenBatch();
-    IntList abortedIndexes = new IntArrayList();
+    ByteBuf earlyResults = Unpooled.buffer();
     for (int index = 0; index < transactions.size(); index++) {
-      if (executor.executeTransaction(transactions.get(index), output)) {
-        batch.addTransaction(transactions.get(index));
+      TransactionRequest transaction = transactions.get(index);
+      int resultOffset = output.writerIndex();
+      if (executor.executeTransaction(transaction, output)
+          && (readConcern == ReadConcern.MAJORITY || !transaction.getAppends().isEmpty())) {
+        batch.addTransaction(transaction);
       } else {
-        abortedIndexes.add(index);
+        Varints.writeLong(earlyResults, index);
+        earlyResults.writeBytes(output, resultOffset, output.writerIndex() - resultOffset);
+        output.writerIndex(resultOffset);
       }
     }
-    if (!abortedIndexes.isEmpty()) {
-      abortListener.accept(abortedIndexes);
+    if (earlyResults.isReadable()) {
+      earlyResultListener.accept(earlyResults);
     }
     return executor.scheduleReply(transactions, batch.getCommit());
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.isoproof.databases.reference.bugs.Bug;
+import io.isoproof.databases.reference.transaction.ReadConcern;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,9 @@ class StoreOptionsTest {
   @Test
   void acceptsAProbabilityOfOneInTenMillionAndAppliesDefaults() {
     assertThat(StoreOptions.parseOptions(Map.of("bug", "Stale-Read", "bug-probability", "1e-7")))
-        .isEqualTo(new StoreOptions(Bug.STALE_READ, 1e-7, Duration.ofMillis(50), 131_072));
+        .isEqualTo(
+            new StoreOptions(
+                Bug.STALE_READ, 1e-7, Duration.ofMillis(50), 131_072, ReadConcern.MAJORITY));
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.isoproof.databases.reference.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.databases.reference.EngineFixture;
+import io.isoproof.databases.reference.bugs.Bug;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,12 +49,26 @@ class TransactionEngineTest {
   }
 
   @Test
-  void reportsAnAbortBeforeReplication() {
+  void onlyAnAbortIsReportedBeforeReplication() {
     store.executeTransaction("a1=1");
-    assertThat(store.abortedIndexes).isEmpty();
-    store.executeTransaction("a1=2");
-    assertThat(store.abortedIndexes).containsExactly(0);
+    assertThat(store.isLastResultEarly()).isFalse();
+    store.executeTransaction("r1");
+    assertThat(store.isLastResultEarly()).isFalse();
+    assertThat(store.executeTransaction("a1=2")).isEqualTo(EngineFixture.ABORTED);
+    assertThat(store.isLastResultEarly()).isTrue();
     assertThat(store.getLastReply()).isNotDone();
+  }
+
+  @Test
+  void localReadReturnsOnlyCommittedAppendsWithoutWaiting(@TempDir Path directory)
+      throws Exception {
+    try (EngineFixture local = new EngineFixture(directory, Bug.NONE, 0, ReadConcern.LOCAL)) {
+      local.commitTransaction("a1=1");
+      local.executeTransaction("r1 a1=2");
+      assertThat(local.isLastResultEarly()).isFalse();
+      assertThat(local.executeTransaction("r1")).isEqualTo("[1]");
+      assertThat(local.isLastResultEarly()).isTrue();
+    }
   }
 
   @Test
