@@ -49,10 +49,8 @@ public final class ColumnReader {
     int width = input.readBoundedInt("column width", Long.BYTES);
     if (width == 0) {
       Arrays.fill(values, 0, count, 0);
-    } else {
-      copyPlane(readPlane(count), values, count);
     }
-    for (int shift = Byte.SIZE; shift < width * Byte.SIZE; shift += Byte.SIZE) {
+    for (int shift = 0; shift < width * Byte.SIZE; shift += Byte.SIZE) {
       mergePlane(readPlane(count), values, count, shift);
     }
     for (int remaining = input.readCount("exception count"); remaining > 0; remaining--) {
@@ -68,15 +66,15 @@ public final class ColumnReader {
     return new ByteReader(Arrays.copyOf(readPlane(length), length), 0, length);
   }
 
-  private static void copyPlane(byte[] plane, long[] values, int count) {
-    for (int index = 0; index < count; index++) {
-      values[index] = plane[index] & 0xFFL;
-    }
-  }
-
+  /**
+   * Replaces the bits from {@code shift} on by {@code plane}. The JIT compiler vectorizes this loop
+   * only with a signed load and a variable mask.
+   */
   private static void mergePlane(byte[] plane, long[] values, int count, int shift) {
+    long planeMask = 0xFFL << shift;
+    long lowerMask = (1L << shift) - 1;
     for (int index = 0; index < count; index++) {
-      values[index] |= (plane[index] & 0xFFL) << shift;
+      values[index] = (values[index] & lowerMask) | (((long) plane[index] << shift) & planeMask);
     }
   }
 

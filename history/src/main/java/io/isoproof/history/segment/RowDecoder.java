@@ -25,6 +25,10 @@ public final class RowDecoder {
   private long[] batchRowCounts = LongArrays.EMPTY_ARRAY;
   private int[] rowStreams = IntArrays.EMPTY_ARRAY;
   private int[] offsetsByKey = IntArrays.EMPTY_ARRAY;
+
+  /** For each read with a result, {@code operation << 1}, plus 1 if it has a new offset. */
+  private int[] reads = IntArrays.EMPTY_ARRAY;
+
   private int batchCount;
   private @Nullable ColumnReader previousColumns;
 
@@ -185,47 +189,64 @@ public final class RowDecoder {
     offsetsByKey = IntArrays.grow(offsetsByKey, target.getKeyCount(), 0);
     Arrays.fill(offsetsByKey, 0, target.getKeyCount(), 0);
 
-    resolveArguments(target, valueCount, lengthCount, offsetCount, payloadBytes);
+    reads = IntArrays.grow(reads, operationCount, 0);
+    int readCount = resolveKindsAndAppends(target, valueCount);
+    checkBound("read count", readCount, lengthCount);
+    resolveReadOffsets(target, readCount, offsetCount);
+    checkReadRanges(readCount, target.getElementCount(), payloadBytes);
   }
 
   /**
-   * Replaces the stored kinds in the arguments column by the arguments. Kinds are unpredictable, so
-   * the loop selects with masks instead of branches.
+   * Replaces the stored kinds in the arguments column by the appended values, lists the reads, and
+   * returns their number. Kinds are unpredictable, so the loop selects with masks.
    */
-  private void resolveArguments(
-      TransactionBlock target, int valueCount, int lengthCount, int offsetCount, int payloadBytes) {
+  private int resolveKindsAndAppends(TransactionBlock target, int valueCount) {
     int operationCount = target.getOperationCount();
     long[] arguments = target.getArguments();
     byte[] kinds = target.getKinds();
-    int[] keyIndexes = target.getKeyIndexes();
     int valueIndex = 0;
-    int lengthIndex = 0;
-    int offsetIndex = 0;
-    long maxReadEnd = 0;
-    long totalLength = 0;
+    int readCount = 0;
     for (int operation = 0; operation < operationCount; operation++) {
       int kind = (int) arguments[operation] & RowFormat.KIND_MASK;
       int appendMask = (kind - 1) >> 31;
-      int readMask = -(kind & TransactionBlock.READ);
-      int newOffsetMask = readMask & -(kind >> 1);
+      kinds[operation] = (byte) (kind & ~(kind << 1));
+      arguments[operation] = values[valueIndex] & appendMask;
+      valueIndex -= appendMask;
+      reads[readCount] = operation << 1 | kind >> 1;
+      readCount += kind & TransactionBlock.READ;
+    }
+    checkBound("append count", valueIndex, valueCount);
+    return readCount;
+  }
+
+  /** Stores each read's range as its argument, and in place of its length. */
+  private void resolveReadOffsets(TransactionBlock target, int readCount, int offsetCount) {
+    long[] arguments = target.getArguments();
+    int[] keyIndexes = target.getKeyIndexes();
+    int offsetIndex = 0;
+    for (int read = 0; read < readCount; read++) {
+      int operation = reads[read] >>> 1;
+      int newOffsetMask = -(reads[read] & 1);
       int keyIndex = keyIndexes[operation];
       int offset =
           ((int) column[offsetIndex] & newOffsetMask) | (offsetsByKey[keyIndex] & ~newOffsetMask);
-      int length = (int) lengths[lengthIndex] & readMask & Integer.MAX_VALUE;
       offsetsByKey[keyIndex] = offset;
-      kinds[operation] = (byte) (kind + 2 * newOffsetMask);
-      arguments[operation] =
-          (values[valueIndex] & appendMask) | TransactionBlock.packRead(offset & readMask, length);
-      maxReadEnd = Math.max(maxReadEnd, Integer.toUnsignedLong(offset) + length);
-      totalLength += length;
-      valueIndex -= appendMask;
-      lengthIndex -= readMask;
       offsetIndex -= newOffsetMask;
+      long range = TransactionBlock.packRead(offset, (int) lengths[read] & Integer.MAX_VALUE);
+      arguments[operation] = range;
+      lengths[read] = range;
     }
-    checkBound("end of a read", maxReadEnd, target.getElementCount());
-    checkBound("append count", valueIndex, valueCount);
-    checkBound("read count", lengthIndex, lengthCount);
     checkBound("list count", offsetIndex, offsetCount);
+  }
+
+  private void checkReadRanges(int readCount, int elementCount, int payloadBytes) {
+    long totalLength = 0;
+    for (int read = 0; read < readCount; read++) {
+      int length = TransactionBlock.getReadLength(lengths[read]);
+      long offset = Integer.toUnsignedLong(TransactionBlock.getReadOffset(lengths[read]));
+      checkBound("end of a read", offset + length, elementCount);
+      totalLength += length;
+    }
     checkBound("total read length", totalLength, payloadBytes);
   }
 }
