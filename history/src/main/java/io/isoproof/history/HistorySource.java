@@ -26,6 +26,11 @@ public interface HistorySource extends AutoCloseable {
     readBlock(blockIndex, target);
   }
 
+  /** As {@link #readBlock}, but leaves the processes and all times unspecified. */
+  default void readOperations(int blockIndex, TransactionBlock target) {
+    readBlock(blockIndex, target);
+  }
+
   /** As {@link #readBlock}, but leaves the micro-operations, keys and elements unspecified. */
   default void readTimes(int blockIndex, TransactionBlock target) {
     readBlock(blockIndex, target);

@@ -71,7 +71,7 @@ final class CommitWitnessFinder {
     for (int index = history.findBlockIndex(firstReader);
         index < history.getBlockCount();
         index++) {
-      if (inference.getBlockSummary(index).minEnd() >= time) {
+      if (inference.getEndRanges().loadRange(index).minEnd() >= time) {
         continue;
       }
       history.readBlock(index, block);

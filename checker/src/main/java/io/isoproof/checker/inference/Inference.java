@@ -51,6 +51,7 @@ public final class Inference {
   private final List<KeyPartition> partitions;
   private final List<ProcessOrder> processShards;
   private final List<BlockSummary> summaries = new ArrayList<>();
+  private final BlockEndRanges endRanges;
   private final LostWriteDetector lostWriteDetector;
   private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
   private final List<KeyFinisher> finishers = new ArrayList<>();
@@ -93,7 +94,8 @@ public final class Inference {
         IntStream.range(0, shardCount)
             .mapToObj(shard -> new ProcessOrder(shard, storage.summaryPool()))
             .toList();
-    lostWriteDetector = new LostWriteDetector(context, summaries);
+    endRanges = new BlockEndRanges(history);
+    lostWriteDetector = new LostWriteDetector(context, endRanges);
   }
 
   /**
@@ -160,8 +162,8 @@ public final class Inference {
     heapLimiter.enforceLimit();
   }
 
-  public BlockSummary getBlockSummary(int blockIndex) {
-    return summaries.get(blockIndex);
+  public BlockEndRanges getEndRanges() {
+    return endRanges;
   }
 
   public boolean hasSweepBegun() {
@@ -268,7 +270,7 @@ public final class Inference {
   private void retimeBlock(int blockIndex, InferenceWorker worker) {
     long baseRank = history.getBlockBase(blockIndex);
     history.readTimes(blockIndex, worker.block);
-    summaries.set(blockIndex, BlockSummary.scanBlock(worker.block, baseRank, context));
+    endRanges.storeRange(blockIndex, worker.block);
     if (settings.orderScope() == OrderScope.REALTIME) {
       timeline.replaceBlock(worker.block, baseRank, worker.timePageBuilder);
     }
@@ -295,13 +297,18 @@ public final class Inference {
 
   private void decodeBlock(int blockIndex, GroupedBlock target, InferenceWorker worker) {
     long baseRank = history.getBlockBase(blockIndex);
-    history.readBlock(blockIndex, worker.block);
+    if (settings.orderScope() == OrderScope.NONE) {
+      history.readOperations(blockIndex, worker.block);
+    } else {
+      history.readBlock(blockIndex, worker.block);
+    }
     worker.grouper.groupBlock(worker.block, baseRank, target);
     target.summary = BlockSummary.scanBlock(worker.block, baseRank, context);
     if (settings.orderScope().includes(OrderScope.PROCESS)) {
       ProcessOrder.linkWithinBlock(worker.block, target, worker.lastRowsByProcess, worker.edges);
     }
     if (settings.orderScope() == OrderScope.REALTIME) {
+      endRanges.storeRange(blockIndex, worker.block);
       timeline.addBlock(worker.block, baseRank, worker.timePageBuilder);
     }
   }

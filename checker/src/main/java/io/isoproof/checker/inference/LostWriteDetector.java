@@ -22,7 +22,7 @@ public final class LostWriteDetector {
 
   private final HistorySource history;
   private final FindingSampler findings;
-  private final List<BlockSummary> summaries;
+  private final BlockEndRanges endRanges;
   private final Map<Integer, BlockTimes> timesByBlock = new ConcurrentHashMap<>();
   private final Queue<Finding> indeterminateCandidates = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Finding firstUnprovenLoss;
@@ -52,10 +52,10 @@ public final class LostWriteDetector {
     }
   }
 
-  LostWriteDetector(InferenceContext context, List<BlockSummary> summaries) {
+  LostWriteDetector(InferenceContext context, BlockEndRanges endRanges) {
     this.history = context.history();
     this.findings = context.findings();
-    this.summaries = summaries;
+    this.endRanges = endRanges;
   }
 
   /** Returns the missing appends whose timing depends on a witness of their commit. */
@@ -89,9 +89,8 @@ public final class LostWriteDetector {
 
   /** Decodes the writer's block only if its range of ends contains {@code time}. */
   private boolean endsBefore(long writer, long time) {
-    BlockSummary summary = summaries.get(history.findBlockIndex(writer));
-    return summary.maxEnd() < time
-        || (summary.minEnd() < time && loadTiming(writer).endStamp() < time);
+    BlockEndRanges.Range range = endRanges.loadRange(history.findBlockIndex(writer));
+    return range.maxEnd() < time || (range.minEnd() < time && loadTiming(writer).endStamp() < time);
   }
 
   private static boolean seemsToPrecede(Timing writer, Timing sweep) {

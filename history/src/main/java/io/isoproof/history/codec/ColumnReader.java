@@ -60,6 +60,16 @@ public final class ColumnReader {
     return values;
   }
 
+  public void skipColumn() {
+    for (int width = input.readBoundedInt("column width", Long.BYTES); width > 0; width--) {
+      input.skipBytes(input.readCount("stored plane length"));
+    }
+    for (int remaining = input.readCount("exception count"); remaining > 0; remaining--) {
+      input.readUnsigned();
+      input.readUnsigned();
+    }
+  }
+
   /** Returns a reader of what {@link ColumnWriter#writeBlob} wrote. */
   public ByteReader readBlob() {
     int length = readCount("blob length");

@@ -162,6 +162,16 @@ final class BlockSequence {
     appendLostRows(target, block.getSummary().rowCount());
   }
 
+  void readOperations(int blockIndex, TransactionBlock target) {
+    decodeRows(
+        blockIndex,
+        (segment, decoder) -> {
+          decoder.decodeRowsWithoutOrder(segment, target);
+          return target;
+        });
+    appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
+  }
+
   void readWallTimes(int blockIndex, TransactionBlock target) {
     decodeRows(
         blockIndex,

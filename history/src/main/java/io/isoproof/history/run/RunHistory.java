@@ -196,6 +196,15 @@ public final class RunHistory implements HistorySource {
   }
 
   @Override
+  public void readOperations(int blockIndex, TransactionBlock target) {
+    if (isStored(blockIndex)) {
+      blocks.readOperations(blockIndex, target);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  @Override
   public void readTimes(int blockIndex, TransactionBlock target) {
     decodeBlock(blockIndex, target, BlockSequence.Columns.TIMES);
   }

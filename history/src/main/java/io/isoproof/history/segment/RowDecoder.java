@@ -32,6 +32,12 @@ public final class RowDecoder {
   private int batchCount;
   private @Nullable ColumnReader previousColumns;
 
+  private enum Selection {
+    ALL,
+    WITHOUT_OPERATIONS,
+    WITHOUT_ORDER
+  }
+
   /**
    * Verifies the checksums of all sections, and decodes the rows. The earliest-start and latest-end
    * columns of {@code target} receive the stamps of each row's own stream.
@@ -39,15 +45,20 @@ public final class RowDecoder {
    * @throws HistoryFormatException if the segment is corrupt
    */
   public void decodeRows(Segment segment, TransactionBlock target) {
-    decodeSections(segment, target, true);
+    decodeSections(segment, target, Selection.ALL);
   }
 
   /** As {@link #decodeRows}, but leaves the micro-operations, keys and elements unspecified. */
   public void decodeRowsWithoutOperations(Segment segment, TransactionBlock target) {
-    decodeSections(segment, target, false);
+    decodeSections(segment, target, Selection.WITHOUT_OPERATIONS);
   }
 
-  private void decodeSections(Segment segment, TransactionBlock target, boolean withOperations) {
+  /** As {@link #decodeRows}, but leaves the streams, processes and stamps unspecified. */
+  public void decodeRowsWithoutOrder(Segment segment, TransactionBlock target) {
+    decodeSections(segment, target, Selection.WITHOUT_ORDER);
+  }
+
+  private void decodeSections(Segment segment, TransactionBlock target, Selection selection) {
     sectionBuffer = ByteArrays.grow(sectionBuffer, segment.getLength(), 0);
     for (Section section : Section.values()) {
       ColumnReader columns = segment.readSection(section, sectionBuffer);
@@ -56,7 +67,7 @@ public final class RowDecoder {
           columns.reuseBuffer(previousColumns);
         }
         previousColumns = columns;
-        readRows(segment.getSummary(), columns, target, withOperations);
+        readRows(segment.getSummary(), columns, target, selection);
       }
     }
   }
@@ -79,22 +90,32 @@ public final class RowDecoder {
   }
 
   private void readRows(
-      SegmentSummary summary,
-      ColumnReader columns,
-      TransactionBlock target,
-      boolean withOperations) {
+      SegmentSummary summary, ColumnReader columns, TransactionBlock target, Selection selection) {
     int operationCount = columns.readCount("micro-operation count");
     int keyCount = columns.readCount("key count");
     int elementCount = columns.readCount("element count");
     target.setRowCount(summary.rowCount());
-    int streamCount = summary.ranges().size();
-    readBatches(columns, summary.rowCount(), streamCount);
-    readHeaders(columns, target, operationCount);
-    readProcesses(columns, target, streamCount);
-    readStamps(columns, target, streamCount);
-    if (withOperations) {
+    if (selection == Selection.WITHOUT_ORDER) {
+      skipCountedColumns(columns, "batch count", 2); // Streams and row counts.
+      readHeaders(columns, target, operationCount);
+      skipCountedColumns(columns, "process count", 5); // Three of processes, and two of stamps.
+    } else {
+      int streamCount = summary.ranges().size();
+      readBatches(columns, summary.rowCount(), streamCount);
+      readHeaders(columns, target, operationCount);
+      readProcesses(columns, target, streamCount);
+      readStamps(columns, target, streamCount);
+    }
+    if (selection != Selection.WITHOUT_OPERATIONS) {
       target.resize(summary.rowCount(), operationCount, keyCount, elementCount);
       readOperationColumns(summary, columns, target);
+    }
+  }
+
+  private static void skipCountedColumns(ColumnReader columns, String countName, int columnCount) {
+    columns.readCount(countName);
+    for (int index = 0; index < columnCount; index++) {
+      columns.skipColumn();
     }
   }
 
