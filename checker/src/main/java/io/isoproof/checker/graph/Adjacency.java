@@ -9,7 +9,7 @@ import io.isoproof.checker.storage.PackedColumn;
  *     none
  * @param edges {@code (source - target) << EdgeKind.BITS | kind}
  * @param roots in ascending order, the rows with a predecessor that has a higher rank or is
- *     indeterminate, as {@code row << 1 | flag}. The flag is set if such an edge is ww or wr
+ *     indeterminate, each with its {@link RootLevel}
  * @param dependencyCount the number of ww, wr and rw edges
  * @param staleReadCount the number of rw edges from a transaction with a higher rank
  */

@@ -2,7 +2,6 @@ package io.isoproof.checker.graph;
 
 import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.checker.storage.PackedColumnWriter;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,9 +15,6 @@ import java.util.List;
  * Applies a page's queued changes by writing a new {@link Adjacency}. One thread owns an instance.
  */
 public final class PageBuilder {
-  private static final int ROOT = 2;
-  private static final int DEPENDENCY_ROOT = ROOT | 1;
-
   /** Buffers for more edges are not kept. */
   private static final int MAX_RETAINED_EDGES = 1 << 20;
 
@@ -28,16 +24,15 @@ public final class PageBuilder {
   private LongArrayList edges = new LongArrayList();
   private final LongArrayList mergedEdges = new LongArrayList();
   private int[] offsets = IntArrays.EMPTY_ARRAY;
-  private byte[] rootFlags = ByteArrays.EMPTY_ARRAY;
+  private final RootFinder rootFinder;
   private long[] values = LongArrays.EMPTY_ARRAY;
   private int rowCount;
-  private int dependencyCount;
-  private int staleReadCount;
 
   public PageBuilder(
       DependencyGraph graph, PackedColumnWriter columnWriter, int minDistantEdgeCount) {
     this.graph = graph;
     this.columnWriter = columnWriter;
+    rootFinder = new RootFinder(graph);
     this.minDistantEdgeCount = minDistantEdgeCount;
   }
 
@@ -121,9 +116,13 @@ public final class PageBuilder {
 
   private Adjacency writeAdjacency(long baseVertex) {
     countEdgesByRow();
-    PackedColumn offsetColumn = writeOffsets();
-    PackedColumn edgeColumn = writeEdges(baseVertex);
-    return new Adjacency(offsetColumn, edgeColumn, writeRoots(), dependencyCount, staleReadCount);
+    accumulateOffsets();
+    PackedColumn offsetColumn = columnWriter.writeColumn(values, rowCount + 1);
+    int dependencyCount = sortEdgesByRow(baseVertex);
+    PackedColumn edgeColumn = columnWriter.writeColumn(values, edges.size());
+    int staleReadCount = rootFinder.classifyRows(baseVertex, rowCount, edges, offsets, values);
+    PackedColumn rootColumn = columnWriter.writeColumn(values, rootFinder.listRoots(values));
+    return new Adjacency(offsetColumn, edgeColumn, rootColumn, dependencyCount, staleReadCount);
   }
 
   private void unpackAndRelease(Adjacency old, long baseVertex) {
@@ -164,54 +163,40 @@ public final class PageBuilder {
     }
     rowCount = lastRow + 1;
     offsets = IntArrays.grow(offsets, rowCount + 1, 0);
-    rootFlags = ByteArrays.grow(rootFlags, rowCount, 0);
     values = LongArrays.grow(values, Math.max(edgeCount, rowCount + 1), 0);
     Arrays.fill(offsets, 0, rowCount + 1, 0);
-    Arrays.fill(rootFlags, 0, rowCount, (byte) 0);
     for (int index = 0; index < edgeCount; index++) {
       offsets[PendingEdge.getRow(pending[index]) + 1]++;
     }
   }
 
-  private PackedColumn writeOffsets() {
+  /** Puts each row's first index in {@code values[row]} and in {@code offsets[row + 1]}. */
+  private void accumulateOffsets() {
     int sum = 0;
     for (int row = 0; row <= rowCount; row++) {
-      sum += offsets[row];
+      int count = offsets[row];
       offsets[row] = sum;
+      sum += count;
       values[row] = sum;
     }
-    return columnWriter.writeColumn(values, rowCount + 1);
   }
 
-  private PackedColumn writeEdges(long baseVertex) {
+  /**
+   * Fills {@link #values} and {@link #offsets} as in {@link Adjacency}; returns the dependency
+   * count.
+   */
+  private int sortEdgesByRow(long baseVertex) {
     long[] pending = edges.elements();
     int edgeCount = edges.size();
-    RankSet indeterminateRanks = graph.getIndeterminateRanks();
-    dependencyCount = 0;
-    staleReadCount = 0;
+    int dependencyCount = 0;
     for (int index = 0; index < edgeCount; index++) {
-      int row = PendingEdge.getRow(pending[index]);
-      int kind = PendingEdge.getKind(pending[index]);
-      long source = PendingEdge.getSource(pending[index]);
-      long distance = source - baseVertex - row;
-      values[offsets[row]++] = distance << EdgeKind.BITS | kind;
-      dependencyCount += kind == EdgeKind.PROCESS ? 0 : 1;
-      if (distance > 0 || indeterminateRanks.contains(source)) {
-        rootFlags[row] |= (byte) (kind < EdgeKind.READ_WRITE ? DEPENDENCY_ROOT : ROOT);
-        if (distance > 0 && kind >= EdgeKind.READ_WRITE && !graph.isAuxiliary(source)) {
-          staleReadCount++;
-        }
-      }
+      long edge = pending[index];
+      int row = PendingEdge.getRow(edge);
+      int kind = PendingEdge.getKind(edge);
+      long distance = PendingEdge.getSource(edge) - baseVertex - row;
+      values[offsets[row + 1]++] = distance << EdgeKind.BITS | kind;
+      dependencyCount += Math.min(kind ^ EdgeKind.PROCESS, 1);
     }
-    return columnWriter.writeColumn(values, edgeCount);
-  }
-
-  private PackedColumn writeRoots() {
-    int rootCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      values[rootCount] = (long) row << 1 | (rootFlags[row] & 1);
-      rootCount += rootFlags[row] / ROOT;
-    }
-    return columnWriter.writeColumn(values, rootCount);
+    return dependencyCount;
   }
 }

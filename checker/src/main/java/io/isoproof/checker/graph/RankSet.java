@@ -3,7 +3,6 @@ package io.isoproof.checker.graph;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * A sparse bit set of ranks. Any thread may add or test ranks; a test sees the additions of earlier
@@ -15,24 +14,30 @@ public final class RankSet {
   private static final VarHandle CHUNK = MethodHandles.arrayElementVarHandle(long[][].class);
   private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
+  private static final long[] EMPTY_CHUNK = new long[CHUNK_WORDS];
+
   private long[][] chunks = new long[0][];
 
   public void add(long rank) {
     int index = (int) (rank >>> CHUNK_SHIFT);
-    if (chunks[index] == null) {
-      CHUNK.compareAndSet(chunks, index, (long[]) null, new long[CHUNK_WORDS]);
+    if (chunks[index] == EMPTY_CHUNK) {
+      CHUNK.compareAndSet(chunks, index, EMPTY_CHUNK, new long[CHUNK_WORDS]);
     }
     long _ = (long) WORD.getAndBitwiseOr(chunks[index], getWordIndex(rank), 1L << rank);
   }
 
   public boolean contains(long rank) {
-    long[] chunk = chunks[(int) (rank >>> CHUNK_SHIFT)];
-    return chunk != null && (chunk[getWordIndex(rank)] & (1L << rank)) != 0;
+    return getBit(rank) != 0;
+  }
+
+  /** Returns 1 if the set contains {@code rank} and otherwise 0, without a branch. */
+  int getBit(long rank) {
+    return (int) (chunks[(int) (rank >>> CHUNK_SHIFT)][getWordIndex(rank)] >>> rank) & 1;
   }
 
   public long countRanks() {
     return Arrays.stream(chunks)
-        .filter(Objects::nonNull)
+        .filter(chunk -> chunk != EMPTY_CHUNK)
         .flatMapToLong(Arrays::stream)
         .map(Long::bitCount)
         .sum();
@@ -41,11 +46,13 @@ public final class RankSet {
   void ensureCapacity(long rankCount) {
     int chunkCount = (int) (rankCount >>> CHUNK_SHIFT) + 1;
     if (chunkCount > chunks.length) {
+      int oldCount = chunks.length;
       chunks = Arrays.copyOf(chunks, chunkCount);
+      Arrays.fill(chunks, oldCount, chunkCount, EMPTY_CHUNK);
     }
   }
 
   private static int getWordIndex(long rank) {
-    return (int) (rank / Long.SIZE) & (CHUNK_WORDS - 1);
+    return ((int) rank & ((1 << CHUNK_SHIFT) - 1)) / Long.SIZE;
   }
 }

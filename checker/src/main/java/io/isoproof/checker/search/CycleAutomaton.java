@@ -1,6 +1,7 @@
 package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.graph.RootLevel;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.OrderScope;
@@ -65,7 +66,18 @@ public final class CycleAutomaton {
     return type.getOrderScope() == OrderScope.REALTIME;
   }
 
-  boolean allowsKind(int kind) {
+  /** Returns the lowest {@link RootLevel} of a vertex that can own an accepted cycle. */
+  int getMinRootLevel() {
+    if (!allowsKind(EdgeKind.READ_WRITE)) {
+      return RootLevel.DEPENDENCY;
+    }
+    if (usesRealtime()) {
+      return RootLevel.REALTIME;
+    }
+    return type.getCycleClass() == CycleClass.G2 ? RootLevel.ADJACENT : RootLevel.NONADJACENT;
+  }
+
+  private boolean allowsKind(int kind) {
     return switch (kind) {
       case EdgeKind.WRITE_WRITE -> true;
       case EdgeKind.WRITE_READ -> type.getCycleClass().includes(CycleClass.G1C);

@@ -1,8 +1,8 @@
 package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.GraphPage;
+import io.isoproof.checker.graph.RootLevel;
 import io.isoproof.checker.graph.TimePage;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.storage.PackedColumn;
@@ -35,12 +35,12 @@ final class RootSelector {
       }
       return proceed;
     }
-    boolean usesAntiDependencies = automaton.allowsKind(EdgeKind.READ_WRITE);
+    int minLevel = automaton.getMinRootLevel();
     PackedColumn roots = page.getAdjacency().roots();
     for (int index = 0; proceed && index < roots.size(); index++) {
       long root = roots.get(index);
-      if (usesAntiDependencies || (root & 1) != 0) {
-        proceed = visitor.test(page.getBaseVertex() + (root >>> 1));
+      if (RootLevel.getLevel(root) >= minLevel) {
+        proceed = visitor.test(page.getBaseVertex() + RootLevel.getRow(root));
       }
     }
     return proceed;
