@@ -15,6 +15,7 @@ final class BlockGrouper {
   private int[] groupsByKey = IntArrays.EMPTY_ARRAY;
   private int[] headers = IntArrays.EMPTY_ARRAY;
   private int[] groups = IntArrays.EMPTY_ARRAY;
+  private int[] sortedOperations = IntArrays.EMPTY_ARRAY;
 
   BlockGrouper(int partitionCount) {
     this.partitionCount = partitionCount;
@@ -28,12 +29,14 @@ final class BlockGrouper {
   void groupBlock(TransactionBlock block, long baseRank, GroupedBlock target) {
     target.baseRank = baseRank;
     target.endRank = baseRank + block.getRowCount();
-    target.elements = LongArrays.grow(target.elements, block.getElementCount(), 0);
+    target.elements = LongArrays.grow(target.elements, block.getElementCount() + 1, 0);
     System.arraycopy(block.getElements(), 0, target.elements, 0, block.getElementCount());
     sortKeys(block, target);
     markRowStarts(block);
     countOperations(block, target);
-    scatterOperations(block, target);
+    findLastReads(block, target);
+    sortOperations(block.getOperationCount(), target.groupOffsets);
+    gatherOperations(block, target);
   }
 
   private void sortKeys(TransactionBlock block, GroupedBlock target) {
@@ -90,13 +93,35 @@ final class BlockGrouper {
     target.groupOffsets = offsets;
   }
 
-  private void scatterOperations(TransactionBlock block, GroupedBlock target) {
-    int operationCount = block.getOperationCount();
-    target.headers = IntArrays.grow(target.headers, operationCount, 0);
-    target.arguments = LongArrays.grow(target.arguments, operationCount, 0);
+  private void findLastReads(TransactionBlock block, GroupedBlock target) {
+    long[] lastReads = LongArrays.grow(target.lastReads, block.getKeyCount() + 2, 0);
+    Arrays.fill(lastReads, 0, block.getKeyCount() + 1, 0);
     long[] arguments = block.getArguments();
+    byte[] kinds = block.getKinds();
+    for (int operation = 0; operation < block.getOperationCount(); operation++) {
+      long range = arguments[operation];
+      int length =
+          TransactionBlock.getReadLength(range) & -(kinds[operation] & TransactionBlock.READ);
+      lastReads[(groups[operation] + 1) & (-length >> 31)] = range;
+    }
+    target.lastReads = lastReads;
+  }
+
+  private void sortOperations(int operationCount, int[] groupOffsets) {
+    sortedOperations = clearCounters(sortedOperations, operationCount);
     for (int operation = 0; operation < operationCount; operation++) {
-      int index = target.groupOffsets[groups[operation] + 1]++;
+      sortedOperations[groupOffsets[groups[operation] + 1]++] = operation;
+    }
+  }
+
+  /** Writes in sequence, because the arrays of {@code target} are not in this processor's cache. */
+  private void gatherOperations(TransactionBlock block, GroupedBlock target) {
+    int count = target.groupOffsets[block.getKeyCount()];
+    target.headers = IntArrays.grow(target.headers, count, 0);
+    target.arguments = LongArrays.grow(target.arguments, count, 0);
+    long[] arguments = block.getArguments();
+    for (int index = 0; index < count; index++) {
+      int operation = sortedOperations[index];
       target.headers[index] = headers[operation];
       target.arguments[index] = arguments[operation];
     }

@@ -1,5 +1,7 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.storage.Prefetcher;
+import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -29,8 +31,11 @@ final class GroupedBlock {
   /** As {@link TransactionBlock#getArguments}. */
   long[] arguments = LongArrays.EMPTY_ARRAY;
 
-  /** As {@link TransactionBlock#getElements}. */
+  /** As {@link TransactionBlock#getElements}, with room for one more element. */
   long[] elements = LongArrays.EMPTY_ARRAY;
+
+  /** At index g + 1, the argument of the last non-empty read of group g, or 0. */
+  long[] lastReads = LongArrays.EMPTY_ARRAY;
 
   /** Pairs of process and rank, for the transactions whose process has no earlier ok row here. */
   final LongArrayList processHeads = new LongArrayList();
@@ -42,8 +47,30 @@ final class GroupedBlock {
     return baseRank + OperationHeader.getRow(headers[operation]);
   }
 
+  /** Prefetches a range of groups. Another thread wrote them, so they are not in this cache. */
+  void prefetchGroups(int fromGroup, int toGroup, Prefetcher prefetcher) {
+    prefetcher.prefetchRange(keys, fromGroup, toGroup);
+    prefetcher.prefetchRange(lastReads, fromGroup + 1, toGroup + 1);
+    prefetcher.prefetchRange(groupOffsets, fromGroup, toGroup);
+    prefetcher.prefetchRange(headers, groupOffsets[fromGroup], groupOffsets[toGroup]);
+    prefetcher.prefetchRange(arguments, groupOffsets[fromGroup], groupOffsets[toGroup]);
+    long sum = 0;
+    for (int group = fromGroup; group < toGroup; group++) {
+      int offset = TransactionBlock.getReadOffset(lastReads[group + 1]);
+      int length = TransactionBlock.getReadLength(lastReads[group + 1]);
+      int third = length / 3;
+      sum +=
+          elements[offset]
+              + elements[offset + third]
+              + elements[offset + length - third]
+              + elements[offset + length];
+    }
+    prefetcher.consumeSum(sum);
+  }
+
   long estimateBytes() {
-    return (long) Long.BYTES * ((long) keys.length + arguments.length + elements.length)
+    return (long) Long.BYTES
+            * ((long) keys.length + lastReads.length + arguments.length + elements.length)
         + (long) Integer.BYTES * ((long) groupOffsets.length + headers.length);
   }
 }

@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.TimePageBuilder;
 import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumnWriter;
+import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 final class InferenceWorker {
   final TransactionBlock block = new TransactionBlock();
   final Long2IntOpenHashMap lastRowsByProcess = new Long2IntOpenHashMap(4, 0.25f);
+  final Prefetcher prefetcher = new Prefetcher();
   final BlockGrouper grouper;
   final EdgeBuffer edges;
   final ElementRecorder recorder;

@@ -1,7 +1,5 @@
 package io.isoproof.checker.inference;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.NativeMemory;
@@ -37,7 +35,6 @@ final class KeyPartition {
   /** Archive handles. The handle of a key that is active again is stale. */
   private final OffHeapLongMap archivedKeys;
 
-  private final LongArrayList prefetchedHandles = new LongArrayList();
   private long idleRanks;
   private long nextEvictionRank;
   private int nextEvictionSize;
@@ -63,9 +60,8 @@ final class KeyPartition {
 
   /** Applies the groups {@code [fromGroup, toGroup)}. Blocks must be passed in order. */
   void analyzeGroups(GroupedBlock block, int fromGroup, int toGroup, InferenceWorker worker) {
-    if (requireNonNull(block.summary).sweepCount() > 0) {
-      prefetchArchivedKeys(block.keys, fromGroup, toGroup);
-    }
+    block.prefetchGroups(fromGroup, toGroup, worker.prefetcher);
+    prefetchArchivedKeys(block.keys, fromGroup, toGroup, worker);
     for (int group = fromGroup; group < toGroup; group++) {
       KeyState state = activeKeys.get(block.keys[group]);
       if (state == null) {
@@ -133,23 +129,27 @@ final class KeyPartition {
         });
   }
 
-  /** Short loops let the processor overlap the cache misses of consecutive keys. */
-  private void prefetchArchivedKeys(long[] keys, int from, int to) {
-    long sum = 0;
+  /** Prefetches the index slot and the summary of each key that is not active. */
+  private void prefetchArchivedKeys(long[] keys, int from, int to, InferenceWorker worker) {
+    long[] entries = worker.prefetcher.getBuffer(to - from);
+    int count = 0;
     for (int index = from; index < to; index++) {
-      sum += archivedKeys.prefetchKey(keys[index]);
+      entries[count] = keys[index];
+      count += activeKeys.containsKey(keys[index]) ? 0 : 1;
     }
-    prefetchedHandles.clear();
-    for (int index = from; index < to; index++) {
-      long handle = archivedKeys.get(keys[index]);
-      if (handle != OffHeapLongMap.ABSENT) {
-        prefetchedHandles.add(handle);
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += archivedKeys.prefetchKey(entries[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      entries[index] = archivedKeys.get(entries[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      if (entries[index] != OffHeapLongMap.ABSENT) {
+        sum += NativeMemory.getLong(ArchiveHandle.getAddress(entries[index]));
       }
     }
-    for (int index = 0; index < prefetchedHandles.size(); index++) {
-      sum += NativeMemory.getLong(ArchiveHandle.getAddress(prefetchedHandles.getLong(index)));
-    }
-    prefetchedHandles.add(sum); // The compiler would remove loads whose result is unused.
+    worker.prefetcher.consumeSum(sum);
   }
 
   /** Returns the new active state of a group's key, or null if the archive absorbed the group. */

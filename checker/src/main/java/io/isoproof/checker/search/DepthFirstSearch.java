@@ -10,6 +10,7 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -53,6 +54,7 @@ final class DepthFirstSearch {
   private final NodeMarks marks;
   private final RealtimeCursor cursor;
   private final RootSelector rootSelector;
+  private final Prefetcher prefetcher = new Prefetcher();
   private final LongArrayList stack = new LongArrayList();
   private CycleAutomaton automaton = new CycleAutomaton(AnomalyType.G0);
   private CycleListener listener = _ -> false;
@@ -97,6 +99,12 @@ final class DepthFirstSearch {
       boolean _ = indeterminateRoots.longStream().allMatch(this::searchFrom);
     }
     return status;
+  }
+
+  void prefetchPage(int pageIndex) {
+    Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
+    prefetcher.prefetchColumn(adjacency.offsets());
+    prefetcher.prefetchColumn(adjacency.edges());
   }
 
   /** Returns the pages with nodes that the last search visited. */

@@ -30,6 +30,7 @@ final class PageResult {
       int pageIndex,
       long visitBudget) {
 
+    search.prefetchPage(pageIndex);
     minPage = pageIndex;
     maxPage = pageIndex;
     List<AnomalyType> acyclicTypes = new ArrayList<>();
