@@ -26,6 +26,7 @@ add_memory_options() {
 
   # The checker's MemoryBudget assumes this heap size and thread count.
   local heap_mib=$((limit_mib < 8192 ? limit_mib / 2 : 3072 + limit_mib / 8))
+  ((heap_mib <= 30720)) || heap_mib=30720
   local thread_count=$((heap_mib / 128))
   java_options+=("-Xmx${heap_mib}m")
   ((heap_mib >= 1280)) || java_options+=("-XX:MaxNewSize=$((heap_mib / 5))m")

@@ -19,6 +19,9 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
   /** A third of this holds a thread's buffers for the largest blocks and pages. */
   private static final long HEAP_BYTES_PER_THREAD = 128L << 20;
 
+  /** A larger heap cannot have compressed references. */
+  private static final long MAX_HEAP_BYTES = 30L << 30;
+
   private static final int INFERENCE_HEAP_PERCENT = 30;
 
   /** Classes, compiled code and the compilers' arenas. */
@@ -69,6 +72,6 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
 
   /** bin/memory-options.sh limits the heap to the same size. */
   private long getHeapBytes() {
-    return Math.min(limitBytes / 2, (3L << 30) + limitBytes / 8);
+    return Math.min(Math.min(limitBytes / 2, (3L << 30) + limitBytes / 8), MAX_HEAP_BYTES);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
  * A sparse bit set of ranks. Any thread may add or test ranks; a test sees the additions of earlier
  * phases. Only the pipeline's thread grows the set, between phases.
  */
+@SuppressWarnings("ReferenceEquality") // EMPTY_CHUNK is a sentinel.
 public final class RankSet {
   private static final int CHUNK_SHIFT = 14;
   private static final int CHUNK_WORDS = (1 << CHUNK_SHIFT) / Long.SIZE;
