@@ -8,6 +8,7 @@ import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,7 @@ public final class CycleSearch {
   private final long visitsPerPage;
   private final WorkerLocal<DepthFirstSearch> searches;
   private final List<PageResult> results = new ArrayList<>();
+  private BitSet cyclicVertices = new BitSet();
 
   private record GroupResult(
       IntList pageIndexes, DepthFirstSearch.Status status, List<CycleCandidate> cycles) {}
@@ -65,11 +67,25 @@ public final class CycleSearch {
             .distinct()
             .sorted()
             .toList();
-    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline));
+    searches =
+        new WorkerLocal<>(
+            pool,
+            () ->
+                new DepthFirstSearch(
+                    graph,
+                    timeline,
+                    vertex ->
+                        !SearchStrategy.COMPONENTS_FIRST.isSelected()
+                            || cyclicVertices.get((int) vertex)));
   }
 
   /** Searches the pages that are new or that a change affects. */
   public void updatePages() {
+    if (SearchStrategy.COMPONENTS_FIRST.isSelected()) {
+      long startNanos = System.nanoTime();
+      cyclicVertices = new ComponentFinder(graph).findCyclicVertices();
+      SearchStrategy.THREAD_NANOS.add(System.nanoTime() - startNanos);
+    }
     List<Integer> pageIndexes =
         IntStream.range(0, graph.getPageCount())
             .filter(page -> page >= results.size() || results.get(page).isStale(graph, timeline))
@@ -80,7 +96,12 @@ public final class CycleSearch {
             pageIndexes,
             (worker, page) ->
                 new PageResult(
-                    searches.get(worker), graph, timeline, searchedTypes, page, visitsPerPage));
+                    searches.get(worker),
+                    graph,
+                    timeline,
+                    searchedTypes,
+                    page,
+                    getParallelBudget()));
     for (int index = 0; index < updated.size(); index++) {
       if (pageIndexes.get(index) < results.size()) {
         results.set(pageIndexes.get(index), updated.get(index));
@@ -139,7 +160,7 @@ public final class CycleSearch {
       groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
     }
     List<GroupResult> groupResults =
-        searchGroups(type, List.copyOf(groups.values()), visitsPerPage * PAGES_PER_GROUP);
+        searchGroups(type, List.copyOf(groups.values()), getParallelBudget() * PAGES_PER_GROUP);
     List<CycleCandidate> cycles = selectLongCycles(groupResults);
     IntList undecidedPages = new IntArrayList();
     groupResults.stream()
@@ -189,6 +210,10 @@ public final class CycleSearch {
             .flatMap(Optional::stream)
             .toList(),
         MAX_LONG_EXAMPLES);
+  }
+
+  private long getParallelBudget() {
+    return SearchStrategy.SINGLE_PASS.isSelected() ? 0 : visitsPerPage;
   }
 
   private ExampleFinder createFinder(int workerIndex) {

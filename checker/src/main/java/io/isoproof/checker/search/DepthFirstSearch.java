@@ -60,12 +60,14 @@ final class DepthFirstSearch {
   private CycleListener listener = _ -> false;
   private boolean indeterminateOnly;
   private boolean usesRealtime;
+  private final LongPredicate mayBeInCycle;
   private long root;
   private long remainingVisits;
   private Status status = Status.ACYCLIC;
 
-  DepthFirstSearch(DependencyGraph graph, Timeline timeline) {
+  DepthFirstSearch(DependencyGraph graph, Timeline timeline, LongPredicate mayBeInCycle) {
     this.graph = graph;
+    this.mayBeInCycle = mayBeInCycle;
     this.timeline = timeline;
     indeterminateRanks = graph.getIndeterminateRanks();
     marks = new NodeMarks(graph);
@@ -76,6 +78,7 @@ final class DepthFirstSearch {
   /** Searches ascending {@code pageIndexes}, visiting at most {@code visitBudget} nodes. */
   Status searchPages(
       AnomalyType type, IntList pageIndexes, long visitBudget, CycleListener newListener) {
+    long startNanos = System.nanoTime();
     automaton = new CycleAutomaton(type);
     listener = newListener;
     remainingVisits = visitBudget;
@@ -88,7 +91,8 @@ final class DepthFirstSearch {
     LongList indeterminateRoots = new LongArrayList();
     LongPredicate okPass =
         vertex ->
-            indeterminateRanks.contains(vertex)
+            (!SearchStrategy.RANKED_INDETERMINATE.isSelected()
+                    && indeterminateRanks.contains(vertex))
                 ? indeterminateRoots.add(vertex)
                 : searchFrom(vertex);
     if (pageIndexes
@@ -98,6 +102,8 @@ final class DepthFirstSearch {
       usesRealtime = false;
       boolean _ = indeterminateRoots.longStream().allMatch(this::searchFrom);
     }
+    SearchStrategy.VISIT_COUNT.add(visitBudget - remainingVisits);
+    SearchStrategy.THREAD_NANOS.add(System.nanoTime() - startNanos);
     return status;
   }
 
@@ -133,7 +139,10 @@ final class DepthFirstSearch {
 
   /** Returns whether the search should go on. So do the methods that it calls. */
   private boolean searchFrom(long vertex) {
-    root = vertex;
+    if (!usesRealtime && !mayBeInCycle.test(vertex)) {
+      return true;
+    }
+    root = SearchStrategy.PAGE_BOUND.isSelected() ? vertex - graph.getRow(vertex) : vertex;
     boolean proceed = visitNode(packNode(vertex, UNRESTRICTED));
     while (proceed && !stack.isEmpty()) {
       long entry = stack.popLong();
@@ -211,6 +220,9 @@ final class DepthFirstSearch {
   }
 
   private boolean isInSubgraph(long vertex) {
+    if (SearchStrategy.RANKED_INDETERMINATE.isSelected()) {
+      return vertex >= root;
+    }
     return vertex >= root
         ? !indeterminateOnly || indeterminateRanks.contains(vertex)
         : !indeterminateOnly && indeterminateRanks.contains(vertex);
