@@ -71,7 +71,7 @@ public final class CycleAutomaton {
     if (!allowsKind(EdgeKind.READ_WRITE)) {
       return RootLevel.DEPENDENCY;
     }
-    if (usesRealtime() || SearchStrategy.ONE_EDGE_ROOTS.isSelected()) {
+    if (usesRealtime()) {
       return RootLevel.REALTIME;
     }
     return type.getCycleClass() == CycleClass.G2 ? RootLevel.ADJACENT : RootLevel.NONADJACENT;

@@ -8,7 +8,6 @@ import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +42,6 @@ public final class CycleSearch {
   private final long visitsPerPage;
   private final WorkerLocal<DepthFirstSearch> searches;
   private final List<PageResult> results = new ArrayList<>();
-  private BitSet cyclicVertices = new BitSet();
 
   private record GroupResult(
       IntList pageIndexes, DepthFirstSearch.Status status, List<CycleCandidate> cycles) {}
@@ -67,25 +65,11 @@ public final class CycleSearch {
             .distinct()
             .sorted()
             .toList();
-    searches =
-        new WorkerLocal<>(
-            pool,
-            () ->
-                new DepthFirstSearch(
-                    graph,
-                    timeline,
-                    vertex ->
-                        !SearchStrategy.COMPONENTS_FIRST.isSelected()
-                            || cyclicVertices.get((int) vertex)));
+    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline));
   }
 
   /** Searches the pages that are new or that a change affects. */
   public void updatePages() {
-    if (SearchStrategy.COMPONENTS_FIRST.isSelected()) {
-      long startNanos = System.nanoTime();
-      cyclicVertices = new ComponentFinder(graph).findCyclicVertices();
-      SearchStrategy.THREAD_NANOS.add(System.nanoTime() - startNanos);
-    }
     List<Integer> pageIndexes =
         IntStream.range(0, graph.getPageCount())
             .filter(page -> page >= results.size() || results.get(page).isStale(graph, timeline))
@@ -96,12 +80,7 @@ public final class CycleSearch {
             pageIndexes,
             (worker, page) ->
                 new PageResult(
-                    searches.get(worker),
-                    graph,
-                    timeline,
-                    searchedTypes,
-                    page,
-                    getParallelBudget()));
+                    searches.get(worker), graph, timeline, searchedTypes, page, visitsPerPage));
     for (int index = 0; index < updated.size(); index++) {
       if (pageIndexes.get(index) < results.size()) {
         results.set(pageIndexes.get(index), updated.get(index));
@@ -160,7 +139,7 @@ public final class CycleSearch {
       groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
     }
     List<GroupResult> groupResults =
-        searchGroups(type, List.copyOf(groups.values()), getParallelBudget() * PAGES_PER_GROUP);
+        searchGroups(type, List.copyOf(groups.values()), visitsPerPage * PAGES_PER_GROUP);
     List<CycleCandidate> cycles = selectLongCycles(groupResults);
     IntList undecidedPages = new IntArrayList();
     groupResults.stream()
@@ -210,10 +189,6 @@ public final class CycleSearch {
             .flatMap(Optional::stream)
             .toList(),
         MAX_LONG_EXAMPLES);
-  }
-
-  private long getParallelBudget() {
-    return SearchStrategy.SINGLE_PASS.isSelected() ? 0 : visitsPerPage;
   }
 
   private ExampleFinder createFinder(int workerIndex) {

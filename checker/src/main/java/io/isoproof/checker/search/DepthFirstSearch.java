@@ -60,14 +60,12 @@ final class DepthFirstSearch {
   private CycleListener listener = _ -> false;
   private boolean indeterminateOnly;
   private boolean usesRealtime;
-  private final LongPredicate mayBeInCycle;
   private long root;
   private long remainingVisits;
   private Status status = Status.ACYCLIC;
 
-  DepthFirstSearch(DependencyGraph graph, Timeline timeline, LongPredicate mayBeInCycle) {
+  DepthFirstSearch(DependencyGraph graph, Timeline timeline) {
     this.graph = graph;
-    this.mayBeInCycle = mayBeInCycle;
     this.timeline = timeline;
     indeterminateRanks = graph.getIndeterminateRanks();
     marks = new NodeMarks(graph);
@@ -78,7 +76,6 @@ final class DepthFirstSearch {
   /** Searches ascending {@code pageIndexes}, visiting at most {@code visitBudget} nodes. */
   Status searchPages(
       AnomalyType type, IntList pageIndexes, long visitBudget, CycleListener newListener) {
-    long startNanos = System.nanoTime();
     automaton = new CycleAutomaton(type);
     listener = newListener;
     remainingVisits = visitBudget;
@@ -91,8 +88,7 @@ final class DepthFirstSearch {
     LongList indeterminateRoots = new LongArrayList();
     LongPredicate okPass =
         vertex ->
-            (!SearchStrategy.RANKED_INDETERMINATE.isSelected()
-                    && indeterminateRanks.contains(vertex))
+            indeterminateRanks.contains(vertex)
                 ? indeterminateRoots.add(vertex)
                 : searchFrom(vertex);
     if (pageIndexes
@@ -102,8 +98,6 @@ final class DepthFirstSearch {
       usesRealtime = false;
       boolean _ = indeterminateRoots.longStream().allMatch(this::searchFrom);
     }
-    SearchStrategy.VISIT_COUNT.add(visitBudget - remainingVisits);
-    SearchStrategy.THREAD_NANOS.add(System.nanoTime() - startNanos);
     return status;
   }
 
@@ -139,10 +133,7 @@ final class DepthFirstSearch {
 
   /** Returns whether the search should go on. So do the methods that it calls. */
   private boolean searchFrom(long vertex) {
-    if (!usesRealtime && !mayBeInCycle.test(vertex)) {
-      return true;
-    }
-    root = SearchStrategy.PAGE_BOUND.isSelected() ? vertex - graph.getRow(vertex) : vertex;
+    root = vertex;
     boolean proceed = visitNode(packNode(vertex, UNRESTRICTED));
     while (proceed && !stack.isEmpty()) {
       long entry = stack.popLong();
@@ -220,9 +211,6 @@ final class DepthFirstSearch {
   }
 
   private boolean isInSubgraph(long vertex) {
-    if (SearchStrategy.RANKED_INDETERMINATE.isSelected()) {
-      return vertex >= root;
-    }
     return vertex >= root
         ? !indeterminateOnly || indeterminateRanks.contains(vertex)
         : !indeterminateOnly && indeterminateRanks.contains(vertex);

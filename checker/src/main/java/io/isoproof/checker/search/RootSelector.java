@@ -35,12 +35,6 @@ final class RootSelector {
       }
       return proceed;
     }
-    if (SearchStrategy.EVERY_ROOT.isSelected() || SearchStrategy.PAGE_BOUND.isSelected()) {
-      for (int row = 0; proceed && row < page.getAdjacency().offsets().size() - 1; row++) {
-        proceed = visitor.test(page.getBaseVertex() + row);
-      }
-      return proceed;
-    }
     int minLevel = automaton.getMinRootLevel();
     PackedColumn roots = page.getAdjacency().roots();
     for (int index = 0; proceed && index < roots.size(); index++) {

@@ -46,10 +46,6 @@ public final class ColumnReader {
   /** Reads a column into {@code buffer}, or into a new array if that is too short. */
   public long[] readColumn(int count, long[] buffer) {
     long[] values = LongArrays.grow(buffer, count, 0);
-    if (ColumnCodec.SELECTED == ColumnCodec.VARINTS) {
-      readVarints(values, count);
-      return values;
-    }
     int width = input.readBoundedInt("column width", Long.BYTES);
     if (width == 0) {
       Arrays.fill(values, 0, count, 0);
@@ -65,10 +61,6 @@ public final class ColumnReader {
   }
 
   public void skipColumn() {
-    if (ColumnCodec.SELECTED == ColumnCodec.VARINTS) {
-      input.skipBytes(input.readCount("column length"));
-      return;
-    }
     for (int width = input.readBoundedInt("column width", Long.BYTES); width > 0; width--) {
       input.skipBytes(input.readCount("stored plane length"));
     }
@@ -93,16 +85,6 @@ public final class ColumnReader {
     long lowerMask = (1L << shift) - 1;
     for (int index = 0; index < count; index++) {
       values[index] = (values[index] & lowerMask) | (((long) plane[index] << shift) & planeMask);
-    }
-  }
-
-  private void readVarints(long[] values, int count) {
-    if (input.readCount("column length") == 0) {
-      Arrays.fill(values, 0, count, 0);
-      return;
-    }
-    for (int index = 0; index < count; index++) {
-      values[index] = input.readUnsigned();
     }
   }
 

@@ -28,7 +28,7 @@ public final class ColumnWriter {
 
   /** Creates a writer that runs {@code onProgress} after each plane. */
   public ColumnWriter(int compressionLevel, Runnable onProgress) {
-    this.compressionLevel = ColumnCodec.SELECTED.selectLevel(compressionLevel);
+    this.compressionLevel = compressionLevel;
     this.onProgress = onProgress;
   }
 
@@ -42,10 +42,6 @@ public final class ColumnWriter {
   }
 
   public void writeColumn(long[] values, int count) {
-    if (ColumnCodec.SELECTED == ColumnCodec.VARINTS) {
-      writeVarints(values, count);
-      return;
-    }
     int[] countsByWidth = new int[Long.BYTES + 1];
     for (int index = 0; index < count; index++) {
       countsByWidth[getWidth(values[index])]++;
@@ -75,17 +71,6 @@ public final class ColumnWriter {
   /** Returns everything written, followed by its checksum. */
   public byte[] toChecksummedArray() {
     return output.toChecksummedArray();
-  }
-
-  /** A column of zeros is empty. */
-  private void writeVarints(long[] values, int count) {
-    ByteWriter bytes = new ByteWriter();
-    long usedBits = 0;
-    for (int index = 0; index < count; index++) {
-      bytes.writeUnsigned(values[index]);
-      usedBits |= values[index];
-    }
-    writePlane(usedBits == 0 ? new byte[0] : bytes.toByteArray());
   }
 
   private void writeExceptions(long[] values, int width, int exceptionCount) {
