@@ -25,4 +25,4 @@ As a check, nine 15-second runs each had a random harness process killed at most
 
 `FleetRunTest` connects 1,000 simulated agents over mutual TLS to a real coordinator with real recorders. They confirm a fault only when all have received it, so a sequential fan-out fails the test. In one run on a busy 32-core machine, the fault was confirmed everywhere 278 ms after its scheduled time, and the coordinator used 0.5 cores and 352 MiB.
 
-A partition is sent as a list of links, which is quadratic in the node count. That was not measured beyond 9 nodes.
+A partition is sent as a list of links, which is quadratic in the node count. partitions.md has measurements with 49 nodes.

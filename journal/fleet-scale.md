@@ -42,3 +42,15 @@ Clients now probe for the leader only after silence, with back-off (reference-on
 | Before: 100 machines, 95 processes, 5 machines destroyed | 815,000 of 900,000 | 89,737 | 74 s | 1.7 s |
 | After: 95 machines, 90 processes, none destroyed | 894,000 of 900,000 | 17,184 | 5 s | 1.3 s |
 | After: the same machines, 360 processes | 355,000 of 360,000, 89% committed | 1,898 | 7 s | 2.0 s |
+
+## Counting packets on one machine
+
+The CPU time of processes hid the bottleneck above, so agents now also report their machine's busy time. To count packets without a fleet, 990 simulated agents in six JVMs each ran a real worker process object, against real recorders, nodes and a coordinator. Each of those had a network namespace and one core. With 10,000 workers at 1,500 transactions a second:
+
+| Machine | Packets a second, both directions | What sets it |
+|---|---|---|
+| Leader | 5,800 | About four for each transaction |
+| Recorder | 3,400 | The budget, lowered from 2,200 batches a second to 1,000. Idle probes had to follow, or they would have replaced the saved batches |
+| Coordinator | 1,200 | Reports every 3 s instead of every second. Heartbeats follow 3.75 s of silence instead of 1 s, for the same reason |
+
+A run with 49 nodes also crashed the coordinator once, while it decoded a worker's latency histogram. Two threads that resize an HdrHistogram at once can leave it with a range smaller than its contents. Stress tests did not reproduce that, but forcing the interleaving gave the same exception. The range is now fixed.

@@ -35,3 +35,14 @@ The lease is one set element with a timeout, which every rule of the fault looks
 ## Confirmation time
 
 A probe must time out to confirm a cut, which takes 250 ms. With three agents in separate namespaces on a machine at load average 48, seven partitions were confirmed 341 to 523 ms after their scheduled time, and four crashes 179 to 246 ms after it.
+
+## 49 packed nodes
+
+Two agents in separate namespaces ran 25 and 24 reference nodes on a busy 32-core machine, under each shape of partition and packet loss on all links. One run each:
+
+| Rules | Partitions between nodes, applied after | Packet loss, applied / confirmed after |
+|---|---|---|
+| One for each link and direction, up to 2,400 | 246 to 437 ms | 1,371 / 2,751 ms |
+| One for each local node, peer machine and direction, with a set of ports: up to 100 | 53 to 97 ms | 134 / 245 ms |
+
+The quadratic list of links was the suspect, but it is unchanged: the time was in `nft`.

@@ -6,14 +6,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.network.NftablesFilter;
-import io.isoproof.agent.os.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,30 +94,5 @@ public final class AgentCleanup {
           "Agent " + configuration.name() + " is already running in " + configuration.directory());
     }
     return channel;
-  }
-
-  /** Deletes this agent's oldest finished runs beyond {@code retained-run-count}, if it is set. */
-  static void applyRetention(AgentConfiguration configuration, String currentRunId)
-      throws IOException {
-    Integer retainedRunCount = configuration.retainedRunCount();
-    if (retainedRunCount == null) {
-      return;
-    }
-    List<RunDirectory> finishedRuns = new ArrayList<>();
-    for (Path root : DurableFiles.listDirectory(Path.of(configuration.directory()))) {
-      List<Path> stateDirectories = DurableFiles.listDirectory(root.resolve(RunDirectory.AGENTS));
-      RunDirectory run = new RunDirectory(root);
-      if (stateDirectories.contains(run.resolveAgentState(configuration.name()))
-          && stateDirectories.stream().noneMatch(SavedRun::existsIn)) {
-        finishedRuns.add(run);
-      }
-    }
-    finishedRuns.remove(configuration.resolveRunDirectory(currentRunId));
-    finishedRuns.sort(
-        Comparator.comparingLong(
-            run -> run.resolveAgentState(configuration.name()).toFile().lastModified()));
-    for (RunDirectory run : finishedRuns.reversed().stream().skip(retainedRunCount - 1).toList()) {
-      DurableFiles.deleteRecursively(run.root());
-    }
   }
 }

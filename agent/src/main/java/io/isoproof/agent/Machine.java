@@ -6,9 +6,10 @@ import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.RunAssignment;
-import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -35,7 +36,10 @@ public record Machine(
   }
 
   AgentDescription createDescription(
-      String defaultHost, @Nullable RunAssignment activeRun, long epoch) {
+      String defaultHost, @Nullable RunAssignment activeRun, long epoch) throws IOException {
+    DiskSpace space =
+        DiskSpace.measureSpace(
+            configuration, Files.createDirectories(Path.of(configuration.directory())));
     return new AgentDescription(
         configuration.name(),
         VERSION,
@@ -45,7 +49,8 @@ public record Machine(
         configuration.roles(),
         Runtime.getRuntime().availableProcessors(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        new File(configuration.directory()).getUsableSpace(),
+        space.freeBytes(),
+        space.freeScratchBytes(),
         missingCapabilities,
         configuration.directory(),
         activeRun,

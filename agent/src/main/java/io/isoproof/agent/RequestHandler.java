@@ -62,7 +62,7 @@ final class RequestHandler implements ConnectionHandler {
     return Optional.ofNullable(latestRun).filter(run -> !run.hasEnded());
   }
 
-  AgentDescription describeAgent(Connection connection) {
+  AgentDescription describeAgent(Connection connection) throws IOException {
     InetSocketAddress localAddress = (InetSocketAddress) connection.getChannel().localAddress();
     Optional<ActiveRun> run = findActiveRun();
     return machine.createDescription(
@@ -117,7 +117,7 @@ final class RequestHandler implements ConnectionHandler {
     LOGGER.info("Opening run {}", assignment.runId());
     SavedRun saved =
         new SavedRun(configuration, settings.getPublicAssignment(), settings.usesSecrets(), false);
-    AgentCleanup.applyRetention(configuration, assignment.runId());
+    new Retention(configuration).deleteExpiredRuns(assignment.runId());
     saved.writeFile();
     return new ActiveRun(configuration, settings, true);
   }

@@ -45,8 +45,7 @@ final class DoctorCommand implements Callable<Integer> {
     AgentConfiguration configuration = options.loadConfiguration();
     Path directory =
         options.isEmpty() ? RunFiles.DEFAULT_PARENT : Path.of(configuration.directory());
-    List<Finding> findings =
-        new Doctor(configuration, directory, estimateRequiredBytes(configuration)).examineMachine();
+    List<Finding> findings = createDoctor(configuration, directory).examineMachine();
     for (Finding finding : findings) {
       String severity = finding.severity().name().toLowerCase(Locale.ROOT);
       finding
@@ -59,17 +58,27 @@ final class DoctorCommand implements Callable<Integer> {
         : 0;
   }
 
-  private long estimateRequiredBytes(AgentConfiguration configuration) {
+  private Doctor createDoctor(AgentConfiguration configuration, Path directory) {
     if (testFile == null) {
-      return 0;
+      return new Doctor(configuration, directory, 0, 0);
     }
     try {
       TestFile test = new TestFileParser().parseTestFile(testFile);
       long historyBytes = PlacementPlanner.estimateHistoryBytes(test.configuration());
+      long scratchBytes = PlacementPlanner.estimateScratchBytes(test.configuration());
       if (test.localSettings().fleet() == null) {
-        return historyBytes * test.configuration().recording().recorderCount();
+        return new Doctor(
+            configuration,
+            directory,
+            historyBytes * test.configuration().recording().recorderCount(),
+            scratchBytes);
       }
-      return configuration.roles().contains(Role.RECORDER) ? historyBytes : 0;
+      List<Role> roles = configuration.roles();
+      return new Doctor(
+          configuration,
+          directory,
+          roles.contains(Role.RECORDER) ? historyBytes : 0,
+          roles.containsAll(List.of(Role.RECORDER, Role.CHECKER)) ? scratchBytes : 0);
     } catch (ConfigurationException e) {
       throw new BadInputException(e);
     }

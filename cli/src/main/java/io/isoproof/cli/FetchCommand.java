@@ -3,12 +3,10 @@ package io.isoproof.cli;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.coordinator.status.RunFiles;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "fetch",
@@ -17,11 +15,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExamples:%n",
     footer = {"  isoproof fetch", "  isoproof fetch --all runs/20270108T020000.000Z"})
 final class FetchCommand implements Callable<Integer> {
-  @Parameters(
-      arity = "0..1",
-      paramLabel = "RUN",
-      description = "The run directory. Default: the latest under runs/.")
-  @Nullable Path directory;
+  @Mixin RunDirectoryParameter run = new RunDirectoryParameter();
 
   @Option(
       names = "--all",
@@ -30,11 +24,11 @@ final class FetchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    return RunLauncher.translateErrors(directory, this::fetchHistory);
+    return RunLauncher.translateErrors(run.directory, this::fetchHistory);
   }
 
   private int fetchHistory() throws IOException {
-    RunFiles files = RunFiles.openRun(directory);
+    RunFiles files = RunFiles.openStartedRun(run.directory);
     if (files.readManifest().usesFleet()) {
       files.requireInactive();
       try (FleetMaintenance fleet = new FleetMaintenance(files)) {

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "heal",
     description = {
       "Cleans up after a run whose processes died: heals its faults and stops what it left running. If the run has no verdict or could not be sealed, also finishes it with the final sweep, the seal and the check.",
-      "Exits with 0, or with 3 if a fault remains."
+      "Exits with 0 whatever the verdict, with 3 if a fault remains, and with 254 or 255 if finishing the run fails. 'isoproof status' exits with the verdict."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -37,7 +37,7 @@ final class HealCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "DIR",
       description =
-          "A run directory, or the directory of a dead agent. Default: the latest run under runs/.")
+          "A run directory, or the directory of a dead agent. Default: the latest run under runs/ that started.")
   @Nullable Path directory;
 
   @Option(
@@ -54,32 +54,51 @@ final class HealCommand implements Callable<Integer> {
               directory != null
                   && !new RunFiles(directory).hasManifest()
                   && Files.isDirectory(directory.resolve("agents"));
-          List<String> problems =
-              isAgentDirectory
-                  ? cleanUpMachine(requireNonNull(directory))
-                  : healRun(RunFiles.openRun(directory));
-          System.out.println(
-              problems.isEmpty() ? "No fault remains." : String.join("\n", problems));
-          return problems.isEmpty() ? 0 : ExitCode.STUCK_FAULT;
+          return isAgentDirectory
+              ? reportProblems(cleanUpMachine(requireNonNull(directory)))
+              : healRun(RunFiles.openStartedRun(directory));
         });
   }
 
-  private List<String> healRun(RunFiles files) throws IOException, InterruptedException {
+  private int healRun(RunFiles files) throws IOException, InterruptedException {
     files.requireInactive();
     RunManifest manifest = files.readManifest();
     if (!manifest.usesFleet()) {
       // Surviving processes are in the dead run's namespaces, which a new agent cannot join.
       cleanUpMachine(files.directory());
     }
-    if (!cleanUpOnly
-        && manifest.placement() != null
-        && files.readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true)) {
-      files.requestStop();
-      RunLauncher.launchRun(files);
+    int finishExitCode = cleanUpOnly || manifest.placement() == null ? 0 : finishRun(files);
+    return Math.max(
+        finishExitCode,
+        reportProblems(
+            manifest.usesFleet() ? releaseAgents(files) : cleanUpMachine(files.directory())));
+  }
+
+  /** Resumes a run that is not sealed. Returns 0 for every verdict, and else the error's code. */
+  private static int finishRun(RunFiles files) throws IOException, InterruptedException {
+    if (!lacksSealedHistory(files)) {
+      return 0;
     }
-    if (!manifest.usesFleet()) {
-      return cleanUpMachine(files.directory());
+    files.requestStop();
+    int exitCode = RunLauncher.launchRun(files);
+    if (exitCode == ExitCode.UNKNOWN && lacksSealedHistory(files)) {
+      System.out.println(
+          "The history is not sealed. Run this command again when the recorders are back.");
     }
+    return exitCode == ExitCode.BAD_INPUT || exitCode == ExitCode.INTERNAL_ERROR ? exitCode : 0;
+  }
+
+  private static boolean lacksSealedHistory(RunFiles files) throws IOException {
+    return files.readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
+  }
+
+  private static int reportProblems(List<String> problems) {
+    System.out.println(problems.isEmpty() ? "No fault remains." : String.join("\n", problems));
+    return problems.isEmpty() ? 0 : ExitCode.STUCK_FAULT;
+  }
+
+  private static List<String> releaseAgents(RunFiles files)
+      throws IOException, InterruptedException {
     try (FleetMaintenance fleet = new FleetMaintenance(files)) {
       return fleet.releaseAgents(
           files.readStatus().stream()

@@ -11,15 +11,9 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The options by which {@code status} and {@code stop} find a run. */
-final class RunSelection {
-  @Parameters(
-      arity = "0..1",
-      paramLabel = "RUN",
-      description = "The run directory. Default: the latest under runs/.")
-  @Nullable Path directory;
+final class RunSelection extends RunDirectoryParameter {
 
   @Option(
       names = "--coordinator",

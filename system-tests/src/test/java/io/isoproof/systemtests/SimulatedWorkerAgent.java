@@ -64,6 +64,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
                 1,
                 0,
                 0,
+                null,
                 Map.of(),
                 "",
                 null,

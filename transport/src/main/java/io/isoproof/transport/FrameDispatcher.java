@@ -212,7 +212,8 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
     if (accepted) {
       handler.onClose(connection);
     } else {
-      failHandshake("the peer closed the connection. Both ends must use the same credentials");
+      failHandshake(
+          "the connection closed. Either one end is exiting, or they lack the same credentials");
     }
   }
 

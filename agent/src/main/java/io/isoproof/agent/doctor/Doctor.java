@@ -7,6 +7,7 @@ import static io.isoproof.agent.doctor.Finding.runCheck;
 import io.isoproof.agent.Agent;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.DiskSpace;
 import io.isoproof.agent.Machine;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.PrivateNamespace;
@@ -33,9 +34,11 @@ import java.util.concurrent.CompletionException;
  * for local runs.
  *
  * @param directory where runs store their data
- * @param requiredBytes the disk space that the planned run needs there, or 0 if unknown
+ * @param historyBytes the disk space that the planned run's recorders need there, or 0 if unknown
+ * @param scratchBytes the disk space that its live checker needs on this machine
  */
-public record Doctor(AgentConfiguration configuration, Path directory, long requiredBytes) {
+public record Doctor(
+    AgentConfiguration configuration, Path directory, long historyBytes, long scratchBytes) {
   public List<Finding> examineMachine() {
     List<Finding> findings = new ArrayList<>();
     findings.add(runCheck("versions", ERROR, Doctor::describeVersions));
@@ -130,15 +133,22 @@ public record Doctor(AgentConfiguration configuration, Path directory, long requ
     if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
       throw new IOException(existing + " is not a writable directory");
     }
-    long freeBytes = existing.toFile().getUsableSpace();
-    String summary =
-        formatGigabytes(freeBytes)
-            + " free for "
-            + directory
-            + (requiredBytes == 0
-                ? ""
-                : "; the planned history needs " + formatGigabytes(requiredBytes));
-    if (freeBytes < requiredBytes) {
+    DiskSpace space = DiskSpace.measureSpace(configuration, existing);
+    String summary = formatGigabytes(space.freeBytes()) + " free for " + directory;
+    if (space.freeScratchBytes() != null) {
+      summary +=
+          ", and "
+              + formatGigabytes(space.freeScratchBytes())
+              + " for "
+              + configuration.scratchDirectory();
+    }
+    if (historyBytes > 0) {
+      summary += "; the planned history needs " + formatGigabytes(historyBytes);
+    }
+    if (scratchBytes > 0) {
+      summary += ", and the live checker " + formatGigabytes(scratchBytes);
+    }
+    if (!space.canHold(historyBytes, scratchBytes)) {
       throw new IOException(summary + ". Delete old runs, or lower the duration or the rate");
     }
     return summary;

@@ -61,7 +61,7 @@ public final class FaultStateMachine {
       UndoLog log, FaultActuator actuator, LongSupplier clockMillis) throws IOException {
     FaultStateMachine machine = new FaultStateMachine(log, actuator, clockMillis);
     log.readEntries().forEach(machine::replayEntry);
-    machine.healAllFaults("the agent restarted");
+    machine.healAllFaults("its agent had exited");
     return machine;
   }
 

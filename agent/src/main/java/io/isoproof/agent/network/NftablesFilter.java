@@ -80,7 +80,7 @@ public final class NftablesFilter implements PacketFilter {
     // nft rejects large millisecond counts, so the timeout is split into units.
     String timeout = " timeout " + leaseMillis / 1000 + "s" + leaseMillis % 1000 + "ms";
     script.add("add element %s %s { ipv4%s, ipv6%s }".formatted(table, leaseSet, timeout, timeout));
-    for (DropRule rule : rules) {
+    for (DropRule rule : DropRule.mergePorts(rules)) {
       script.add(
           String.join(
               " ",

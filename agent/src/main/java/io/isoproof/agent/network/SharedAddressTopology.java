@@ -105,7 +105,8 @@ final class SharedAddressTopology implements Topology {
   private void installMarkingRules() throws IOException {
     List<Node> nodes = run.cluster().nodes();
     IntSummaryStatistics ports = nodes.stream().mapToInt(Node::port).summaryStatistics();
-    String toAnyNode = formatPortMatch("dport", ports.getMin(), ports.getMax() + portCount - 1);
+    String toAnyNode =
+        formatPortMatch("dport") + formatRange(ports.getMin(), ports.getMax() + portCount - 1);
     List<String> rules = new ArrayList<>();
     for (Node node : nodes) {
       if (hasSender(node.name())) {
@@ -128,26 +129,42 @@ final class SharedAddressTopology implements Topology {
   public List<DropRule> createLinkRules(Link link) throws IOException {
     List<DropRule> rules = new ArrayList<>();
     if (canInitiate(link)) {
-      String condition = formatConnectionMatch(link.from(), link.to(), "dport");
-      rules.add(new DropRule(Hook.OUTPUT, null, run.resolveNodeHost(link.to()), condition));
+      String condition = formatConnectionMatch(link.from(), "dport");
+      rules.add(
+          new DropRule(
+              Hook.OUTPUT,
+              null,
+              run.resolveNodeHost(link.to()),
+              condition,
+              formatPorts(link.to())));
     }
     if (canInitiate(link.reverse())) {
-      String condition = formatConnectionMatch(link.to(), link.from(), "sport");
-      rules.add(new DropRule(Hook.INPUT, run.resolveNodeHost(link.from()), null, condition));
+      String condition = formatConnectionMatch(link.to(), "sport");
+      rules.add(
+          new DropRule(
+              Hook.INPUT,
+              run.resolveNodeHost(link.from()),
+              null,
+              condition,
+              formatPorts(link.from())));
     }
     return rules;
   }
 
-  private String formatConnectionMatch(String initiator, String listener, String portField)
-      throws IOException {
-    int port = run.getNode(listener).port();
-    String portMatch = formatPortMatch(portField, port, port + portCount - 1);
+  private String formatConnectionMatch(String initiator, String portField) throws IOException {
     if (initiator.equals(Link.CLIENTS)) {
       long markLimit = FIRST_NODE_MARK + run.cluster().nodes().size();
-      return portMatch + " ct mark != " + FIRST_NODE_MARK + "-" + markLimit;
+      return "ct mark != " + FIRST_NODE_MARK + "-" + markLimit + formatPortMatch(portField);
     }
     requireOwnGroup(initiator);
-    return portMatch + " ct mark " + (FIRST_NODE_MARK + run.getNode(initiator).index());
+    return "ct mark "
+        + (FIRST_NODE_MARK + run.getNode(initiator).index())
+        + formatPortMatch(portField);
+  }
+
+  private String formatPorts(String nodeName) throws IOException {
+    int port = run.getNode(nodeName).port();
+    return formatRange(port, port + portCount - 1);
   }
 
   private void requireOwnGroup(String nodeName) throws IOException {
@@ -162,9 +179,12 @@ final class SharedAddressTopology implements Topology {
     }
   }
 
-  private static String formatPortMatch(String field, int firstPort, int lastPort) {
-    String range = firstPort == lastPort ? Integer.toString(firstPort) : firstPort + "-" + lastPort;
-    return " meta l4proto { tcp, udp } th " + field + " " + range;
+  private static String formatPortMatch(String field) {
+    return " meta l4proto { tcp, udp } th " + field + " ";
+  }
+
+  private static String formatRange(int firstPort, int lastPort) {
+    return firstPort == lastPort ? Integer.toString(firstPort) : firstPort + "-" + lastPort;
   }
 
   private String formatGroupMatch(String name) {

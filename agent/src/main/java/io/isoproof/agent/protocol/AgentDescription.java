@@ -1,5 +1,6 @@
 package io.isoproof.agent.protocol;
 
+import io.isoproof.agent.DiskSpace;
 import io.isoproof.api.Node;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstPort the port of recorder 0. The other recorders' ports follow, then the nodes'.
  * @param nodeNamespaces whether each node gets a network namespace and an address of its own
  * @param roles the roles that the machine's configuration allows
+ * @param freeDiskBytes as in {@link DiskSpace}, like {@code freeScratchBytes}
  * @param missingCapabilities the faults that cannot be applied, each with the reason and the remedy
  * @param directory the directory that holds one run directory for each run ID
  * @param activeRun the run that the agent serves, without secret options
@@ -28,12 +30,17 @@ public record AgentDescription(
     int coreCount,
     long memoryBytes,
     long freeDiskBytes,
+    @Nullable Long freeScratchBytes,
     Map<Capability, String> missingCapabilities,
     String directory,
     @Nullable RunAssignment activeRun,
     long epoch) {
   private static final int RECORDER_PORT_COUNT = 16;
   private static final int NODES_PER_SUBNET = 250;
+
+  public boolean hasDiskSpace(long historyBytes, long scratchBytes) {
+    return new DiskSpace(freeDiskBytes, freeScratchBytes).canHold(historyBytes, scratchBytes);
+  }
 
   /** Returns the cluster's node {@code index}, with its address on this machine. */
   public Node createNode(int index, String nodeName, int portCount) {

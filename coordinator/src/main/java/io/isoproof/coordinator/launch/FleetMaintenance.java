@@ -54,10 +54,18 @@ public final class FleetMaintenance implements AutoCloseable {
     section = requireNonNull(manifest.localSettings().fleet());
     fleet = new Fleet(loop, messageSink);
     transport = manifest.openTransport();
-    transport.listen(
-        Addresses.parse(requireNonNull(manifest.listenAddress())),
-        AgentProtocols.COORDINATOR,
-        fleet);
+    try {
+      transport.listen(
+          Addresses.parse(requireNonNull(manifest.listenAddress())),
+          AgentProtocols.COORDINATOR,
+          fleet);
+    } catch (IOException e) {
+      transport.close();
+      throw new ConfigurationException(
+          e.getMessage()
+              + ". Run this command on the coordinator's machine, while no run is active.",
+          e);
+    }
   }
 
   /**
@@ -161,10 +169,13 @@ public final class FleetMaintenance implements AutoCloseable {
           loop.awaitResult(
               agent.fetchFiles(manifest.runId(), path, files.directory().resolve(path)),
               TRANSFER_TIMEOUT);
+      if (byteCount == 0) {
+        throw new IOException("the agent no longer has its files");
+      }
       messageSink.accept(
           "fetched %s from %s: %s"
               .formatted(path, recorder.agent(), Quantities.formatSize(byteCount)));
-      return byteCount > 0;
+      return true;
     } catch (ExecutionException | IOException e) {
       messageSink.accept(
           "cannot fetch %s from %s: %s"

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.config.TestFile;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
+import io.isoproof.coordinator.status.RunOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,11 +85,14 @@ public final class RunPreparation {
     }
   }
 
+  /** A refused run does not count, or a few refusals would displace every history. */
   private static Optional<String> findFinishedRunId(RunFiles run, String testName) {
     try {
       RunManifest manifest = run.readManifest();
       return manifest.configuration().name().equals(testName)
-              && run.readOutcome().isPresent()
+              && run.readOutcome()
+                  .filter(outcome -> outcome.kind() != RunOutcome.Kind.BAD_INPUT)
+                  .isPresent()
               && !run.isActive()
           ? Optional.of(manifest.runId())
           : Optional.empty();

@@ -85,8 +85,9 @@ public final class RunSupervisor {
 
   private String describeRun() {
     TestConfiguration test = manifest.configuration();
-    return "testing %s for %s (nodes: %d, workers: %d, duration: %s, seed: %d) in %s"
+    return "%s %s for %s (nodes: %d, workers: %d, duration: %s, seed: %d) in %s"
         .formatted(
+            manifest.placement() == null ? "testing" : "resuming the test of",
             test.database().plugin(),
             test.consistencyModels().stream()
                 .map(Object::toString)

@@ -19,8 +19,10 @@ import java.util.stream.Collectors;
 
 /** Assigns processes to the agents with the lowest load for each core. Owned by one thread. */
 public final class PlacementPlanner {
-  /** The history's size target of 24 bytes a transaction, plus room for unmerged logs. */
-  private static final int BYTES_PER_TRANSACTION = 30;
+  /** A night of the standard workload takes 16. The rest is room for unmerged logs. */
+  private static final int HISTORY_BYTES_PER_TRANSACTION = 20;
+
+  private static final int SCRATCH_BYTES_PER_TRANSACTION = 30;
 
   /** A recorder serves all workers, so its load is a share of the whole run's. */
   private static final int PROCESSES_PER_RECORDER_LOAD = 10;
@@ -56,7 +58,16 @@ public final class PlacementPlanner {
     double transactionCount =
         configuration.workload().rate() * configuration.duration().toSeconds();
     return Math.min(
-        (long) (transactionCount * BYTES_PER_TRANSACTION), configuration.recording().maxBytes());
+        (long) (transactionCount * HISTORY_BYTES_PER_TRANSACTION),
+        configuration.recording().maxBytes());
+  }
+
+  /** Returns the disk space that the live checker needs, or 0 if the rate is unlimited. */
+  public static long estimateScratchBytes(TestConfiguration configuration) {
+    return (long)
+        ((double) estimateHistoryBytes(configuration)
+            / HISTORY_BYTES_PER_TRANSACTION
+            * SCRATCH_BYTES_PER_TRANSACTION);
   }
 
   /** Counts the processes of an earlier placement as load. */
@@ -128,7 +139,7 @@ public final class PlacementPlanner {
               .formatted(requiredCount, candidates.size()));
     }
     long requiredBytes = copyCount * estimateHistoryBytes(configuration);
-    candidates.removeIf(agent -> agent.freeDiskBytes() < requiredBytes);
+    candidates.removeIf(agent -> !agent.hasDiskSpace(requiredBytes, 0));
     if (candidates.size() < requiredCount) {
       throw new ConfigurationException(
           "the history needs %s of free disk%s. Delete old runs, or lower the duration or the rate."
@@ -142,22 +153,32 @@ public final class PlacementPlanner {
     candidates.sort(
         Comparator.<AgentDescription>comparingInt(agent -> agent.roles().size())
             .thenComparingLong(agent -> -agent.freeDiskBytes()));
-    moveCheckerCandidateFirst(candidates);
+    AgentDescription checkerAgent = selectCheckerAgent(candidates, requiredBytes);
+    candidates.remove(checkerAgent);
+    candidates.addFirst(checkerAgent);
     return candidates;
   }
 
   /** The checker reads a recorder's disk, so one recorder's agent must allow both roles. */
-  private static void moveCheckerCandidateFirst(List<AgentDescription> candidates) {
-    AgentDescription agent =
-        candidates.stream()
-            .filter(candidate -> candidate.roles().contains(Role.CHECKER))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new ConfigurationException(
-                        "no agent allows both roles 'recorder' and 'checker'. Add 'checker' to the roles of the recorders' agents."));
-    candidates.remove(agent);
-    candidates.addFirst(agent);
+  private AgentDescription selectCheckerAgent(
+      List<AgentDescription> recorderCandidates, long historyBytes) {
+    List<AgentDescription> candidates =
+        recorderCandidates.stream().filter(agent -> agent.roles().contains(Role.CHECKER)).toList();
+    if (candidates.isEmpty()) {
+      throw new ConfigurationException(
+          "no agent allows both roles 'recorder' and 'checker'. Add 'checker' to the roles of the recorders' agents.");
+    }
+    long scratchBytes = estimateScratchBytes(configuration);
+    return candidates.stream()
+        .filter(agent -> agent.hasDiskSpace(historyBytes, scratchBytes))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigurationException(
+                    "the live checker needs %s of free disk in addition to the history's %s. Delete old runs, lower the duration or the rate, or set scratch-directory on a fleet's agents."
+                        .formatted(
+                            Quantities.formatSize(scratchBytes),
+                            Quantities.formatSize(historyBytes))));
   }
 
   private List<Location> placeNodes(int portsPerNode) {

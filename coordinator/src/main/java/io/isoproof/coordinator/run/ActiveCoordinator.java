@@ -12,6 +12,7 @@ import io.isoproof.coordinator.log.ControlRecord;
 import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.coordinator.log.RunPhase;
 import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.coordinator.schedule.Keywords;
 import io.isoproof.coordinator.status.RunDescription;
 import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.RunManifest;
@@ -110,6 +111,12 @@ final class ActiveCoordinator {
       RunContext context =
           new RunContext(loop, fleet, new ControlLog(loop, client), run, database, messageSink);
       RunOutcome outcome = runOnAgents(context, client);
+      if (manifest.usesFleet() && outcome.kind() != RunOutcome.Kind.BAD_INPUT) {
+        messageSink.accept(
+            "the outcome is "
+                + Keywords.formatKeyword(outcome.kind())
+                + "; releasing the agents and collecting logs");
+      }
       new RunCleanup(context, files)
           .endRun(outcome.kind() != RunOutcome.Kind.VALID, manifest.usesFleet());
       return outcome;

@@ -27,6 +27,9 @@ final class RunPhases {
   /** Bounds a wait whose failure does not affect the verdict. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
 
+  /** The workload starts when this fraction of the worker processes responds. */
+  private static final double STARTING_WORKER_FRACTION = 0.95;
+
   private final RunContext context;
   private final RunFiles files;
   private final RunLog predecessorLog;
@@ -161,7 +164,9 @@ final class RunPhases {
       context
           .loop()
           .runUntil(
-              () -> aborted.getAsBoolean() || workers.computeResponsiveFraction() == 1,
+              () ->
+                  aborted.getAsBoolean()
+                      || workers.computeResponsiveFraction() >= STARTING_WORKER_FRACTION,
               context.getTimeouts().agent());
       if (findEarlyEnd().isEmpty()) {
         enterPhase(RunPhase.RUNNING, null);

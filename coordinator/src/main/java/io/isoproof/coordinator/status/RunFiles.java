@@ -7,6 +7,7 @@ import io.isoproof.transport.Json;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -32,17 +33,13 @@ public record RunFiles(Path directory) {
     directory = directory.toAbsolutePath().normalize();
   }
 
-  /** Returns the run in {@code directory}, or the latest under {@code runs} if that is null. */
+  /**
+   * Returns the run in {@code directory}. If that is null, returns the latest active run under
+   * {@code runs}, or else the latest.
+   */
   public static RunFiles openRun(@Nullable Path directory) throws IOException {
     if (directory == null) {
-      return listRuns(DEFAULT_PARENT).reversed().stream()
-          .findFirst()
-          .orElseThrow(
-              () ->
-                  new ConfigurationException(
-                      "there is no run in "
-                          + DEFAULT_PARENT.toAbsolutePath()
-                          + ". Name the run directory."));
+      return selectRun(DEFAULT_PARENT, false);
     }
     RunFiles files = new RunFiles(directory);
     if (!files.hasManifest()) {
@@ -50,6 +47,30 @@ public record RunFiles(Path directory) {
           directory + " is not a run directory: it has no " + MANIFEST_FILE + ".");
     }
     return files;
+  }
+
+  /** As {@link #openRun}, but by default skips the runs that were refused before they started. */
+  public static RunFiles openStartedRun(@Nullable Path directory) throws IOException {
+    return directory == null ? selectRun(DEFAULT_PARENT, true) : openRun(directory);
+  }
+
+  static RunFiles selectRun(Path parent, boolean preferStarted) throws IOException {
+    List<RunFiles> runs = listRuns(parent).reversed();
+    if (runs.isEmpty()) {
+      throw new ConfigurationException(
+          "there is no run in " + parent.toAbsolutePath() + ". Name the run directory.");
+    }
+    for (RunFiles run : runs) {
+      if (run.isActive()) {
+        return run;
+      }
+    }
+    for (RunFiles run : runs) {
+      if (preferStarted && run.readManifest().placement() != null) {
+        return run;
+      }
+    }
+    return runs.getFirst();
   }
 
   /** Returns the runs in {@code parent} in name order, which for default names is time order. */
@@ -117,12 +138,14 @@ public record RunFiles(Path directory) {
     return channel;
   }
 
-  /** Returns whether another process holds {@link #lockRun}. */
+  /** Returns whether a process holds {@link #lockRun}. */
   public boolean isActive() throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE))) {
       return channel.tryLock(0, Long.MAX_VALUE, true) == null;
     } catch (NoSuchFileException _) {
       return false;
+    } catch (OverlappingFileLockException _) {
+      return true;
     }
   }
 

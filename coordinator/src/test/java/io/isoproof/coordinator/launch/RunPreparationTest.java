@@ -50,6 +50,19 @@ class RunPreparationTest {
   }
 
   @Test
+  void refusedRunDoesNotDisplaceAFinishedOne() throws Exception {
+    createFinishedRun("finished");
+    RunFiles refused = createRun("refused");
+    refused.writeStatus(
+        RunStatus.createIdle(
+            refused.readManifest(), new RunOutcome(RunOutcome.Kind.BAD_INPUT, "")));
+
+    createRun("current", "recording.keep-runs=2");
+
+    assertThat(parent.resolve("finished")).exists();
+  }
+
+  @Test
   void usedDirectoryIsRefused() throws IOException {
     createRun("run");
     assertThatThrownBy(() -> createRun("run")).hasMessageContaining("is not empty");

@@ -18,6 +18,8 @@ class PlacementPlannerTest {
   private static final List<Role> ALL_ROLES =
       List.of(Role.NODE, Role.RECORDER, Role.WORKER, Role.CHECKER);
   private final List<AgentDescription> agents = new ArrayList<>();
+  private long freeDiskBytes = 24L << 30;
+  private Long freeScratchBytes;
 
   private void addAgent(String name, String host, List<Role> roles) {
     agents.add(
@@ -30,7 +32,8 @@ class PlacementPlannerTest {
             roles,
             1,
             4L << 30,
-            24L << 30,
+            freeDiskBytes,
+            freeScratchBytes,
             Map.of(),
             "/data",
             null,
@@ -79,6 +82,21 @@ class PlacementPlannerTest {
     assertThat(planFleet().recorders())
         .map(Location::host)
         .containsExactlyInAnyOrder("x", "y", "z");
+  }
+
+  @Test
+  void checkerNeedsScratchSpaceOnOneRecordersMachine() {
+    freeDiskBytes = 8L << 30;
+    addAgents("machine", 3, ALL_ROLES);
+    assertThatThrownBy(() -> planFleet("duration=2h", "workload.rate=50000"))
+        .hasMessageContaining("the live checker needs");
+
+    freeScratchBytes = 12L << 30;
+    addAgent("two-disks", "two-disks", ALL_ROLES);
+
+    assertThat(planFleet("duration=2h", "workload.rate=50000").recorders())
+        .map(Location::agent)
+        .containsExactly("two-disks", "machine0", "machine1");
   }
 
   @Test

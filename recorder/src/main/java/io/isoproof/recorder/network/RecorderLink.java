@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
 /** A connection to one recorder that is reopened whenever it is lost. Owned by the event loop. */
 final class RecorderLink implements Endpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecorderLink.class);
-  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Without a back-off, a thousand writers would flood the machine of a restarting recorder. */
+  private static final long MAX_RECONNECT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final String address;
   private final EventLoop eventLoop;
@@ -27,6 +30,7 @@ final class RecorderLink implements Endpoint {
   private @Nullable Connection connection;
   private CompletableFuture<Connection> attempt = new CompletableFuture<>();
   private long attemptNanos;
+  private long reconnectIntervalNanos = MIN_RECONNECT_INTERVAL_NANOS;
   private boolean refusalLogged;
 
   RecorderLink(
@@ -55,7 +59,7 @@ final class RecorderLink implements Endpoint {
   void reconnectIfLost() {
     if ((connection == null || !connection.isOpen())
         && attempt.isDone()
-        && System.nanoTime() - attemptNanos >= RECONNECT_INTERVAL_NANOS) {
+        && System.nanoTime() - attemptNanos >= reconnectIntervalNanos) {
       connect();
     }
   }
@@ -71,6 +75,10 @@ final class RecorderLink implements Endpoint {
 
   private void finishAttempt(@Nullable Connection opened, @Nullable Throwable failure) {
     connection = opened;
+    reconnectIntervalNanos =
+        failure == null
+            ? MIN_RECONNECT_INTERVAL_NANOS
+            : Math.min(MAX_RECONNECT_INTERVAL_NANOS, reconnectIntervalNanos * 5 / 4);
     if (failure != null && !(failure.getCause() instanceof SocketException) && !refusalLogged) {
       refusalLogged = true;
       LOGGER.warn("Cannot connect to the recorder at {}: {}", address, failure.getMessage());

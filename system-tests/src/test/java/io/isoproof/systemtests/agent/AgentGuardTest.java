@@ -85,6 +85,12 @@ class AgentGuardTest {
       assertThat(agent.getAgentDirectory().resolve(RUN_ID)).doesNotExist();
       assertThat(agent.getAgentDirectory().resolve("run2")).exists();
       assertThat(unrelated).exists();
+
+      agent.call(new AgentRequest.EndRun(false, false));
+      agent.openRun(RUN_ID, 1, Map.of());
+      assertThat(agent.getAgentDirectory().resolve("run2"))
+          .as("a later run, after an old one is opened again")
+          .exists();
     }
   }
 }

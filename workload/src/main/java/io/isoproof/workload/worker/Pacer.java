@@ -25,8 +25,9 @@ final class Pacer {
     this.random = random;
     meanIntervalNanos = rate > 0 ? 1e9 / rate : 0;
     tickNanos = Math.clamp((long) meanIntervalNanos / MIN_TICKS_PER_INTERVAL, 1, MAX_TICK_NANOS);
-    scheduledNanos = originNanos;
-    previousStartNanos = originNanos;
+    // Intervals start at half the mean, which would otherwise pass without any transaction.
+    scheduledNanos = originNanos - (long) (meanIntervalNanos / 2);
+    previousStartNanos = scheduledNanos;
   }
 
   /** Returns the time at which the next transaction starts: {@code nowNanos} or later. */
