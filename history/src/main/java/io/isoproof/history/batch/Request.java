@@ -8,10 +8,10 @@ import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * A reusable buffer for what a transaction asks of the database, and for the results of its reads.
@@ -108,7 +108,9 @@ public final class Request {
 
   /** Returns an immutable copy of the micro-operations. */
   public List<MicroOperation> toMicroOperations() {
-    return IntStream.range(0, operationCount).mapToObj(this::toMicroOperation).toList();
+    MicroOperation[] operations = new MicroOperation[operationCount];
+    Arrays.setAll(operations, this::toMicroOperation);
+    return List.of(operations);
   }
 
   public boolean isSweep() {
@@ -179,7 +181,7 @@ public final class Request {
     int start = TransactionBlock.getReadOffset(argument);
     int end = start + TransactionBlock.getReadLength(argument);
     return new MicroOperation.Read(
-        keys[index], Arrays.stream(elements, start, end).boxed().toList());
+        keys[index], new LongImmutableList(Arrays.copyOfRange(elements, start, end)));
   }
 
   private int reserveResult(int index, int length) {

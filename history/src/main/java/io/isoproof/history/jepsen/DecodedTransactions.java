@@ -8,9 +8,9 @@ import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.codec.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions of a block that {@link BlockEncoder} stored, created on access. Immutable. */
@@ -64,9 +64,9 @@ final class DecodedTransactions extends AbstractList<RecordedTransaction> {
 
   private List<MicroOperation> listMicroOperations(int row) {
     int[] offsets = block.getOperationOffsets();
-    return IntStream.range(offsets[row], offsets[row + 1])
-        .mapToObj(this::getMicroOperation)
-        .toList();
+    MicroOperation[] operations = new MicroOperation[offsets[row + 1] - offsets[row]];
+    Arrays.setAll(operations, index -> getMicroOperation(offsets[row] + index));
+    return List.of(operations);
   }
 
   private MicroOperation getMicroOperation(int operation) {

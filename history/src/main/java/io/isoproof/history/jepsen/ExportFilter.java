@@ -24,8 +24,12 @@ public record ExportFilter(
   }
 
   boolean containsTime(long elapsedMicros) {
-    long elapsedNanos = elapsedMicros * 1000;
-    return (from == null || elapsedNanos >= from.toNanos())
-        && (until == null || elapsedNanos < until.toNanos());
+    return overlapsTimes(elapsedMicros, elapsedMicros);
+  }
+
+  /** Returns whether the time range intersects an inclusive range of elapsed times. */
+  boolean overlapsTimes(long minMicros, long maxMicros) {
+    return (from == null || maxMicros * 1000 >= from.toNanos())
+        && (until == null || minMicros * 1000 < until.toNanos());
   }
 }

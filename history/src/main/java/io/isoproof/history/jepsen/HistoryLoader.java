@@ -17,7 +17,6 @@ final class HistoryLoader {
   private final JepsenOptions options;
   private final ChunkReader reader;
   private final BlockStore store;
-  private final int threadCount;
   private final ScratchSpace scratch;
   private final NameTable names;
   private final Pairer pairer;
@@ -37,7 +36,6 @@ final class HistoryLoader {
     this.scratch = new ScratchSpace(options.scratchDirectory());
     this.names = new NameTable(scratch);
     this.pairer = new Pairer(names);
-    this.threadCount = options.limitMemory(Runtime.getRuntime().maxMemory()).threadCount();
   }
 
   JepsenHistory loadHistory() throws IOException {
@@ -45,7 +43,7 @@ final class HistoryLoader {
     Sequencer sequencer =
         new Sequencer(format, scratch, names, pairer, options.clockSkew() != null);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (int index = 0; index < threadCount; index++) {
+      for (int index = 0; index < options.threadCount(); index++) {
         executor.execute(() -> runWorker(format, sequencer));
       }
     }

@@ -2,6 +2,8 @@ package io.isoproof.history.jepsen;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.compression.ParallelGzipInputStream;
+import io.isoproof.history.compression.ReadAheadInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -13,11 +15,17 @@ final class InputDecoder {
   private static final int MAGIC_BYTES = 4;
   private static final int GZIP_BUFFER_BYTES = 256 << 10;
 
+  /**
+   * With fewer threads, parsing is the bottleneck, and extra work to decompress only costs time.
+   */
+  private static final int MIN_PARALLEL_THREAD_COUNT = 8;
+
   private InputDecoder() {}
 
   /** Returns the UTF-8 text of {@code source}. Closing the result closes {@code source}. */
-  static InputStream openText(InputStream source) throws IOException {
-    PushbackInputStream text = new PushbackInputStream(decompress(source), MAGIC_BYTES);
+  static InputStream openText(InputStream source, int threadCount) throws IOException {
+    PushbackInputStream text =
+        new PushbackInputStream(decompress(source, threadCount), MAGIC_BYTES);
     String magic = peekMagic(text);
     if (magic.startsWith("efbbbf")) {
       text.skipNBytes(3);
@@ -28,16 +36,20 @@ final class InputDecoder {
     return text;
   }
 
-  private static InputStream decompress(InputStream source) throws IOException {
+  private static InputStream decompress(InputStream source, int threadCount) throws IOException {
     PushbackInputStream input = new PushbackInputStream(source, MAGIC_BYTES);
     String magic = peekMagic(input);
     if (magic.startsWith("1f8b")) {
-      return new GZIPInputStream(input, GZIP_BUFFER_BYTES);
+      return threadCount < MIN_PARALLEL_THREAD_COUNT
+          ? new GZIPInputStream(input, GZIP_BUFFER_BYTES)
+          : new ParallelGzipInputStream(input, threadCount);
     }
     boolean isSkippableFrame = magic.startsWith("5") && magic.endsWith("2a4d18");
-    return magic.equals("28b52ffd") || isSkippableFrame
-        ? new ZstdInputStreamNoFinalizer(input)
-        : input;
+    if (!magic.equals("28b52ffd") && !isSkippableFrame) {
+      return input;
+    }
+    InputStream text = new ZstdInputStreamNoFinalizer(input);
+    return threadCount < MIN_PARALLEL_THREAD_COUNT ? text : new ReadAheadInputStream(text);
   }
 
   private static String peekMagic(PushbackInputStream input) throws IOException {

@@ -1,86 +1,89 @@
 package io.isoproof.history.jepsen;
 
-import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.MicroOperation;
-import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /**
- * Writes a history as Jepsen operations. Elle takes line order as real-time order, so a completion
- * precedes an invocation exactly if its latest end precedes that transaction's earliest start. The
- * operations pass through a priority queue that holds a few blocks. One thread owns an instance.
+ * Writes a history as Jepsen operations. Blocks are decoded and sorted in parallel, merged a few at
+ * a time, and formatted in parallel. One thread owns an instance.
  */
 public final class JepsenExporter {
+  /**
+   * This many threads for formatting, and half as many for decoding, saturate the merging thread.
+   */
+  private static final int MAX_THREAD_COUNT = 12;
+
+  private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
+
   private final HistorySource history;
-  private final OperationWriter writer;
+  private final int threadCount = chooseThreadCount();
+  private final ParallelBlockReader reader;
   private final ExportPlan plan;
   private final TransactionSelector selector;
-  private final ProcessAllocator processes;
-  private final TransactionBlock block = new TransactionBlock();
-  private final PriorityQueue<Event> invocations = new PriorityQueue<>();
-  private final PriorityQueue<Event> completions = new PriorityQueue<>();
   private long transactionCount;
 
-  private record Transaction(
-      RecordedTransaction recorded, List<MicroOperation> microOperations, long latestEnd) {}
+  private record SortedRun(int blockIndex, List<ExportedTransaction> transactions) {}
 
-  /** An operation to write. The {@code process} of an invocation is the original one. */
-  private record Event(long time, long rank, long process, Transaction transaction)
-      implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return time != other.time ? Long.compare(time, other.time) : Long.compare(rank, other.rank);
-    }
-  }
-
-  private JepsenExporter(HistorySource history, ExportFilter filter, OperationWriter writer) {
+  private JepsenExporter(HistorySource history, ExportFilter filter) {
     this.history = history;
-    this.writer = writer;
-    plan = new ExportPlan(history);
-    selector = new TransactionSelector(history, filter, plan.getOriginMicros());
-    processes = new ProcessAllocator(plan.getMaxProcess());
+    reader = new ParallelBlockReader(history, Math.ceilDiv(threadCount, 2));
+    plan = new ExportPlan(new ParallelBlockReader(history, threadCount), history.getBlockCount());
+    selector = new TransactionSelector(history, filter, plan);
   }
 
   /** Writes the selected part of {@code history}, and returns its number of transactions. */
   public static long exportHistory(
       HistorySource history, ExportFilter filter, JepsenFormat format, OutputStream output)
       throws IOException {
-    return new JepsenExporter(history, filter, new OperationWriter(history, format, output))
-        .writeHistory();
+    return new JepsenExporter(history, filter).writeHistory(format, output);
   }
 
-  private long writeHistory() throws IOException {
-    for (Gap gap : history.getGaps()) {
-      writer.beginOperation("info", "gap");
-      writer.writeKeyword("process", OperationParser.GAP_MARKER_PROCESS);
-      writer.writeString("value", gap.description());
-      writer.endOperation();
+  private long writeHistory(JepsenFormat format, OutputStream output) throws IOException {
+    OperationFormatter formatter =
+        new OperationFormatter(history, format, selector, plan.getOriginMicros());
+    try (ExportWriter writer = new ExportWriter(formatter, output, threadCount)) {
+      writer.beginHistory(history.getGaps());
+      mergeBlocks(
+          new OperationMerger(new ProcessAllocator(plan.getMaxProcess()), writer::writeOperation));
+      writer.endHistory();
+    } catch (ExportWriter.OutputException exception) {
+      throw exception.getCause();
     }
-    for (int blockIndex : plan.listBlocksWithEarlyStarts()) {
-      enqueueInvocations(blockIndex, true);
-    }
-    for (int blockIndex = 0; blockIndex < history.getBlockCount(); blockIndex++) {
-      writeInvocationsUpTo(plan.getWatermark(blockIndex) - 1);
-      enqueueInvocations(blockIndex, false);
-    }
-    writeInvocationsUpTo(Timing.NO_END);
-    while (!completions.isEmpty()) {
-      writeCompletion(completions.remove());
-    }
-    writer.endHistory();
+    output.flush();
     return transactionCount;
   }
 
-  /** Enqueues the selected rows that start before the block's watermark, or else the others. */
-  private void enqueueInvocations(int blockIndex, boolean beforeWatermark) {
-    history.readBlockWithWallTimes(blockIndex, block);
+  private void mergeBlocks(OperationMerger merger) {
+    reader
+        .mapBlocks(
+            plan.streamBlocksWithEarlyStarts(), (index, block) -> sortRows(index, block, true))
+        .forEachOrdered(run -> addRun(merger, run));
+    reader
+        .mapBlocks(
+            IntStream.range(0, history.getBlockCount()),
+            (index, block) -> sortRows(index, block, false))
+        .forEachOrdered(
+            run -> {
+              merger.emitOperationsUpTo(plan.getWatermark(run.blockIndex()) - 1);
+              addRun(merger, run);
+            });
+    merger.emitRemainingOperations();
+  }
+
+  private void addRun(OperationMerger merger, SortedRun run) {
+    merger.addRun(run.transactions());
+    transactionCount += run.transactions().size();
+  }
+
+  /** Sorts the selected rows that start before the block's watermark, or else the others. */
+  private SortedRun sortRows(int blockIndex, TransactionBlock block, boolean beforeWatermark) {
     long[] starts = block.getEarliestStarts();
     int[] rows =
         selector.selectRows(block).stream()
@@ -88,61 +91,23 @@ public final class JepsenExporter {
             .toArray();
     List<RecordedTransaction> recorded =
         rows.length == 0 ? List.of() : history.readTransactions(blockIndex);
+    long base = history.getBlockBase(blockIndex);
+    List<ExportedTransaction> transactions = new ArrayList<>(rows.length);
     for (int row : rows) {
-      RecordedTransaction original = recorded.get(row);
-      Transaction transaction =
-          new Transaction(
-              original, selector.selectMicroOperations(original), block.getLatestEnds()[row]);
-      long rank = history.getBlockBase(blockIndex) + row;
-      invocations.add(new Event(starts[row], rank, original.process(), transaction));
+      ExportedTransaction transaction =
+          ExportedTransaction.fromRow(base + row, block, recorded, row);
+      boolean outlivesBlock = beforeWatermark || transaction.latestEnd() == Timing.NO_END;
+      transactions.add(outlivesBlock ? transaction.detachFromBlock() : transaction);
     }
+    transactions.sort(ExportedTransaction::compareStarts);
+    return new SortedRun(blockIndex, transactions);
   }
 
-  private void writeInvocationsUpTo(long lastTime) throws IOException {
-    while (!invocations.isEmpty() && invocations.element().time() <= lastTime) {
-      Event invocation = invocations.remove();
-      while (!completions.isEmpty() && completions.element().time() < invocation.time()) {
-        writeCompletion(completions.remove());
-      }
-      Transaction transaction = invocation.transaction();
-      long process = processes.acquireId(invocation.process());
-      writeCommonFields("invoke", process, transaction.recorded(), 0);
-      writer.writeValue(transaction.microOperations(), false);
-      writer.endOperation();
-      completions.add(new Event(transaction.latestEnd(), invocation.rank(), process, transaction));
-      transactionCount++;
-    }
-  }
-
-  private void writeCompletion(Event completion) throws IOException {
-    RecordedTransaction recorded = completion.transaction().recorded();
-    String type =
-        switch (recorded.outcome()) {
-          case OK -> "ok";
-          case FAIL -> "fail";
-          case INDETERMINATE -> "info";
-        };
-    writeCommonFields(
-        type, completion.process(), recorded, Math.max(0, recorded.timing().latencyMicros()));
-    writer.writeValue(completion.transaction().microOperations(), recorded.outcome() == Outcome.OK);
-    writer.writeString("node", recorded.node());
-    writer.writeString("error", recorded.error());
-    writer.writeString("database-transaction-id", recorded.databaseTransactionId());
-    writer.writeString("id", recorded.id());
-    if (recorded.sweep()) {
-      writer.writeKeyword("isoproof", "sweep");
-    }
-    writer.endOperation();
-    processes.releaseId(recorded.process(), completion.process());
-  }
-
-  private void writeCommonFields(
-      String type, long process, RecordedTransaction recorded, long offsetMicros) {
-    writer.beginOperation(type, "txn");
-    writer.writeInteger("process", process);
-    long startMicros = recorded.timing().wallStartMicros();
-    if (startMicros != Timing.UNKNOWN) {
-      writer.writeInteger("time", (startMicros - plan.getOriginMicros() + offsetMicros) * 1000);
-    }
+  private static int chooseThreadCount() {
+    Runtime runtime = Runtime.getRuntime();
+    return Math.clamp(
+        runtime.maxMemory() / HEAP_BYTES_PER_THREAD,
+        1,
+        Math.min(runtime.availableProcessors(), MAX_THREAD_COUNT));
   }
 }

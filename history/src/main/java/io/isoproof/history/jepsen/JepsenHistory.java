@@ -61,11 +61,12 @@ public final class JepsenHistory implements HistorySource {
 
   static JepsenHistory readStream(InputStream input, JepsenOptions options, int chunkBytes)
       throws IOException {
+    JepsenOptions limited = options.limitMemory(Runtime.getRuntime().maxMemory());
     try (input;
-        InputStream text = InputDecoder.openText(input)) {
+        InputStream text = InputDecoder.openText(input, limited.threadCount())) {
       BlockStore store = new BlockStore(new ScratchSpace(options.scratchDirectory()));
       try {
-        return new HistoryLoader(text, options, chunkBytes, store).loadHistory();
+        return new HistoryLoader(text, limited, chunkBytes, store).loadHistory();
       } catch (IOException | RuntimeException exception) {
         store.close();
         throw exception;

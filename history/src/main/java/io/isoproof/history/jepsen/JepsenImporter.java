@@ -4,24 +4,41 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.run.HistoryWriter;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Converts a Jepsen history to a run directory that gets the same verdict under every model. */
 public final class JepsenImporter {
+  /** Gives segments of about 50,000 typical transactions. Smaller ones compress worse. */
+  private static final int BLOCKS_PER_TASK = 4;
+
   private JepsenImporter() {}
 
   /** Writes {@code history} to {@code runDirectory}, which must not hold a history already. */
   public static void importHistory(JepsenHistory history, Path runDirectory, int threadCount) {
     try (HistoryWriter writer = new HistoryWriter(runDirectory, threadCount)) {
-      for (int blockIndex = 0; blockIndex < history.getBlockCount(); blockIndex++) {
-        for (RecordedTransaction transaction : history.readTransactions(blockIndex)) {
-          writer.append(
-              replaceEnd(transaction, history.addSkewBound(transaction.timing().endStamp())));
-        }
+      for (int index = 0; index < history.getBlockCount(); index += BLOCKS_PER_TASK) {
+        int start = index;
+        int end = Math.min(start + BLOCKS_PER_TASK, history.getBlockCount());
+        writer.appendAll(
+            Math.toIntExact(history.getBlockBase(end) - history.getBlockBase(start)),
+            () -> streamTransactions(history, start, end));
       }
       history.getGaps().forEach(writer::addGap);
       writer.setDisplayNames(NameTable.FIRST_CODE, history.getNameTable().listNames());
       writer.seal();
     }
+  }
+
+  private static Stream<RecordedTransaction> streamTransactions(
+      JepsenHistory history, int startBlock, int endBlock) {
+    return IntStream.range(startBlock, endBlock)
+        .mapToObj(history::readTransactions)
+        .flatMap(List::stream)
+        .map(
+            transaction ->
+                replaceEnd(transaction, history.addSkewBound(transaction.timing().endStamp())));
   }
 
   private static RecordedTransaction replaceEnd(RecordedTransaction transaction, long endStamp) {

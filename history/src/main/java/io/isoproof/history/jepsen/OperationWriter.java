@@ -5,36 +5,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes operation maps, one on each line, and numbers them. One thread owns an instance. */
+/** Writes operation maps to a buffer, one on each line. One thread owns an instance. */
 final class OperationWriter {
-  private static final int FLUSH_THRESHOLD = 64 << 10;
-
   private final HistorySource history;
-  private final OutputStream output;
   private final boolean isEdn;
   private final boolean isArray;
   private final StringBuilder text = new StringBuilder();
-  private final Map<String, String> namesByJsonLiteral = new HashMap<>();
-  private long operationCount;
+  private final Map<String, String> namesByJsonLiteral;
 
-  OperationWriter(HistorySource history, JepsenFormat format, OutputStream output) {
+  /** All writers of one export share {@code namesByJsonLiteral}. */
+  OperationWriter(
+      HistorySource history, JepsenFormat format, Map<String, String> namesByJsonLiteral) {
     this.history = history;
-    this.output = output;
+    this.namesByJsonLiteral = namesByJsonLiteral;
     isEdn = format == JepsenFormat.EDN;
     isArray = format == JepsenFormat.JSON;
+  }
+
+  void beginHistory() {
     text.append(isArray ? "[" : "");
   }
 
-  void beginOperation(String type, String function) {
-    text.append(isArray && operationCount > 0 ? ",\n" : "");
-    text.append(isEdn ? "{:index " : "{\"index\":").append(operationCount++);
+  void beginOperation(long index, String type, String function) {
+    text.append(isArray && index > 0 ? ",\n" : "");
+    text.append(isEdn ? "{:index " : "{\"index\":").append(index);
     writeKeyword("type", type);
     writeKeyword("f", function);
   }
@@ -67,27 +67,29 @@ final class OperationWriter {
     text.append(']');
   }
 
-  void endOperation() throws IOException {
+  void endOperation() {
     text.append(isArray ? "}" : "}\n");
-    if (text.length() >= FLUSH_THRESHOLD) {
-      writeText();
-    }
   }
 
-  void endHistory() throws IOException {
+  void endHistory() {
     text.append(isArray ? "]\n" : "");
-    writeText();
-    output.flush();
+  }
+
+  /** Returns the buffer as UTF-8, and clears it. */
+  byte[] takeText() {
+    byte[] bytes = text.toString().getBytes(UTF_8);
+    text.setLength(0);
+    return bytes;
   }
 
   private void appendMicroOperation(MicroOperation operation, boolean withResult) {
     text.append('[');
     appendKeyword(operation instanceof MicroOperation.Append ? "append" : "r");
     appendSeparator(1);
-    appendName(history.formatKey(operation.key()));
+    appendValue(operation.key(), true);
     appendSeparator(2);
     switch (operation) {
-      case MicroOperation.Append append -> appendName(history.formatElement(append.value()));
+      case MicroOperation.Append append -> appendValue(append.value(), false);
       case MicroOperation.Read read -> appendElements(withResult ? read.values() : null);
     }
     text.append(']');
@@ -99,15 +101,21 @@ final class OperationWriter {
       return;
     }
     text.append('[');
-    for (int index = 0; index < elements.size(); index++) {
+    LongList values = elements instanceof LongList list ? list : new LongArrayList(elements);
+    for (int index = 0; index < values.size(); index++) {
       appendSeparator(index);
-      appendName(history.formatElement(elements.get(index)));
+      appendValue(values.getLong(index), false);
     }
     text.append(']');
   }
 
-  /** Appends a key or element. Its display name is EDN; JSON gets an integer or a string. */
-  private void appendName(String name) {
+  /** Appends a key or element. A name code displays as EDN; JSON gets an integer or a string. */
+  private void appendValue(long value, boolean isKey) {
+    if (!NameTable.isNameCode(value)) {
+      text.append(value);
+      return;
+    }
+    String name = isKey ? history.formatKey(value) : history.formatElement(value);
     text.append(isEdn || isInteger(name) ? name : convertToJson(name));
   }
 
@@ -141,17 +149,16 @@ final class OperationWriter {
   }
 
   private void appendKeyword(String keyword) {
-    text.append(isEdn ? ':' : '"').append(keyword).append(isEdn ? "" : "\"");
+    if (isEdn) {
+      text.append(':').append(keyword);
+    } else {
+      text.append('"').append(keyword).append('"');
+    }
   }
 
   private void appendSeparator(int elementIndex) {
     if (elementIndex > 0) {
       text.append(isEdn ? ' ' : ',');
     }
-  }
-
-  private void writeText() throws IOException {
-    output.write(text.toString().getBytes(UTF_8));
-    text.setLength(0);
   }
 }

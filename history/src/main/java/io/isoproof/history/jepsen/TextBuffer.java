@@ -6,8 +6,11 @@ import java.io.InputStream;
 
 /** A reusable buffer of input text. One thread owns an instance at a time. */
 final class TextBuffer {
-  /** The JDK copies each read through a native buffer of its size, which should stay in cache. */
-  private static final int MAX_READ_BYTES = 64 << 10;
+  /**
+   * The JDK copies each read or write through a native buffer of its size, which should stay in
+   * cache.
+   */
+  static final int MAX_TRANSFER_BYTES = 64 << 10;
 
   private byte[] bytes = new byte[1];
   private int length;
@@ -50,7 +53,7 @@ final class TextBuffer {
   boolean appendFrom(InputStream input, int count) throws IOException {
     reserve(count + 1);
     for (int end = length + count; length < end; ) {
-      int readCount = input.read(bytes, length, Math.min(end - length, MAX_READ_BYTES));
+      int readCount = input.read(bytes, length, Math.min(end - length, MAX_TRANSFER_BYTES));
       if (readCount < 0) {
         return false;
       }

@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * Applies an {@link ExportFilter} so that the result has no anomaly that the history lacks: outside
  * the time range, it keeps the appends of each transaction whose element a selected read returned.
- * One thread owns an instance.
+ * Immutable after construction.
  */
 final class TransactionSelector {
   private final HistorySource history;
@@ -22,15 +22,17 @@ final class TransactionSelector {
   private final long originMicros;
   private final Long2ObjectOpenHashMap<LongSet> readElementsByKey = new Long2ObjectOpenHashMap<>();
 
-  /** With a time range, this reads the whole history to find the elements that its reads return. */
-  TransactionSelector(HistorySource history, ExportFilter filter, long originMicros) {
+  /** With a time range, this reads the blocks in it to find the elements that its reads return. */
+  TransactionSelector(HistorySource history, ExportFilter filter, ExportPlan plan) {
     this.history = history;
     this.filter = filter;
-    this.originMicros = originMicros;
+    originMicros = plan.getOriginMicros();
     TransactionBlock block = new TransactionBlock();
     for (int index = 0; filter.hasTimeRange() && index < history.getBlockCount(); index++) {
-      history.readBlockWithWallTimes(index, block);
-      collectReadElements(block);
+      if (plan.overlapsTimeRange(index, filter)) {
+        history.readBlockWithWallTimes(index, block);
+        collectReadElements(block);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.isoproof.history.run;
 
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Gap;
+import io.isoproof.history.PendingTasks;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
@@ -14,15 +15,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes transactions as a sealed run directory with one copy. Each transaction becomes one batch,
@@ -38,7 +40,7 @@ public final class HistoryWriter implements AutoCloseable {
   private final Path copyDirectory;
   private final int threadCount;
   private final ExecutorService executor;
-  private final Deque<CompletableFuture<Void>> pendingTasks = new ArrayDeque<>();
+  private final PendingTasks pendingTasks = new PendingTasks();
   private final StreamBuilders streams = new StreamBuilders();
   private final List<Gap> gaps = new ArrayList<>();
   private List<Batch> bufferedBatches = new ArrayList<>();
@@ -63,6 +65,18 @@ public final class HistoryWriter implements AutoCloseable {
   /** Adds one transaction. The stamps of all transactions added this way are on one clock. */
   public void append(RecordedTransaction transaction) {
     bufferBatch(streams.encodeTransaction(transaction));
+  }
+
+  /**
+   * Adds transactions as {@link #append(RecordedTransaction)} does, on a background thread.
+   *
+   * @param transactions supplies exactly {@code transactionCount} transactions
+   */
+  public void appendAll(int transactionCount, Supplier<Stream<RecordedTransaction>> transactions) {
+    flushBuffer();
+    StreamBuilders reserved = streams.reserveTransactions(new int[transactionCount]);
+    submitSegments(
+        transactionCount, () -> transactions.get().map(reserved::encodeTransaction), List.of());
   }
 
   /** Adds a copy of {@code block}, whose times become stamps of one shared clock. */
@@ -100,7 +114,7 @@ public final class HistoryWriter implements AutoCloseable {
   /** Waits until everything is written, and then writes the seal. */
   public void seal() {
     flushBuffer();
-    awaitTasks(0);
+    pendingTasks.awaitTasks(0);
     Seal seal =
         new Seal(
             1,
@@ -121,14 +135,26 @@ public final class HistoryWriter implements AutoCloseable {
     block.copyFrom(source);
     StreamBuilders reserved = streams.reserveTransactions(rowStreams);
     List<Batch> sampleBatches = streams.encodeSamples(samples);
+    submitSegments(
+        rowStreams.length,
+        () ->
+            IntStream.range(0, rowStreams.length)
+                .mapToObj(row -> reserved.encodeRow(rowStreams[row], block, row)),
+        sampleBatches);
+  }
+
+  /** Reserves a file number for each row, because any row can end a segment. */
+  private void submitSegments(
+      int rowCount, Supplier<Stream<Batch>> rowBatches, List<Batch> sampleBatches) {
     long firstFileNumber = nextFileNumber;
-    nextFileNumber += rowStreams.length + 1;
+    nextFileNumber += rowCount + 1;
     submitTask(
         () -> {
+          Iterator<Batch> rows = rowBatches.get().iterator();
           List<Batch> batches = new ArrayList<>();
           long weight = 0;
-          for (int row = 0; row < rowStreams.length; row++) {
-            batches.add(reserved.encodeRow(rowStreams[row], block, row));
+          for (int row = 0; row < rowCount; row++) {
+            batches.add(rows.next());
             weight += batches.getLast().getWeight();
             if (weight > MAX_SEGMENT_WEIGHT) {
               writeSegment(firstFileNumber + row, batches);
@@ -137,7 +163,7 @@ public final class HistoryWriter implements AutoCloseable {
             }
           }
           batches.addAll(sampleBatches);
-          writeSegment(firstFileNumber + rowStreams.length, batches);
+          writeSegment(firstFileNumber + rowCount, batches);
         });
   }
 
@@ -160,19 +186,8 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   private void submitTask(Runnable task) {
-    awaitTasks(threadCount);
-    pendingTasks.addLast(CompletableFuture.runAsync(task, executor));
-  }
-
-  private void awaitTasks(int maxPendingCount) {
-    try {
-      while (pendingTasks.size() > maxPendingCount) {
-        pendingTasks.getFirst().join();
-        pendingTasks.removeFirst();
-      }
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-    }
+    pendingTasks.awaitTasks(threadCount);
+    pendingTasks.addTask(CompletableFuture.runAsync(task, executor));
   }
 
   private void writeSegment(long fileNumber, List<Batch> batches) {

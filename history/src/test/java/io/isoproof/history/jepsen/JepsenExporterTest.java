@@ -18,17 +18,21 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class JepsenExporterTest {
+  private static final int LARGE_TRANSACTION_COUNT = 30_000;
   private static final String HISTORY =
       """
       {:type :invoke, :time 5000000000}
@@ -44,7 +48,7 @@ class JepsenExporterTest {
   @EnumSource(JepsenFormat.class)
   void preservesExactlyTheProvenOrder(JepsenFormat format) throws IOException {
     for (int seed = 0; seed < 20; seed++) {
-      List<RecordedTransaction> originals = generateOverlappingTransactions(new Random(seed));
+      List<RecordedTransaction> originals = generateOverlappingTransactions(new Random(seed), 100);
       String text =
           exportHistory(new InMemoryHistory(originals, 5, List.of()), ExportFilter.ALL, format);
       try (JepsenHistory history = readText(text)) {
@@ -115,6 +119,47 @@ class JepsenExporterTest {
     }
   }
 
+  @Test
+  void numbersOperationsConsecutivelyAcrossBatches() throws IOException {
+    JsonNode operations =
+        new ObjectMapper()
+            .readTree(exportHistory(createLargeHistory(), ExportFilter.ALL, JepsenFormat.JSON));
+    assertThat(
+            operations
+                .valueStream()
+                .mapToLong(operation -> operation.get("index").asLong())
+                .toArray())
+        .isEqualTo(LongStream.range(0, 2 * LARGE_TRANSACTION_COUNT + 1).toArray());
+  }
+
+  @Test
+  void writesNothingAfterAFailedWrite() {
+    IOException failure = new IOException("No space left on device");
+    AtomicInteger writeCount = new AtomicInteger();
+    OutputStream output =
+        new OutputStream() {
+          @Override
+          public void write(int value) throws IOException {
+            if (writeCount.incrementAndGet() == 1_000) {
+              throw failure;
+            }
+          }
+        };
+    assertThatThrownBy(
+            () ->
+                JepsenExporter.exportHistory(
+                    createLargeHistory(), ExportFilter.ALL, JepsenFormat.EDN, output))
+        .isSameAs(failure);
+    assertThat(writeCount).hasValue(1_000);
+  }
+
+  private static HistorySource createLargeHistory() {
+    return new InMemoryHistory(
+        generateOverlappingTransactions(new Random(1), LARGE_TRANSACTION_COUNT),
+        500,
+        List.of(new Gap("stream 1", 2, 3, "Missing.")));
+  }
+
   private static void assertSameOrder(
       List<RecordedTransaction> originals, List<RecordedTransaction> exported) {
     for (int first = 0; first < originals.size(); first++) {
@@ -133,9 +178,10 @@ class JepsenExporterTest {
   }
 
   /** Returns transactions whose key is their rank. Intervals overlap within a process too. */
-  private static List<RecordedTransaction> generateOverlappingTransactions(Random random) {
+  private static List<RecordedTransaction> generateOverlappingTransactions(
+      Random random, int count) {
     List<RecordedTransaction> transactions = new ArrayList<>();
-    for (long rank = 0; rank < 100; rank++) {
+    for (long rank = 0; rank < count; rank++) {
       long start = rank - random.nextInt(random.nextInt(10) == 0 ? 100 : 6);
       transactions.add(
           RecordedTransaction.of(
