@@ -8,6 +8,7 @@ import io.isoproof.benchmarks.history.HistoryReadBenchmark;
 import io.isoproof.benchmarks.overhead.ExternalProtocolBenchmark;
 import io.isoproof.benchmarks.overhead.RecordingCostBenchmark;
 import io.isoproof.benchmarks.recording.RecordingBenchmark;
+import io.isoproof.benchmarks.sweep.SweepBenchmark;
 import io.isoproof.benchmarks.witness.comparison.WitnessCommand;
 import io.isoproof.cli.ExitCode;
 import picocli.CommandLine;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       LiveBenchmark.class,
       RecordingBenchmark.class,
       RecordingCostBenchmark.class,
+      SweepBenchmark.class,
       ExternalProtocolBenchmark.class,
       TimeoutBenchmark.class,
       HistoryReadBenchmark.class,

@@ -2,10 +2,7 @@ package io.isoproof.benchmarks.overhead;
 
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.api.Cluster;
-import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
-import io.isoproof.api.NodeCommand;
-import io.isoproof.api.Plugins;
 import io.isoproof.benchmarks.overhead.RateMeter.Measurement;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -17,10 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -84,28 +79,24 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   @Option(names = "--first-port", description = "The first node's port. Default: ${DEFAULT-VALUE}.")
   int firstPort = 17_100;
 
-  private final DatabasePlugin plugin = Plugins.loadPlugin("reference", List.of());
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Path directory = Files.createTempDirectory("isoproof-recording-cost");
     Path recorderDirectory =
         Files.createTempDirectory(recorderParentDirectory, "isoproof-recorders");
-    Cluster cluster = createCluster();
-    List<Process> nodes = new ArrayList<>();
-    try (RecorderProcesses recorders =
-        new RecorderProcesses(
-            recorderDirectory,
-            RECORDER_COUNT,
-            RecorderConfiguration.UNLIMITED_BYTES,
-            RecorderConfiguration.JAVA_OPTIONS)) {
-      for (Node node : cluster.nodes()) {
-        nodes.add(startNode(cluster, node, Files.createDirectory(directory.resolve(node.name()))));
+    try (ReferenceNodes nodes = new ReferenceNodes(directory, NODE_COUNT, firstPort);
+        RecorderProcesses recorders =
+            new RecorderProcesses(
+                recorderDirectory,
+                RECORDER_COUNT,
+                RecorderConfiguration.UNLIMITED_BYTES,
+                RecorderConfiguration.JAVA_OPTIONS)) {
+      for (Node node : nodes.getCluster().nodes()) {
+        nodes.startNode(node, List.of());
       }
-      compareRates(cluster, recorders.getGroup());
+      compareRates(nodes.getCluster(), recorders.getGroup());
       return 0;
     } finally {
-      nodes.forEach(node -> node.destroyForcibly().onExit().join());
       DurableFiles.deleteRecursively(directory);
       DurableFiles.deleteRecursively(recorderDirectory);
     }
@@ -113,7 +104,7 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
 
   private void compareRates(Cluster cluster, RecorderGroup group)
       throws InterruptedException, ExecutionException {
-    RateMeter meter = new RateMeter(plugin, cluster, group);
+    RateMeter meter = new RateMeter(ReferenceNodes.PLUGIN, cluster, group);
     List<Series> recording = createSeries(HistorySink.createRecording(group));
     List<Series> discarding = createSeries(HistorySink.createDiscarding());
     Measurement first =
@@ -159,30 +150,5 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
               .map(series -> Math.round(series.measurements().getLast().rate()))
               .toList());
     }
-  }
-
-  private Cluster createCluster() {
-    Map<String, String> options = new HashMap<>();
-    plugin
-        .getOptions()
-        .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
-    return new Cluster(
-        "benchmark",
-        IntStream.range(0, NODE_COUNT)
-            .mapToObj(
-                index ->
-                    new Node(
-                        index, "n" + index, "127.0.0.1", firstPort + index * plugin.getPortCount()))
-            .toList(),
-        options);
-  }
-
-  private Process startNode(Cluster cluster, Node node, Path directory) throws IOException {
-    NodeCommand command =
-        plugin.createLauncher(cluster).orElseThrow().prepareStart(node, directory, true);
-    return new ProcessBuilder(((NodeCommand.Foreground) command).arguments())
-        .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .start();
   }
 }

@@ -38,7 +38,8 @@ public final class RecorderProcesses implements AutoCloseable {
     this(runDirectory, recorderCount, maxBytes, new LaunchOptions(javaOptions, null, null));
   }
 
-  RecorderProcesses(Path runDirectory, int recorderCount, long maxBytes, LaunchOptions launch)
+  public RecorderProcesses(
+      Path runDirectory, int recorderCount, long maxBytes, LaunchOptions launch)
       throws IOException {
     this.runDirectory = Files.createDirectories(runDirectory);
     this.maxBytes = maxBytes;

@@ -6,12 +6,9 @@ import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.WriterStatistics;
-import io.isoproof.transport.CredentialsGenerator;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -118,7 +115,9 @@ public final class RecordingBenchmark implements Callable<Integer> {
     long startNanos = System.nanoTime();
     LaunchOptions launch =
         new LaunchOptions(
-            javaOptions, usesTls ? generateCredentials(runDirectory) : null, firstCore);
+            javaOptions,
+            usesTls ? LaunchOptions.generateCredentials(runDirectory) : null,
+            firstCore);
     try (RecorderProcesses recorders =
             new RecorderProcesses(
                 runDirectory, recorderCount, RecorderConfiguration.UNLIMITED_BYTES, launch);
@@ -140,12 +139,6 @@ public final class RecordingBenchmark implements Callable<Integer> {
     boolean isEqual = DigestCommand.printDigest(runDirectory).equals(Optional.of(expected));
     System.out.println(isEqual ? "the history equals the clients' record" : "MISMATCH");
     return isEqual;
-  }
-
-  private static String generateCredentials(Path runDirectory) throws IOException {
-    Path credentials = runDirectory.resolve("credentials");
-    CredentialsGenerator.generateCredentials(credentials, Instant.now().plus(Duration.ofDays(1)));
-    return credentials.toString();
   }
 
   private WorkerDigests.Total recordRun(RecorderGroup group, @Nullable MinorityFailure failure)

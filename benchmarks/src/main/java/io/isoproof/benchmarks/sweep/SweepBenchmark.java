@@ -1,0 +1,191 @@
+package io.isoproof.benchmarks.sweep;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.benchmarks.check.CountConverter;
+import io.isoproof.benchmarks.overhead.ReferenceNodes;
+import io.isoproof.benchmarks.recording.LaunchOptions;
+import io.isoproof.benchmarks.recording.RecorderProcesses;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.generator.KeySpace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Times the final sweep of a run without running its workload. */
+@Command(
+    name = "sweep",
+    description =
+        "Preloads the reference store with a run's keys, times their final sweep through worker processes and recorders with TLS, and verifies every recorded read.",
+    showDefaultValues = true,
+    footer = {"%nExample:", "  bin/benchmark sweep --transactions 360m --first-core 0"})
+public final class SweepBenchmark implements Callable<Integer> {
+  private static final int NODE_COUNT = 3;
+  private static final int CORES_PER_NODE = 4;
+  private static final int RECORDER_COUNT = 5;
+  private static final int PROCESS_COUNT = 4;
+  private static final int WORKERS_PER_PROCESS = 100;
+  private static final int WORKER_COUNT = PROCESS_COUNT * WORKERS_PER_PROCESS;
+  private static final WorkloadOptions WORKLOAD = WorkloadOptions.createStandard(WORKER_COUNT);
+  private static final long PROBE_TASK_ID = 1;
+  private static final long SWEEP_TASK_ID = 2;
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--transactions",
+      converter = CountConverter.class,
+      description = "The length of the run whose keys are swept, such as 360m.")
+  private long transactionCount = 360_000_000;
+
+  @Option(
+      names = "--first-core",
+      description =
+          "Confines each recorder to one core and each node to four: 17 cores from this one upward.")
+  private @Nullable Integer firstCore;
+
+  @Option(names = "--first-port", description = "The first node's port.")
+  private int firstPort = 17_200;
+
+  private final List<SweepingProcess> workers = new ArrayList<>();
+
+  @Override
+  public Integer call() throws Exception {
+    Path directory = Files.createTempDirectory("isoproof-sweep");
+    StoreContents contents =
+        new StoreContents(new KeySpace(WORKLOAD, WORKER_COUNT), transactionCount, PROCESS_COUNT);
+    try {
+      recordSweep(directory, contents);
+      try (RunHistory history = RunHistory.open(directory)) {
+        SweepVerifier.verifyHistory(history, contents);
+      }
+      System.out.println("the history has the stored list of every key");
+      return 0;
+    } finally {
+      DurableFiles.deleteRecursively(directory);
+    }
+  }
+
+  private void recordSweep(Path directory, StoreContents contents) throws Exception {
+    LaunchOptions launch =
+        new LaunchOptions(
+            RecorderConfiguration.JAVA_OPTIONS,
+            LaunchOptions.generateCredentials(directory),
+            firstCore);
+    try (ReferenceNodes nodes = new ReferenceNodes(directory, NODE_COUNT, firstPort);
+        RecorderProcesses recorders =
+            new RecorderProcesses(
+                directory, RECORDER_COUNT, RecorderConfiguration.UNLIMITED_BYTES, launch);
+        ControlClient control = ControlClient.open(recorders.getGroup())) {
+      startNodes(nodes, contents);
+      control.acquireEpoch(TIMEOUT).get();
+      startWorkers(nodes.getCluster(), recorders.getGroup());
+      runTask(PROBE_TASK_ID, _ -> new WorkerRequest.Probe(PROBE_TASK_ID));
+      measureSweep(nodes, recorders, control, contents.countKeys());
+    } finally {
+      killWorkers();
+    }
+  }
+
+  private void measureSweep(
+      ReferenceNodes nodes, RecorderProcesses recorders, ControlClient control, long keyCount)
+      throws Exception {
+    CpuMeter nodeMeter = new CpuMeter("nodes", nodes.getProcesses());
+    CpuMeter workerMeter =
+        new CpuMeter("workers", workers.stream().map(SweepingProcess::process).toList());
+    CpuMeter recorderMeter =
+        new CpuMeter(
+            "recorders",
+            IntStream.range(0, RECORDER_COUNT).mapToObj(recorders::getProcess).toList());
+    long startNanos = System.nanoTime();
+    runTask(
+        SWEEP_TASK_ID,
+        share -> new WorkerRequest.Sweep(SWEEP_TASK_ID, share, PROCESS_COUNT, transactionCount));
+    System.out.printf(
+        Locale.ROOT,
+        "swept %,d keys in %.1f s%n%s%n%s%n",
+        keyCount,
+        (System.nanoTime() - startNanos) / 1e9,
+        nodeMeter.formatUsage(),
+        workerMeter.formatUsage());
+    killWorkers();
+    startNanos = System.nanoTime();
+    control.sealRun(TIMEOUT).get();
+    System.out.printf(
+        Locale.ROOT,
+        "sealed in %.1f s%n%s%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        recorderMeter.formatUsage());
+  }
+
+  private void killWorkers() {
+    workers.forEach(worker -> worker.process().destroyForcibly().onExit().join());
+  }
+
+  private void startNodes(ReferenceNodes nodes, StoreContents contents) throws IOException {
+    contents.writeCheckpoints(
+        nodes.getCluster().nodes().stream().map(nodes::getDirectory).toList());
+    for (Node node : nodes.getCluster().nodes()) {
+      nodes.startNode(
+          node,
+          firstCore == null
+              ? List.of()
+              : LaunchOptions.createAffinityPrefix(
+                  firstCore + RECORDER_COUNT + node.index() * CORES_PER_NODE, CORES_PER_NODE));
+    }
+  }
+
+  private void startWorkers(Cluster cluster, RecorderGroup recorders) throws IOException {
+    for (int streamId = 0; streamId < PROCESS_COUNT; streamId++) {
+      workers.add(
+          SweepingProcess.startProcess(
+              new WorkerConfiguration(
+                  ReferenceNodes.PLUGIN.getName(),
+                  List.of(),
+                  cluster,
+                  recorders,
+                  streamId,
+                  streamId * WORKERS_PER_PROCESS,
+                  WORKERS_PER_PROCESS,
+                  WORKER_COUNT,
+                  0,
+                  1,
+                  WORKLOAD,
+                  ClockFault.NONE)));
+    }
+  }
+
+  /** Sends each worker process its request, and waits until all have completed {@code taskId}. */
+  private void runTask(long taskId, IntFunction<WorkerRequest> requests) throws Exception {
+    List<FutureTask<WorkerStatus>> completions = new ArrayList<>();
+    for (SweepingProcess worker : workers) {
+      worker.sendRequest(requests.apply(completions.size()));
+      // A process blocks if its status lines are not read.
+      completions.add(new FutureTask<>(() -> worker.awaitTask(taskId)));
+      Thread.ofPlatform().daemon().start(completions.getLast());
+    }
+    for (FutureTask<WorkerStatus> completion : completions) {
+      completion.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+}
