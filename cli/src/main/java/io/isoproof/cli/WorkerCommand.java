@@ -44,7 +44,10 @@ public final class WorkerCommand implements Callable<Integer> {
             plugin,
             (clock, listener) ->
                 StreamWriter.open(
-                    configuration.recorders(), configuration.streamId(), clock, listener),
+                    configuration.recorders(),
+                    configuration.parameters().streamId(),
+                    clock,
+                    listener),
             status -> output.println(Json.MAPPER.valueToTree(status).toString()))) {
       Thread.ofPlatform().name("requests").daemon().start(() -> relayRequests(input, process));
       process.awaitTermination();

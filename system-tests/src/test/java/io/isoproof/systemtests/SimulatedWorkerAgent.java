@@ -125,7 +125,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
     if (worker != null) {
       WorkerStatus status =
           new WorkerStatus(
-              worker.streamId(),
+              worker.parameters().streamId(),
               phase,
               List.copyOf(completedTaskIds),
               0,

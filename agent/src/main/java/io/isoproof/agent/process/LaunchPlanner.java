@@ -112,14 +112,7 @@ final class LaunchPlanner {
             configuration.pluginJars(),
             settings.createCluster(),
             createRecorderGroup(),
-            request.streamId(),
-            request.firstWorkerIndex(),
-            request.workerCount(),
-            request.totalWorkerCount(),
-            request.totalRate(),
-            request.seed(),
-            request.workload(),
-            request.clockFault());
+            request.parameters());
     return planJvm(Role.WORKER, network.prepareWorker(request.name()), List.of("worker"), worker);
   }
 

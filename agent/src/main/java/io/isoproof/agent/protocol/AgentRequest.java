@@ -7,8 +7,8 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.transport.Request;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
-import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.List;
 
@@ -89,18 +89,8 @@ public sealed interface AgentRequest<R> extends Request<R> {
   record StartRecorder(String name, int index, long maxBytes, ClockFault clockFault)
       implements StartProcess {}
 
-  /** Starts a worker process. The fields are those of its {@code WorkerConfiguration}. */
-  record StartWorker(
-      String name,
-      int streamId,
-      int firstWorkerIndex,
-      int workerCount,
-      int totalWorkerCount,
-      double totalRate,
-      long seed,
-      WorkloadOptions workload,
-      ClockFault clockFault)
-      implements StartProcess {}
+  /** Starts a worker process. */
+  record StartWorker(String name, WorkerParameters parameters) implements StartProcess {}
 
   /**
    * Starts {@code isoproof follow RUN_DIRECTORY} with {@code configuration} as its first input

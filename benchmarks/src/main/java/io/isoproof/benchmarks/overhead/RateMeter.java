@@ -5,6 +5,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
@@ -91,13 +92,14 @@ final class RateMeter {
         List.of(),
         cluster,
         recorders,
-        streamId,
-        index * workersPerStream,
-        workersPerStream,
-        WORKER_COUNT,
-        0,
-        1,
-        WorkloadOptions.createStandard(WORKER_COUNT).withLookahead(lookahead),
-        ClockFault.NONE);
+        new WorkerParameters(
+            streamId,
+            index * workersPerStream,
+            workersPerStream,
+            WORKER_COUNT,
+            0,
+            1,
+            WorkloadOptions.createStandard(WORKER_COUNT).withLookahead(lookahead),
+            ClockFault.NONE));
   }
 }

@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.log.ControlRecord;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
@@ -102,14 +103,15 @@ final class WorkerSlot {
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
     return new AgentRequest.StartWorker(
         name,
-        streamId,
-        firstWorkerIndex,
-        workerCount,
-        workload.workerCount(),
-        workload.rate(),
-        context.getConfiguration().seed(),
-        workload.options(),
-        context.getConfiguration().recording().getClockFault(name));
+        new WorkerParameters(
+            streamId,
+            firstWorkerIndex,
+            workerCount,
+            workload.workerCount(),
+            workload.rate(),
+            context.getConfiguration().seed(),
+            workload.options(),
+            context.getConfiguration().recording().getClockFault(name)));
   }
 
   void updateStatus(WorkerStatus newStatus) {

@@ -11,6 +11,7 @@ import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.recorder.ClockFault;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
@@ -110,7 +111,9 @@ class NetworkFaultTest {
       agent.call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE));
       agent.call(
           new AgentRequest.StartWorker(
-              "w1", 0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE));
+              "w1",
+              new WorkerParameters(
+                  0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
       agent.applyFault(1, new Fault.RecorderPartition(List.of("w1")));
       agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start(0)));
       waitUntil("the worker reports", () -> listWorkerStatuses(agent).size() >= 2);

@@ -13,7 +13,7 @@ final class CommitProbe {
   static boolean commitAppend(WorkerContext context, BooleanSupplier isCancelled)
       throws InterruptedException {
     context.log.awaitAllRecorded();
-    try (Session session = new Session(context, context.configuration.firstWorkerIndex())) {
+    try (Session session = new Session(context, context.parameters.firstWorkerIndex())) {
       RandomGenerator random = context.createRandom(session.getProcessId());
       while (!isCancelled.getAsBoolean()) {
         MicroOperation append =

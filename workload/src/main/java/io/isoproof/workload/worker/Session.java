@@ -132,7 +132,7 @@ final class Session implements AutoCloseable {
         invocation.number,
         outcome,
         processId,
-        Timing.ofEpochMicros(context.configuration.streamId(), startMicros, endMicros),
+        Timing.ofEpochMicros(context.parameters.streamId(), startMicros, endMicros),
         transaction.getNode().name(),
         error,
         transaction.getDatabaseTransactionId());
@@ -180,7 +180,7 @@ final class Session implements AutoCloseable {
   }
 
   private Node getNode(int index) {
-    List<Node> nodes = context.configuration.cluster().nodes();
+    List<Node> nodes = context.cluster.nodes();
     return nodes.get(index % nodes.size());
   }
 }

@@ -19,7 +19,7 @@ final class SessionThreads {
     CompletionService<Integer> sessions =
         new ExecutorCompletionService<>(Thread::startVirtualThread);
     for (int index = 0; index < sessionCount; index++) {
-      int workerIndex = context.configuration.firstWorkerIndex() + index;
+      int workerIndex = context.parameters.firstWorkerIndex() + index;
       sessions.submit(
           () -> {
             try (Session session = new Session(context, workerIndex)) {

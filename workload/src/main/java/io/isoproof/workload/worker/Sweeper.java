@@ -1,6 +1,6 @@
 package io.isoproof.workload.worker;
 
-import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.SweepShare;
 import io.isoproof.workload.generator.TransactionGenerator;
@@ -29,19 +29,19 @@ final class Sweeper {
   Sweeper(WorkerContext context, BooleanSupplier isCancelled) {
     this.context = context;
     this.isCancelled = isCancelled;
-    WorkerConfiguration configuration = context.configuration;
+    WorkerParameters parameters = context.parameters;
     chunkSize =
         Math.clamp(
-            MAX_CHUNK_ELEMENT_COUNT / configuration.workload().appendsPerKey(),
+            MAX_CHUNK_ELEMENT_COUNT / parameters.workload().appendsPerKey(),
             1,
             MAX_CHUNK_KEY_COUNT);
     sessionCount =
         Math.clamp(
             (long) RUN_WIDE_SESSION_COUNT
-                * configuration.workerCount()
-                / configuration.totalWorkerCount(),
+                * parameters.workerCount()
+                / parameters.totalWorkerCount(),
             1,
-            configuration.workerCount());
+            parameters.workerCount());
   }
 
   /** Reads every key of the share. Returns false if it was cancelled. */
@@ -83,7 +83,7 @@ final class Sweeper {
 
   /** Spreads the keys by hash, so that one pass over many keys samples every node. */
   private Queue<RereadChunk> splitByNode(WorkerRequest.Reread request) {
-    int nodeCount = context.configuration.cluster().nodes().size();
+    int nodeCount = context.cluster.nodes().size();
     Queue<RereadChunk> chunks = new ConcurrentLinkedQueue<>();
     Map<Integer, LongList> openChunksByNode = new HashMap<>();
     for (long key : request.keys()) {

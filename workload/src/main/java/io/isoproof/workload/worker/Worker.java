@@ -1,7 +1,7 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
-import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.generator.RetiredKeys;
 import io.isoproof.workload.generator.TransactionGenerator;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -34,11 +34,11 @@ final class Worker {
     this.context = context;
     this.session = session;
     this.isCancelled = isCancelled;
-    WorkerConfiguration configuration = context.configuration;
-    int totalWorkerCount = configuration.totalWorkerCount();
-    lookahead = configuration.workload().lookahead();
+    WorkerParameters parameters = context.parameters;
+    int totalWorkerCount = parameters.totalWorkerCount();
+    lookahead = parameters.workload().lookahead();
     random = context.createRandom(session.getProcessId());
-    pacer = new Pacer(configuration.totalRate() / totalWorkerCount, random, originNanos);
+    pacer = new Pacer(parameters.totalRate() / totalWorkerCount, random, originNanos);
     long openInvocationCount = (long) totalWorkerCount * (lookahead + 1);
     retiredKeys =
         new RetiredKeys(
@@ -60,7 +60,7 @@ final class Worker {
     context.log.awaitAllRecorded();
     SessionThreads.runSessions(
         context,
-        context.configuration.workerCount(),
+        context.parameters.workerCount(),
         session -> new Worker(context, session, originNanos, isCancelled).runTransactions());
   }
 

@@ -1,10 +1,12 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.TransactionGenerator;
 import io.isoproof.workload.generator.UniqueNumbers;
@@ -14,7 +16,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What the workers of one process share. Every member is thread-safe. */
 final class WorkerContext {
-  final WorkerConfiguration configuration;
+  final WorkerParameters parameters;
+  final Cluster cluster;
   final Duration timeout;
   final Database database;
   final SecretRedactor redactor;
@@ -31,17 +34,17 @@ final class WorkerContext {
       DatabasePlugin plugin,
       StampClock clock,
       OperationLog log) {
-    this.configuration = configuration;
+    parameters = configuration.parameters();
+    cluster = configuration.cluster();
     this.clock = clock;
     this.log = log;
-    timeout = Duration.ofMillis(configuration.workload().timeoutMillis());
+    timeout = Duration.ofMillis(parameters.workload().timeoutMillis());
     database = plugin.openDatabase(configuration.cluster());
     redactor = new SecretRedactor(plugin, configuration.cluster());
-    keySpace = new KeySpace(configuration.workload(), configuration.totalWorkerCount());
-    generator =
-        new TransactionGenerator(configuration.workload(), keySpace, configuration.streamId());
+    keySpace = new KeySpace(parameters.workload(), parameters.totalWorkerCount());
+    generator = new TransactionGenerator(parameters.workload(), keySpace, parameters.streamId());
     watchdog = new Watchdog(timeout.multipliedBy(2));
-    processCounts = new AtomicLongArray(configuration.workerCount());
+    processCounts = new AtomicLongArray(parameters.workerCount());
   }
 
   /**
@@ -49,14 +52,13 @@ final class WorkerContext {
    * is {@code workerIndex}.
    */
   long allocateProcessId(int workerIndex) {
-    long count = processCounts.getAndIncrement(workerIndex - configuration.firstWorkerIndex());
+    long count = processCounts.getAndIncrement(workerIndex - parameters.firstWorkerIndex());
     return workerIndex
-        + configuration.totalWorkerCount()
-            * UniqueNumbers.encodeNumber(configuration.streamId(), count);
+        + parameters.totalWorkerCount() * UniqueNumbers.encodeNumber(parameters.streamId(), count);
   }
 
   /** Returns a generator that depends only on the run's seed and on {@code processId}. */
   SplittableRandom createRandom(long processId) {
-    return new SplittableRandom(new SplittableRandom(configuration.seed()).nextLong() + processId);
+    return new SplittableRandom(new SplittableRandom(parameters.seed()).nextLong() + processId);
   }
 }

@@ -6,6 +6,7 @@ import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
@@ -41,14 +42,15 @@ public final class WorkerProcess implements AutoCloseable {
       BiFunction<StampClock, StreamWriter.Listener, StreamWriter> writerFactory,
       Consumer<WorkerStatus> statusListener) {
     this.statusListener = statusListener;
-    StampClock clock = new StampClock(configuration.clockFault());
+    WorkerParameters parameters = configuration.parameters();
+    StampClock clock = new StampClock(parameters.clockFault());
     FlushPolicy flushPolicy =
         FlushPolicy.forRun(
-            configuration.totalWorkerCount() / configuration.workerCount(),
-            configuration.workload().lookahead());
+            parameters.totalWorkerCount() / parameters.workerCount(),
+            parameters.workload().lookahead());
     OperationLog log =
         new OperationLog(
-            configuration.streamId(),
+            parameters.streamId(),
             flushPolicy.maxUnacknowledgedBatchCount(),
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
@@ -134,7 +136,7 @@ public final class WorkerProcess implements AutoCloseable {
     WorkerMetrics metrics = context.metrics;
     statusListener.accept(
         new WorkerStatus(
-            context.configuration.streamId(),
+            context.parameters.streamId(),
             tasks.getPhase(),
             tasks.getCompletedTaskIds(),
             metrics.getCount(Outcome.OK),

@@ -12,6 +12,7 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
@@ -168,14 +169,7 @@ class WorkerProcessTest {
             List.of(),
             cluster,
             new RecorderGroup("run", List.of("127.0.0.1:3"), null),
-            0,
-            0,
-            WORKER_COUNT,
-            WORKER_COUNT,
-            0,
-            1,
-            options,
-            ClockFault.NONE);
+            new WorkerParameters(0, 0, WORKER_COUNT, WORKER_COUNT, 0, 1, options, ClockFault.NONE));
     process =
         new WorkerProcess(
             configuration,

@@ -1,0 +1,25 @@
+package io.isoproof.workload;
+
+import io.isoproof.recorder.ClockFault;
+
+/**
+ * The part of a {@link WorkerConfiguration} that the coordinator chooses.
+ *
+ * @param streamId the ID of this incarnation's stream. Never reuse one, and number them densely,
+ *     because appended values contain it.
+ * @param firstWorkerIndex the run-wide index of this process's first worker. A replacement process
+ *     keeps it.
+ * @param workerCount the number of workers in this process
+ * @param totalWorkerCount the number of workers in the run
+ * @param totalRate the run's target in transactions a second, or 0 for no limit. Workers that fall
+ *     behind it, as during a fault, catch up at no more than twice the target.
+ */
+public record WorkerParameters(
+    int streamId,
+    int firstWorkerIndex,
+    int workerCount,
+    int totalWorkerCount,
+    double totalRate,
+    long seed,
+    WorkloadOptions workload,
+    ClockFault clockFault) {}
