@@ -229,9 +229,12 @@ final class ActiveRun {
       processFaults.disableRestarts();
     }
     List<FaultStatus> statuses = faults.healAllFaults("the run ended");
-    supervisor.stopProcesses(Set.of(Role.WORKER, Role.CHECKER), STOP_TIMEOUT);
+    supervisor.stopProcesses(Set.of(Role.WORKER), STOP_TIMEOUT);
     supervisor.stopProcesses(
-        stopNodes ? Set.of(Role.RECORDER, Role.NODE) : Set.of(Role.RECORDER), STOP_TIMEOUT);
+        stopNodes
+            ? Set.of(Role.CHECKER, Role.RECORDER, Role.NODE)
+            : Set.of(Role.CHECKER, Role.RECORDER),
+        STOP_TIMEOUT);
     supervisor.archiveNodes(stopNodes && request.deleteNodeData());
     if (!stopNodes) {
       try {

@@ -44,16 +44,20 @@ public final class LiveCheck implements AutoCloseable {
    * listener. Returns how long to wait before the next refresh.
    */
   public Duration analyzeNewBlocks() {
-    boolean hasNewBlocks = pipeline.consumeBlocks();
-    hasUnsearchedBlocks |= hasNewBlocks;
+    boolean hadSweepBegun = hasSweepBegun();
+    hasUnsearchedBlocks |= pipeline.consumeBlocks();
     long startNanos = System.nanoTime();
-    if (hasUnsearchedBlocks && (startNanos - nextSearchNanos >= 0 || pollInterval.isZero())) {
+    boolean isSearchDue =
+        startNanos - nextSearchNanos >= 0
+            || hadSweepBegun != hasSweepBegun()
+            || pollInterval.isZero();
+    if (hasUnsearchedBlocks && isSearchDue) {
       hasUnsearchedBlocks = false;
       reportProofs(pipeline.findInterimProofs());
-      int pauseFactor = pipeline.hasSweepBegun() ? SWEEP_SEARCH_PAUSE_FACTOR : SEARCH_PAUSE_FACTOR;
+      int pauseFactor = hasSweepBegun() ? SWEEP_SEARCH_PAUSE_FACTOR : SEARCH_PAUSE_FACTOR;
       nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * pauseFactor;
     }
-    return hasNewBlocks ? Duration.ZERO : pollInterval;
+    return pollInterval;
   }
 
   /**

@@ -87,12 +87,10 @@ final class RunFollower {
         request = null;
       }
       Duration pause = check.analyzeNewBlocks();
-      if (request == null && !pause.isZero() && isWarmUpDue()) {
+      if (request == null && requests.isEmpty() && isWarmUpDue()) {
         warmUpReporting();
       }
-      request =
-          pollLatestRequest(
-              request, request == null || pause.isZero() ? pause : REQUEST_POLL_INTERVAL);
+      request = pollLatestRequest(request, request == null ? pause : REQUEST_POLL_INTERVAL);
     }
   }
 

@@ -90,6 +90,11 @@ final class BlockPlanner {
         .allMatch(entry -> frontier.get((int) entry.getKey()) >= entry.getValue());
   }
 
+  /** Returns whether {@code segment} is known to have no usable batch that is not planned. */
+  boolean isExhausted(Segment segment) {
+    return exhaustedSegments.contains(segment);
+  }
+
   private long getLimit(int stream) {
     return seal == null ? Long.MAX_VALUE : seal.batchCounts().getOrDefault(stream, 0L);
   }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +33,7 @@ final class RecorderCopy {
   private static final int MAX_METADATA_BYTES = 64 << 20;
 
   private final Path directory;
-  private final Map<Path, OpenedFile> openedFiles = new ConcurrentHashMap<>();
+  private final Map<String, OpenedFile> openedFiles = new ConcurrentHashMap<>();
   private volatile boolean damaged;
 
   private record OpenedFile(long length, long modificationTime, Segment segment) {}
@@ -56,23 +57,41 @@ final class RecorderCopy {
 
   /** Returns the segment files in name order, assuming that known files have not changed. */
   List<Segment> listSegments() {
-    return listFiles(RunLayout.SEGMENT_SUFFIX).parallelStream()
-        .flatMap(path -> tryRead(() -> openSegment(path)).stream())
+    return listSegments(_ -> false);
+  }
+
+  /** As {@link #listSegments()}, without the known segments that {@code isIgnored} accepts. */
+  List<Segment> listSegments(Predicate<Segment> isIgnored) {
+    List<String> names =
+        listFileNames(RunLayout.SEGMENT_SUFFIX)
+            .filter(
+                name -> {
+                  OpenedFile file = openedFiles.get(name);
+                  return file == null || !isIgnored.test(file.segment());
+                })
+            .sorted()
+            .toList();
+    return names.parallelStream()
+        .flatMap(name -> tryRead(() -> openSegment(name)).stream())
         .toList();
   }
 
   int countLogs() {
-    return listFiles(RunLayout.LOG_SUFFIX).size();
+    return (int) listFileNames(RunLayout.LOG_SUFFIX).count();
   }
 
   /** Returns the segment files, followed by the logs converted to segments in memory. */
   List<Segment> scanFiles() {
     // Compaction creates a segment and then deletes its log, so this order misses no batch.
     List<Segment> logs =
-        listFiles(RunLayout.LOG_SUFFIX).stream()
+        listFileNames(RunLayout.LOG_SUFFIX)
+            .sorted()
+            .map(directory::resolve)
             .flatMap(path -> tryRead(() -> convertLog(path)).orElse(List.of()).stream())
             .toList();
-    openedFiles.entrySet().removeIf(entry -> hasChanged(entry.getKey(), entry.getValue()));
+    openedFiles
+        .entrySet()
+        .removeIf(entry -> hasChanged(directory.resolve(entry.getKey()), entry.getValue()));
     return Stream.concat(listSegments().stream(), logs.stream()).toList();
   }
 
@@ -81,11 +100,12 @@ final class RecorderCopy {
         || path.toFile().lastModified() != file.modificationTime();
   }
 
-  private Segment openSegment(Path path) throws IOException {
-    OpenedFile file = openedFiles.get(path);
+  private Segment openSegment(String name) throws IOException {
+    OpenedFile file = openedFiles.get(name);
     if (file == null) {
+      Path path = directory.resolve(name);
       file = new OpenedFile(Files.size(path), path.toFile().lastModified(), Segment.ofFile(path));
-      openedFiles.put(path, file);
+      openedFiles.put(name, file);
     }
     return file.segment();
   }
@@ -114,14 +134,18 @@ final class RecorderCopy {
     return tryRead(() -> parser.apply(readFile(directory.resolve(name), MAX_METADATA_BYTES)));
   }
 
-  private List<Path> listFiles(String suffix) {
-    return tryRead(
-            () -> {
-              try (Stream<Path> paths = Files.list(directory)) {
-                return paths.filter(path -> path.toString().endsWith(suffix)).sorted().toList();
-              }
-            })
-        .orElse(List.of());
+  /**
+   * A follower lists thousands of files at each refresh, which is slower with {@link Files#list}.
+   */
+  private Stream<String> listFileNames(String suffix) {
+    String[] names = directory.toFile().list();
+    if (names != null) {
+      return Stream.of(names).filter(name -> name.endsWith(suffix));
+    }
+    if (!Files.notExists(directory)) {
+      damaged = true;
+    }
+    return Stream.empty();
   }
 
   private static byte[] readFile(Path path, int maxLength) throws IOException {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The recorder directories of a run, any of which may be damaged or absent. Thread-safe. */
@@ -48,9 +49,12 @@ final class RunCopies {
         .max(Comparator.comparingInt(Seal::epoch));
   }
 
-  /** Returns the segment files of the preferred copy. */
-  synchronized List<Segment> listPreferredSegments() {
-    return listCopies().isEmpty() ? List.of() : copies.getFirst().listSegments();
+  /**
+   * Returns the segment files of the preferred copy, except known ones that {@code isIgnored}
+   * accepts.
+   */
+  synchronized List<Segment> listPreferredSegments(Predicate<Segment> isIgnored) {
+    return listCopies().isEmpty() ? List.of() : copies.getFirst().listSegments(isIgnored);
   }
 
   /** Makes the copy that has the most batches in segment files the preferred one. */

@@ -279,7 +279,8 @@ public final class RunHistory implements HistorySource {
   }
 
   private void refreshGrowingRun() {
-    List<Segment> segments = planner.planAvailable(List.of(copies.listPreferredSegments()));
+    List<Segment> segments =
+        planner.planAvailable(List.of(copies.listPreferredSegments(planner::isExhausted)));
     int factor = spillFile.getByteCount() < SPILL_SOFT_LIMIT_BYTES ? 1 : SPILL_TIMEOUT_FACTOR;
     if (segments.isEmpty()) {
       if (!hasStalledFor(stallTimeout.multipliedBy(factor))) {

@@ -1,0 +1,52 @@
+package io.isoproof.benchmarks.check;
+
+import static io.isoproof.benchmarks.check.GeneratedHistories.listProofs;
+import static io.isoproof.benchmarks.check.GeneratedHistories.parseTrial;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.benchmarks.generator.HistoryGenerator;
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Checker;
+import io.isoproof.checker.LiveCheck;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.proof.AnomalyType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LiveReplayTest {
+  @ParameterizedTest
+  @EnumSource(names = {"EVERY_ANOMALY", "TIMEOUTS", "BROKEN_DATABASE"})
+  void liveResultEqualsColdResult(
+      Scenario scenario, @TempDir Path run, @TempDir Path replayDirectory)
+      throws IOException, InterruptedException {
+    ExpectedAnswer expected = parseTrial(scenario, "").getExpectedAnswer();
+    CheckOptions options =
+        CheckOptions.forModels(expected.model()).withAllModels(true).withThreadCount(2);
+    HistoryGenerator.generateRun(expected.options(), run);
+    RunReplay replay = new RunReplay(run, replayDirectory);
+    try (RunHistory history = RunHistory.follow(replayDirectory);
+        LiveCheck check = new LiveCheck(history, options);
+        RunHistory coldHistory = RunHistory.open(run)) {
+      replay.replayWorkload(Duration.ZERO);
+      replay.replaySweep(Duration.ZERO);
+      history.refresh();
+      assertThat(history.tryPublishBatches(replay.readBatchCounts())).isTrue();
+      assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
+      List<Long> incompleteKeys = check.listIncompleteKeys(0, Integer.MAX_VALUE).keys();
+      replay.replaySeal();
+
+      CheckResult result = check.awaitResult();
+
+      assertThat(result).isEqualTo(Checker.check(coldHistory, options));
+      assertThat(expected.findMismatches(listProofs(result))).isEmpty();
+      assertThat(!incompleteKeys.isEmpty())
+          .isEqualTo(result.proofs().containsKey(AnomalyType.LOST_WRITE));
+    }
+  }
+}
