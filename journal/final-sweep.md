@@ -10,15 +10,35 @@ A `lost-write` is a committed append that no read from the sweep on contains. Pl
 |---|---|---|
 | Wait a fixed time before the sweep | None | Kept as `timeouts.settle`, but no fixed time covers a replica that stays behind |
 | Each process remembers all its committed appends and reads their keys | About 350 million appends a night in memory, and each key read once for each process | Rejected on paper |
-| The checker lists the keys that lack something, and the coordinator orders a second sweep | A new protocol step, and the sweep then depends on a live checker that has caught up | Rejected on paper |
-| Commit a marker append, and read its key in every sweep transaction | One more key in a thousand | Chosen |
+| Commit a marker append, read its key in every sweep transaction, and also expect each process's latest appends | One more key in a thousand. With 10,000 workers, the remembered appends outnumbered the live keys until they were capped, and a sweep took 74 s | Released in 0.1.0, and wrong |
+| The live checker lists the keys that lack something, and the coordinator orders rereads before the seal | One more round trip, and the seal waits for the checker | Chosen |
 
-In a database whose snapshots are prefixes of one commit order, a snapshot with the marker has every append that was acknowledged before it. A result without the marker is reread on the next node, for five transaction timeouts. For databases with independent shards, each process also expects its latest appends: 64 for each worker, and 25,600 in the whole run. The run-wide limit was missing at first. With 10,000 workers, up to 640,000 remembered appends then outnumbered the 250,000 live keys, and the sweep of a three-minute run took 74 s on a one-core leader.
+The marker works only if snapshots are prefixes of one commit order. `LostWriteTest` hides the appends of 16 old keys for a while. With the marker, the sweep ended after 0.4 s, and the run was invalid.
 
-`WorkerProcessTest.sweepRereadsWhatAStaleNodeLacks` runs this against a node that always returns empty lists.
+The exact option had been rejected on paper, because it depends on a checker that has caught up. That was a wrong guess: the verdict depends on that anyway, so the wait only moves ahead of the seal.
+
+## Details that matter
+
+- **Which history.** A request names stream lengths from a majority of recorders, because a successor coordinator has no counts from dead workers. A length can include a batch that then dies with its only recorder, so each repetition takes the minimum.
+- **Open invocations.** A dead worker's transaction enters the history only at the seal. If one of its appends was read, the others must be in the sweep too, so the listing includes them. The first listing missed this.
+- **Keys, not values.** With the missing values, a worker could try every node at once, but millions of lost writes would then be read once for each node. Instead, a pass reads each key once, on a node chosen by its hash and the pass's index.
+- **Pages are hash partitions.** Pages in key order would need one scan of all keys for each page.
+- **The timeout measures progress.** It restarts when the list changes, and only reads that began after it can end the passes. Neither a slow checker nor a slow catch-up gives a lost write.
+- **No state.** A successor coordinator or a restarted checker derives the list from the history again. Only the end is logged, and without that record a `lost-write` alone is `unknown`.
+
+## Measurements
+
+A shared 32-core machine with a load average near 100, and three reference nodes.
+
+| Case | From the sweep's end to the verdict |
+|---|---|
+| Nothing missing, 420,000 to 600,000 transactions, four runs | 2.1, 2.0, 1.1 and 1.1 s |
+| The same without the listing, run alternately | 1.3, 3.1, 1.2 and 1.0 s |
+| 1.85 million keys that read as empty permanently (one run) | 85 s in three passes; invalid |
+| 1.67 million keys that catch up after the first pass (one run) | 66 s; valid |
 
 ## What remains
 
-A shard that lags behind by more than the settle time, while the marker's shard does not, can still produce a `lost-write` for appends older than the remembered ones. The third option would close that.
+No finite test tells a lost write from one that is delayed for longer than `timeouts.reread`. Every run with a lost write pays that timeout.
 
-Keys are swept in order of retirement, not slot by slot, because neighbouring keys in that order were written at about the same time, which suits both the database's files and the checker's spilled state. The two orders were not measured against each other.
+Keys are swept in groups by time of retirement, and in key order within a group. [The store's entry](reference-storage.md) has the measurements.
