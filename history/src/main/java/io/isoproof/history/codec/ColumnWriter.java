@@ -20,16 +20,9 @@ public final class ColumnWriter {
 
   private final ByteWriter output = new ByteWriter();
   private final int compressionLevel;
-  private final Runnable onProgress;
 
   public ColumnWriter(int compressionLevel) {
-    this(compressionLevel, () -> {});
-  }
-
-  /** Creates a writer that runs {@code onProgress} after each plane. */
-  public ColumnWriter(int compressionLevel, Runnable onProgress) {
     this.compressionLevel = compressionLevel;
-    this.onProgress = onProgress;
   }
 
   /** Writes a count, for {@link ColumnReader#readCount}. Columns do not store their own. */
@@ -91,7 +84,6 @@ public final class ColumnWriter {
     byte[] stored = isSmaller ? compressed : plane;
     output.writeUnsigned(stored.length);
     output.writeBytes(stored);
-    onProgress.run();
   }
 
   private static int getWidth(long value) {

@@ -25,7 +25,6 @@ import java.util.Map;
  */
 final class SegmentEncoder implements BatchVisitor {
   private final List<Batch> batches;
-  private final Runnable onProgress;
   private final List<StreamRange> ranges;
   private final RowEncoder rows;
   private final WallTimes wallTimes = new WallTimes();
@@ -48,8 +47,7 @@ final class SegmentEncoder implements BatchVisitor {
   private int batchIndex;
   private int streamIndex;
 
-  SegmentEncoder(List<Batch> batches, Runnable onProgress) {
-    this.onProgress = onProgress;
+  SegmentEncoder(List<Batch> batches) {
     this.batches = List.copyOf(batches);
     ranges = computeRanges(batches);
     rows = new RowEncoder(ranges);
@@ -71,7 +69,7 @@ final class SegmentEncoder implements BatchVisitor {
     visitBatches();
     Map<Section, byte[]> sections = new EnumMap<>(Section.class);
     for (Section section : Section.values()) {
-      ColumnWriter columns = new ColumnWriter(compressionLevel, onProgress);
+      ColumnWriter columns = new ColumnWriter(compressionLevel);
       writeSection(section, columns);
       sections.put(section, columns.toChecksummedArray());
     }
@@ -149,7 +147,6 @@ final class SegmentEncoder implements BatchVisitor {
       streamIndex = streamIndexes.get(batch.stream());
       decoder.decodeBatch(batch, this);
       rows.finishBatch(streamIndex);
-      onProgress.run();
     }
   }
 

@@ -25,12 +25,7 @@ public final class Segments {
 
   /** Like {@link #encode(List)}, at a zstd level, or without compression for level 0. */
   public static byte[] encode(List<Batch> batches, int compressionLevel) {
-    return new SegmentEncoder(batches, () -> {}).encodeSegment(compressionLevel);
-  }
-
-  /** Like {@link #encode(List)}, and runs {@code onProgress} after each batch and byte plane. */
-  public static byte[] encode(List<Batch> batches, Runnable onProgress) {
-    return new SegmentEncoder(batches, onProgress).encodeSegment(DEFAULT_COMPRESSION_LEVEL);
+    return new SegmentEncoder(batches).encodeSegment(compressionLevel);
   }
 
   /** Returns the batches that were encoded, in their original order. */

@@ -41,12 +41,10 @@ final class Compactor {
     while (runningCount < parallelism && !queuedLogs.isEmpty()) {
       DataFile log = queuedLogs.remove();
       runningCount++;
-      boolean hasBacklog = runningCount + queuedLogs.size() + idleActions.size() > 1;
       catalog.readInBackground(
           log,
           () -> {
-            DataFile replacement =
-                compactLog(log, hasBacklog ? () -> {} : new TimeSlicer()::pauseIfDue);
+            DataFile replacement = compactLog(log);
             return () -> finishCompaction(replacement);
           });
     }
@@ -56,11 +54,11 @@ final class Compactor {
   }
 
   /** Runs in the background. Returns {@code log} itself if it has to remain. */
-  private DataFile compactLog(DataFile log, Runnable onProgress) {
+  private DataFile compactLog(DataFile log) {
     List<Batch> batches = log.readBatches(disk);
     byte[] segment;
     try {
-      segment = Segments.encode(batches, onProgress);
+      segment = Segments.encode(batches);
     } catch (HistoryFormatException e) {
       LOGGER.warn("Keeping {}, which has a malformed batch: {}", log.getName(), e.getMessage());
       return log;
