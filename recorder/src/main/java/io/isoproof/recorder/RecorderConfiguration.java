@@ -16,12 +16,19 @@ public record RecorderConfiguration(
     RecorderGroup group, int index, Path directory, long maxBytes, ClockFault clockFault) {
   public static final long UNLIMITED_BYTES = Long.MAX_VALUE;
 
+  /** The number of logs that a recorder on this machine compacts at once. */
+  public static final int COMPACTION_PARALLELISM =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   /**
-   * JVM options for a recorder process. On one core the default collector pauses for up to 250 ms
-   * (journal/recorder-latency.md).
+   * JVM options for a recorder process. On one core the default collector pauses for up to 250 ms,
+   * and each compaction allocates about 100 MB (journal/recorder-latency.md).
    */
   public static final List<String> JAVA_OPTIONS =
-      List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=384m", "-Xmx1g");
+      List.of(
+          "-XX:+UseZGC",
+          "-Xmx1g",
+          "-XX:SoftMaxHeapSize=" + 192 * (1 + COMPACTION_PARALLELISM) + "m");
 
   public RecorderConfiguration {
     if (index < 0 || index >= group.addresses().size()) {

@@ -1,5 +1,7 @@
 package io.isoproof.recorder.network;
 
+import static io.isoproof.recorder.RecorderConfiguration.COMPACTION_PARALLELISM;
+
 import io.isoproof.history.storage.Membership;
 import io.isoproof.recorder.CpuPriority;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -30,8 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class RecorderServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecorderServer.class);
   private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
-  private static final int COMPACTION_PARALLELISM =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
   private final FileDisk disk;
   private final ProtocolLoop loop;
