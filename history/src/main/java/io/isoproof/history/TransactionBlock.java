@@ -218,6 +218,6 @@ public final class TransactionBlock {
   }
 
   private static int getGrownCapacity(int count) {
-    return (int) Math.min(count * 3L / 2 + 8, Integer.MAX_VALUE - 8);
+    return (int) Math.min(count * 5L / 4 + 8, Integer.MAX_VALUE - 8);
   }
 }

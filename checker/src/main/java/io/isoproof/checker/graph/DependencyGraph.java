@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 
 /**
@@ -18,6 +19,7 @@ public final class DependencyGraph {
   private final MappedPageLimiter pageLimiter;
   private final List<GraphPage> pages = new ArrayList<>();
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
+  private final LongAdder pendingEdgeCount = new LongAdder();
   private final RankSet indeterminateRanks = new RankSet();
   private final RankSet observedRanks = new RankSet();
   private long transactionCount;
@@ -79,7 +81,7 @@ public final class DependencyGraph {
     transactionCount = newTransactionCount;
     long vertexCount = transactionCount + auxiliaryCount;
     while ((long) pages.size() << pageShift < vertexCount) {
-      pages.add(new GraphPage((long) pages.size() << pageShift, spareLists));
+      pages.add(new GraphPage((long) pages.size() << pageShift, spareLists, pendingEdgeCount));
     }
     indeterminateRanks.ensureCapacity(vertexCount);
     observedRanks.ensureCapacity(vertexCount);
@@ -90,16 +92,26 @@ public final class DependencyGraph {
     getPage(getPageIndex(target)).queueRemoval(PendingEdge.pack(getRow(target), source, kind));
   }
 
-  /** Returns the pages in {@code [fromPage, toPage)} that have queued changes. */
+  /** Returns the pages in {@code [fromPage, toPage)} that have queued or deferred changes. */
   public List<GraphPage> listChangedPages(int fromPage, int toPage) {
     return pages.subList(fromPage, toPage).stream()
-        .filter(page -> page.getPendingCount() > 0)
+        .filter(page -> page.getPendingCount() > 0 || page.deferredChanges != null)
         .toList();
   }
 
-  /** Returns the number of queued changes in the pages below {@code toPage}. */
-  public long countPendingEdges(int toPage) {
-    return pages.subList(0, toPage).stream().mapToLong(GraphPage::getPendingCount).sum();
+  /** Returns the number of queued changes in all pages, in constant time. */
+  public long getPendingEdgeCount() {
+    return pendingEdgeCount.sum();
+  }
+
+  /** Returns the number of queued changes in the pages {@code [fromPage, toPage)}. */
+  public long countPendingEdges(int fromPage, int toPage) {
+    return pages.subList(fromPage, toPage).stream().mapToLong(GraphPage::getPendingCount).sum();
+  }
+
+  /** Drops the buffers that wait for the edges of further full pages. */
+  public void releaseSpareLists() {
+    spareLists.clear();
   }
 
   public long sumOverPages(ToLongFunction<Adjacency> counter) {

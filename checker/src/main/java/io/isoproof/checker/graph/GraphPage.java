@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +17,19 @@ import org.jspecify.annotations.Nullable;
 public final class GraphPage {
   private final long baseVertex;
   private final Queue<LongArrayList> spareLists;
+  private final LongAdder totalPendingCount;
   private @Nullable LongArrayList additions;
   private @Nullable LongArrayList removals;
   private Adjacency adjacency = Adjacency.EMPTY;
   private List<Adjacency> parts = List.of(adjacency);
   private int version;
+  private boolean drained;
 
-  GraphPage(long baseVertex, Queue<LongArrayList> spareLists) {
+  /** Only the page's current builder modifies this. */
+  @Nullable DeferredChanges deferredChanges;
+
+  GraphPage(long baseVertex, Queue<LongArrayList> spareLists, LongAdder totalPendingCount) {
+    this.totalPendingCount = totalPendingCount;
     this.baseVertex = baseVertex;
     this.spareLists = spareLists;
   }
@@ -53,10 +60,11 @@ public final class GraphPage {
   synchronized void queueAdditions(long[] edges, int count) {
     if (additions == null) {
       // Spare lists have room for a whole page, which the few late edges would waste.
-      LongArrayList spare = version == 0 ? spareLists.poll() : null;
+      LongArrayList spare = drained ? null : spareLists.poll();
       additions = spare == null ? new LongArrayList() : spare;
     }
     additions.addElements(additions.size(), edges, 0, count);
+    totalPendingCount.add(count);
   }
 
   synchronized void queueRemoval(long edge) {
@@ -64,6 +72,7 @@ public final class GraphPage {
       removals = new LongArrayList();
     }
     removals.add(edge);
+    totalPendingCount.increment();
   }
 
   /** The {@link PendingEdge}s to add and to remove. */
@@ -71,18 +80,20 @@ public final class GraphPage {
 
   /** Returns the queued changes, which the caller must apply. */
   synchronized Changes drainChanges() {
+    totalPendingCount.add(-getPendingCount());
     Changes changes =
         new Changes(
             Objects.requireNonNullElseGet(additions, LongArrayList::new),
             Objects.requireNonNullElseGet(removals, LongArrayList::new));
     additions = null;
     removals = null;
+    drained = true;
     return changes;
   }
 
-  /** Passes a drained list on to a later page, if it was sized for a whole page. */
+  /** Passes a drained list on to a later page, if it was sized for a whole page and no larger. */
   void recycleList(LongArrayList list) {
-    if (version == 1) {
+    if (version == 1 && list.size() >= list.elements().length / 2) {
       list.clear();
       spareLists.add(list);
     }

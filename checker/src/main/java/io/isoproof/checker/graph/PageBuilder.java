@@ -18,6 +18,8 @@ public final class PageBuilder {
   /** Buffers for more edges are not kept. */
   private static final int MAX_RETAINED_EDGES = 1 << 20;
 
+  private static final int MAX_DEFERRAL_COUNT = 8;
+
   private final DependencyGraph graph;
   private final PackedColumnWriter columnWriter;
   private final int minDistantEdgeCount;
@@ -39,6 +41,10 @@ public final class PageBuilder {
   /** Leaves the page and its version as they are if the queued changes cancel each other. */
   public void buildPage(GraphPage page) {
     GraphPage.Changes changes = page.drainChanges();
+    if (page.deferredChanges != null) {
+      page.deferredChanges.moveTo(changes, columnWriter);
+      page.deferredChanges = null;
+    }
     Long2IntOpenHashMap removalCounts = new Long2IntOpenHashMap();
     changes.removals().forEach((long edge) -> removalCounts.addTo(edge, 1));
     edges = changes.additions();
@@ -61,6 +67,18 @@ public final class PageBuilder {
       columnWriter.releaseBuffer();
     }
     edges = new LongArrayList();
+  }
+
+  /** Frees the heap of a page's queued changes, if possible without the cost of a rebuild. */
+  public void offloadChanges(GraphPage page) {
+    DeferredChanges deferred = page.deferredChanges;
+    if (page.getPendingCount() > page.getAdjacency().edges().size() / 2
+        || (deferred != null && deferred.depth() == MAX_DEFERRAL_COUNT)) {
+      buildPage(page);
+    } else if (page.getPendingCount() > 0) {
+      page.deferredChanges =
+          DeferredChanges.storeChanges(page.drainChanges(), deferred, columnWriter);
+    }
   }
 
   private List<Adjacency> writeParts(GraphPage page, Long2IntOpenHashMap removalCounts) {

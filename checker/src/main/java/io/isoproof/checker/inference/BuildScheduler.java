@@ -2,7 +2,6 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,13 +10,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * until then. The pipeline's thread owns an instance.
  */
 final class BuildScheduler {
-  private static final int PHASES_PER_LATE_EDGE_COUNT = 8;
 
   private final InferenceSettings settings;
   private final DependencyGraph graph;
   private final AtomicLong firstSweepRank;
   private int builtPageCount;
-  private long phaseCount;
 
   BuildScheduler(InferenceContext context) {
     settings = context.settings();
@@ -25,23 +22,20 @@ final class BuildScheduler {
     firstSweepRank = context.firstSweepRank();
   }
 
-  /**
-   * Returns the pages to build for the first time, and older ones if late edges fill their budget.
-   */
+  /** Returns the pages to build for the first time. */
   List<GraphPage> selectLaggingPages(long analyzedCount) {
-    boolean countsLateEdges =
-        ++phaseCount % PHASES_PER_LATE_EDGE_COUNT == 0 || firstSweepRank.get() < analyzedCount;
-    List<GraphPage> pages =
-        new ArrayList<>(countsLateEdges ? selectPagesWithLateEdges() : List.of());
+
     int fromPage = builtPageCount;
     builtPageCount = findFirstDeferredPage(analyzedCount);
-    pages.addAll(graph.listChangedPages(fromPage, builtPageCount));
-    return pages;
+    return graph.listChangedPages(fromPage, builtPageCount);
   }
 
   /** Returns the built pages that have changed, if their queued edges exceed the budget. */
-  List<GraphPage> selectPagesWithLateEdges() {
-    return graph.countPendingEdges(builtPageCount) > settings.getMaxLateEdgeCount()
+  List<GraphPage> selectPagesWithLateEdges(long decodedCount) {
+
+    int endPage = Math.min(graph.getPageCount(), graph.getPageIndex(decodedCount) + 1);
+    return graph.getPendingEdgeCount() - graph.countPendingEdges(builtPageCount, endPage)
+            > settings.getMaxLateEdgeCount()
         ? graph.listChangedPages(0, builtPageCount)
         : List.of();
   }

@@ -115,13 +115,13 @@ public final class Inference {
       List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
       addBuildTasks(buildScheduler.selectSweepPages(getAnalyzedCount()), tasks);
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
-      addAnalysisTasks(decoded, tasks);
       addBuildTasks(laggingPages, tasks);
+      addAnalysisTasks(decoded, tasks);
       pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
-      retractEdgesIfOverBudget();
-      heapLimiter.enforceLimit();
+      limitHeap();
+
       blockBytes =
           (long)
               next.stream()
@@ -139,7 +139,7 @@ public final class Inference {
     int groupSize = Math.max(MIN_FINISH_GROUP_SIZE, 2 * pool.getWorkerCount());
     for (List<KeyPartition> group :
         partitions.stream().gather(Gatherers.windowFixed(groupSize)).toList()) {
-      buildPages(buildScheduler.selectPagesWithLateEdges());
+      offloadLateEdges();
       finishers.addAll(pool.mapInputs(group, this::finishPartition));
     }
     List<KeyFinisher.AuxiliaryVertex> vertices =
@@ -340,11 +340,24 @@ public final class Inference {
     }
   }
 
-  private void retractEdgesIfOverBudget() {
-    if (context.retractions().estimateEdgeCount() > settings.getMaxLateEdgeCount()) {
-      pool.runTasks(new EdgeRetractor(context).createTasks(workers));
-      buildPages(buildScheduler.selectPagesWithLateEdges());
+  /** Shrinks what has outgrown its budget in the last phase. */
+  private void limitHeap() {
+    if (hasSweepBegun()) {
+      graph.releaseSpareLists();
     }
+    if (context.retractions().estimateEdgeCount() > settings.getMaxRetractedEdgeCount()) {
+      pool.runTasks(new EdgeRetractor(context).createTasks(workers));
+    }
+    offloadLateEdges();
+    heapLimiter.enforceLimit();
+  }
+
+  private void offloadLateEdges() {
+    pool.runTasks(
+        buildScheduler.selectPagesWithLateEdges(history.getBlockBase(decodedBlockCount)).stream()
+            .<WorkerPool.Task>map(
+                page -> worker -> workers.get(worker).pageBuilder.offloadChanges(page))
+            .toList());
   }
 
   private KeyFinisher finishPartition(int workerIndex, KeyPartition partition) {

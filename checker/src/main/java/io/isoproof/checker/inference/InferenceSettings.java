@@ -22,6 +22,9 @@ public record InferenceSettings(
     int maxDirectFanOut,
     int minDistantEdgeCount) {
 
+  /** A long, in a list that may be half empty. */
+  private static final int BYTES_PER_QUEUED_EDGE = 16;
+
   /** Returns the budget of one batch of blocks. Two batches exist at a time. */
   long getBatchBudgetBytes() {
     return heapBudgetBytes / 5;
@@ -34,10 +37,14 @@ public record InferenceSettings(
 
   /** Returns how many edges may be queued in the pages that have not been built yet. */
   long getMaxLaggingEdgeCount() {
-    return heapBudgetBytes / 8 / Long.BYTES;
+    return heapBudgetBytes / 5 / BYTES_PER_QUEUED_EDGE;
+  }
+
+  long getMaxRetractedEdgeCount() {
+    return heapBudgetBytes / 5 / BYTES_PER_QUEUED_EDGE;
   }
 
   long getMaxLateEdgeCount() {
-    return heapBudgetBytes / 8 / Long.BYTES;
+    return heapBudgetBytes / 16 / BYTES_PER_QUEUED_EDGE;
   }
 }

@@ -2,6 +2,7 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
@@ -116,10 +117,11 @@ final class KeyArchive {
     readSummary(key, handle, state);
     long summaryBytes = reader.getAddress() - address;
     readDetails(handle, state);
-    allocators.getSummaryAllocator(key).releaseRange(address, summaryBytes);
-    allocators
-        .getDetailsAllocator(key, ArchiveHandle.needsFinishing(handle))
-        .releaseRange(detailsAddress, reader.getAddress() - detailsAddress);
+    releaseRecord(allocators.getSummaryAllocator(key), address, summaryBytes);
+    releaseRecord(
+        allocators.getDetailsAllocator(key, ArchiveHandle.needsFinishing(handle)),
+        detailsAddress,
+        reader.getAddress() - detailsAddress);
     if (ArchiveHandle.needsFinishing(handle)) {
       removePredictedEdges(state);
     }
@@ -128,6 +130,15 @@ final class KeyArchive {
   /** Removes the edges that were predicted when a loaded {@code state} was archived. */
   void removePredictedEdges(KeyState state) {
     predictor.removePredictedEdges(state);
+  }
+
+  /** The sweep restores a key once, so reuse would dirty old scratch pages for little gain. */
+  private void releaseRecord(BumpAllocator allocator, long address, long byteCount) {
+    if (context.firstSweepRank().get() == Long.MAX_VALUE) {
+      allocator.recycleRange(address, byteCount);
+    } else {
+      allocator.releaseRange(address, byteCount);
+    }
   }
 
   private void writeHeader(boolean needsFinishing) {
@@ -189,6 +200,7 @@ final class KeyArchive {
   }
 
   private void readDetails(long handle, KeyState state) {
+    context.graph().limitMappedPages();
     reader.setAddress(detailsAddress);
     detailsCodec.readDetails(state);
     int sweepOffset = ArchiveHandle.getSweepOffset(handle);

@@ -24,7 +24,7 @@ final class KeyPartition {
   private static final long TYPICAL_STATE_BYTES = 4096;
   private static final long MAX_EVICTION_INTERVAL_RANKS = 1 << 20;
   private static final int KEYS_PER_ADAPTATION = 256;
-  private static final int MAX_SPARE_STATES = 128;
+
   private static final long MAX_SPARE_STATE_BYTES = 64 << 10;
 
   private final long budgetBytes;
@@ -38,6 +38,10 @@ final class KeyPartition {
   private long idleRanks;
   private long nextEvictionRank;
   private int nextEvictionSize;
+
+  /** A key that would exceed this count is archived again right after its group. */
+  private long maxActiveCount;
+
   private long recentlyArchivedCount;
   private long recentlyRestoredCount;
   private long keyCount;
@@ -45,6 +49,7 @@ final class KeyPartition {
 
   KeyPartition(InferenceSettings settings, MemoryPool indexPool) {
     budgetBytes = settings.getPartitionBudgetBytes();
+    maxActiveCount = budgetBytes / TYPICAL_STATE_BYTES;
     idleRanks = settings.idleRanks();
     archivedKeys = new OffHeapLongMap(indexPool);
   }
@@ -70,6 +75,9 @@ final class KeyPartition {
       if (state != null) {
         worker.analyzer.analyzeGroup(
             state, block, block.groupOffsets[group], block.groupOffsets[group + 1]);
+      }
+      if (activeStates.size() > maxActiveCount) {
+        evictKey(activeStates.removeLast(), worker.archive);
       }
     }
     if (block.endRank >= nextEvictionRank || activeStates.size() >= nextEvictionSize) {
@@ -198,15 +206,14 @@ final class KeyPartition {
       }
     }
     activeStates.subList(keptCount, activeStates.size()).clear();
-    trimSpareStates(budgetBytes - keptBytes);
+    trimSpareStates(
+        Math.min(budgetBytes - keptBytes, keptBytes + MAX_EVICTION_SLACK * TYPICAL_STATE_BYTES));
     adaptIdleRanks(keptBytes >= keptBudgetBytes);
     nextEvictionRank = currentRank + Math.min(idleRanks / 2, MAX_EVICTION_INTERVAL_RANKS);
+    long stateBytes = (keptBytes + TYPICAL_STATE_BYTES) / (keptCount + 1);
+    maxActiveCount = keptCount + Math.max(1, (budgetBytes - keptBytes) / stateBytes);
     nextEvictionSize =
-        keptCount
-            + Math.clamp(
-                (budgetBytes - keptBytes) / TYPICAL_STATE_BYTES,
-                1,
-                keptCount / 2 + MAX_EVICTION_SLACK);
+        (int) Math.min(maxActiveCount, keptCount + keptCount / 2L + MAX_EVICTION_SLACK);
   }
 
   private void trimSpareStates(long maxBytes) {
@@ -223,7 +230,7 @@ final class KeyPartition {
     archivedKeys.put(state.key, archive.archiveKey(state));
     activeKeys.remove(state.key);
     recentlyArchivedCount++;
-    if (spareStates.size() < MAX_SPARE_STATES && state.estimateBytes() < MAX_SPARE_STATE_BYTES) {
+    if (state.estimateBytes() < MAX_SPARE_STATE_BYTES) {
       spareStates.addLast(state);
     }
   }

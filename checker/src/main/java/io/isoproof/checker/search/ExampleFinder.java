@@ -63,7 +63,7 @@ final class ExampleFinder {
             findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
                 .ifPresent(cycle -> cycles.put(part, cycle));
           }
-          return remainingVisits > 0;
+          return remainingVisits > 0 && cycles.size() < count;
         });
     return List.copyOf(cycles.values());
   }

@@ -1,5 +1,7 @@
 package io.isoproof.checker.storage;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
 /**
  * Allocates consecutive ranges from chunks of a {@link MemoryPool}. One thread owns an instance.
  */
@@ -15,6 +17,9 @@ public final class BumpAllocator {
   private long nextAddress;
   private long freeBytes;
 
+  /** By byte count, the first of a linked list of recycled ranges, or 0. */
+  private long[] recycledRanges = LongArrays.EMPTY_ARRAY;
+
   public BumpAllocator(MemoryPool pool) {
     this.pool = pool;
   }
@@ -24,6 +29,11 @@ public final class BumpAllocator {
    * begin at any of them, or right after them.
    */
   long allocateBytes(long byteCount) {
+    if (byteCount < recycledRanges.length && recycledRanges[(int) byteCount] != 0) {
+      long recycled = recycledRanges[(int) byteCount];
+      recycledRanges[(int) byteCount] = NativeMemory.getLong(recycled);
+      return recycled;
+    }
     long paddedBytes = byteCount + Long.BYTES;
     if (paddedBytes > freeBytes) {
       pool.releaseRange(nextAddress, freeBytes);
@@ -42,6 +52,20 @@ public final class BumpAllocator {
     freeBytes -= byteCount;
     allocatedBytes += byteCount;
     return address;
+  }
+
+  /**
+   * As {@link #releaseRange}, but keeps a range that is too small for the pool, for an allocation
+   * of the same size.
+   */
+  public void recycleRange(long address, long byteCount) {
+    if (byteCount < Long.BYTES || byteCount >= MemoryPool.MIN_REUSED_BYTES) {
+      releaseRange(address, byteCount);
+      return;
+    }
+    recycledRanges = LongArrays.grow(recycledRanges, (int) byteCount + 1);
+    NativeMemory.putLong(address, recycledRanges[(int) byteCount]);
+    recycledRanges[(int) byteCount] = address;
   }
 
   /** Returns a range from any allocator of the same pool to that pool. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * that. Addresses stay valid until {@link #close}. Any thread may use an instance.
  */
 public final class MemoryPool implements AutoCloseable {
-  private static final long MIN_REUSED_BYTES = 2048;
+  static final long MIN_REUSED_BYTES = 2048;
 
   private final long residentLimitBytes;
   private final Path scratchDirectory;

@@ -16,7 +16,11 @@ import java.nio.file.StandardOpenOption;
  */
 final class ScratchFile implements AutoCloseable {
   private static final long DEFAULT_BYTES = 128L << 20;
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(2 << 20);
+
+  /**
+   * A write can create one page-cache folio of its size, all of which a single access then maps.
+   */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(128 << 10);
 
   private final FileChannel channel;
   private final MemorySegment mapping;

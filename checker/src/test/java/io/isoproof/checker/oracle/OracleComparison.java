@@ -57,7 +57,7 @@ final class OracleComparison {
         CheckOptions otherResources =
             options
                 .withThreadCount(random.nextInt(2, 6))
-                .withMemoryLimitBytes(1L << random.nextInt(28));
+                .withMemoryLimitBytes(1L << random.nextInt(32));
         assertThat(checker.checkHistory(source, otherResources, seed)).isEqualTo(result);
         addCount("variant with other resources");
       }

@@ -70,6 +70,22 @@ class StorageTest {
   }
 
   @Test
+  void recycledRangesServeLaterAllocationsOfTheirSizeOnly() {
+    try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
+      BumpAllocator allocator = new BumpAllocator(pool);
+      long first = allocator.allocateBytes(30);
+      long second = allocator.allocateBytes(30);
+      allocator.recycleRange(first, 30);
+      allocator.recycleRange(second, 30);
+
+      assertThat(allocator.allocateBytes(31)).isNotIn(first, second);
+      assertThat(allocator.allocateBytes(30)).isEqualTo(second);
+      assertThat(allocator.allocateBytes(30)).isEqualTo(first);
+      assertThat(allocator.allocateBytes(30)).isNotIn(first, second);
+    }
+  }
+
+  @Test
   void releasedExtentIsReused() {
     try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
       Extent extent = pool.allocateExtent(8192, 8192);
