@@ -13,6 +13,7 @@ import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
@@ -164,14 +165,15 @@ public final class SweepBenchmark implements Callable<Integer> {
                   List.of(),
                   cluster,
                   recorders,
-                  streamId,
-                  streamId * WORKERS_PER_PROCESS,
-                  WORKERS_PER_PROCESS,
-                  WORKER_COUNT,
-                  0,
-                  1,
-                  WORKLOAD,
-                  ClockFault.NONE)));
+                  new WorkerParameters(
+                      streamId,
+                      streamId * WORKERS_PER_PROCESS,
+                      WORKERS_PER_PROCESS,
+                      WORKER_COUNT,
+                      0,
+                      1,
+                      WORKLOAD,
+                      ClockFault.NONE))));
     }
   }
 
