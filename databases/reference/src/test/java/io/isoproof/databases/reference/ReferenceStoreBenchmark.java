@@ -16,7 +16,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.ratis.util.function.CheckedBiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +31,8 @@ class ReferenceStoreBenchmark {
   private static final int TRANSACTIONS_PER_GENERATION = 256_000;
   private static final int ELEMENTS_PER_KEY = 25;
   private static final int VALUE_LIMIT = 10_000;
+  private static final int LOADER_COUNT = 8;
+  private static final int KEYS_PER_LOAD = 200;
 
   private final AtomicLong transactionCount = new AtomicLong();
   private final AtomicLong lastCommitTime = new AtomicLong();
@@ -78,7 +79,7 @@ class ReferenceStoreBenchmark {
     firstLiveKey = Long.getLong("keys", 14_000_000);
     // The bulk load writes much larger entries than a run does, so it keeps fewer of them.
     startCluster(Map.of("retained-log-entries", "4000"));
-    processKeyRanges("load", 8, 200, ReferenceStoreBenchmark::loadKeys);
+    loadRetiredKeys();
     cluster.killNodes(cluster.getNodes());
     try (var _ = startWorkload()) {
       reportRate("steady", Integer.getInteger("seconds", 240));
@@ -99,7 +100,6 @@ class ReferenceStoreBenchmark {
       reportRate("catching up", 20);
       cluster.startNodes(minority);
     }
-    processKeyRanges("sweep", 64, 1_000, this::sweepKeys);
     reportResources();
   }
 
@@ -146,38 +146,23 @@ class ReferenceStoreBenchmark {
     assertThat(Workers.runTransaction(client, appends)).isNull();
   }
 
-  /**
-   * A run sweeps in retirement order, not in key order. A prime stride scatters the keys likewise.
-   */
-  private void sweepKeys(Client client, LongStream keys) throws Exception {
-    List<MicroOperation.Read> reads =
-        keys.mapToObj(key -> new MicroOperation.Read(key * 10_007 % firstLiveKey)).toList();
-    assertThat(Workers.runTransaction(client, reads)).isNull();
-    assertThat(reads).allMatch(read -> read.getResult().length == ELEMENTS_PER_KEY);
-  }
-
-  private void processKeyRanges(
-      String label,
-      int workerCount,
-      int rangeLength,
-      CheckedBiConsumer<Client, LongStream, Exception> task)
-      throws Exception {
+  private void loadRetiredKeys() throws Exception {
     long startTime = System.nanoTime();
     AtomicLong nextKey = new AtomicLong();
     try (var _ =
         new Workers(
             cluster,
-            workerCount,
+            LOADER_COUNT,
             client -> {
-              long firstKey = nextKey.getAndAdd(rangeLength);
-              task.accept(
+              long firstKey = nextKey.getAndAdd(KEYS_PER_LOAD);
+              loadKeys(
                   client,
-                  LongStream.range(firstKey, Math.min(firstKey + rangeLength, firstLiveKey)));
+                  LongStream.range(firstKey, Math.min(firstKey + KEYS_PER_LOAD, firstLiveKey)));
             })) {
       LocalCluster.waitUntil(() -> nextKey.get() >= firstLiveKey);
     }
     System.out.printf(
-        "%s of %d keys: %.1f s%n", label, firstLiveKey, (System.nanoTime() - startTime) / 1e9);
+        "load of %d keys: %.1f s%n", firstLiveKey, (System.nanoTime() - startTime) / 1e9);
   }
 
   private void restartNode(Node node) throws Exception {

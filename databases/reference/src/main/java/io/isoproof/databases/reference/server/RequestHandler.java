@@ -98,9 +98,12 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private static void sendEarlyResults(Channel channel, long requestId, ByteBuf results) {
-    channel.writeAndFlush(
-        Frames.createFrame(channel, requestId, Frames.EARLY_RESULTS).writeBytes(results));
+  /** Under pacing, packets are the limit, so the results share one with the reply. */
+  private void sendEarlyResults(Channel channel, long requestId, ByteBuf results) {
+    channel.write(Frames.createFrame(channel, requestId, Frames.EARLY_RESULTS).writeBytes(results));
+    if (pacing.getRequestInterval().isZero()) {
+      channel.flush();
+    }
   }
 
   @Override
