@@ -24,6 +24,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -85,6 +86,10 @@ final class RunFollower {
       }
       if (request instanceof ListIncompleteKeys list && tryListKeys(list)) {
         request = null;
+      }
+      if (check.hasSweepBegun()) {
+        // Blocks that wait for their clock samples would leave seconds of the sweep for the end.
+        history.tryPublishBatches(Map.of());
       }
       Duration pause = check.analyzeNewBlocks();
       if (request == null && requests.isEmpty() && isWarmUpDue()) {

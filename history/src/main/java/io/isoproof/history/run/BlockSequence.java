@@ -55,8 +55,8 @@ final class BlockSequence {
   private final ProvisionalBlocks provisionalBlocks = new ProvisionalBlocks();
   private final Set<Integer> retimedBlocks = new TreeSet<>();
 
-  /** The timeline of the latest publication. */
-  private volatile @Nullable Timeline latestTimeline;
+  /** The timeline on which blocks were last settled. */
+  private volatile @Nullable Timeline latestTimeline = Timeline.EMPTY;
 
   /**
    * What was known when a block was published.
@@ -95,23 +95,21 @@ final class BlockSequence {
     }
   }
 
-  /** Publishes all blocks of a growing run. The newest rows get wider times than they will have. */
+  /** Publishes all blocks of a growing run. Their rows have no times until they are settled. */
   void publishUnsettledBlocks() {
-    latestTimeline = timelineBuilder.buildTimeline(false);
-    publishBlocks(blocks.size());
+    publishBlocks(blocks.size(), Timeline.EMPTY);
   }
 
   /** Publishes all blocks of a run that has ended, with the times that a cold reading gives. */
   void publishAllBlocks(boolean sharedClock) {
     Timeline timeline = sharedClock ? null : timelineBuilder.buildTimeline(true);
     latestTimeline = timeline == null || publications.isEmpty() ? timeline : buildColdTimeline();
-    boolean hasSameSpans =
-        timeline != null && timeline.hasSameSpans(requireNonNull(latestTimeline));
-    IntStream.range(0, publications.size())
-        .filter(index -> !hasSameSpans || Timeline.EMPTY.equals(publications.get(index).timeline()))
-        .forEach(retimedBlocks::add);
+    if (timeline == null || !timeline.hasSameSpans(requireNonNull(latestTimeline))) {
+      IntStream.range(0, publications.size()).forEach(retimedBlocks::add);
+    }
     settleBlocks(blocks.size(), true);
-    publications.replaceAll(publication -> createPublication(publication.endRank()));
+    publications.replaceAll(
+        publication -> createPublication(publication.endRank(), latestTimeline));
   }
 
   List<Integer> takeRetimedBlocks() {
@@ -276,25 +274,29 @@ final class BlockSequence {
   private void settleBlocks(int blockCount, boolean complete) {
     for (int index = provisionalBlocks.getSettledCount(); index < blockCount; index++) {
       provisionalBlocks.addSettledBlock(blocks.get(index).getSummary());
+      if (index < publications.size()) {
+        retimeBlock(index);
+      }
     }
-    for (int index : provisionalBlocks.takeOutdatedBlocks(complete)) {
-      publications.set(index, createPublication(publications.get(index).endRank()));
-      retimedBlocks.add(index);
-    }
-    publishBlocks(blockCount);
+    provisionalBlocks.takeOutdatedBlocks(complete).forEach(this::retimeBlock);
+    publishBlocks(blockCount, latestTimeline);
   }
 
-  private Publication createPublication(long endRank) {
-    return new Publication(
-        endRank, blocks.size(), provisionalBlocks.getSettledCount(), latestTimeline);
+  private void retimeBlock(int index) {
+    publications.set(index, createPublication(publications.get(index).endRank(), latestTimeline));
+    retimedBlocks.add(index);
   }
 
-  private void publishBlocks(int blockCount) {
+  private Publication createPublication(long endRank, @Nullable Timeline timeline) {
+    return new Publication(endRank, blocks.size(), provisionalBlocks.getSettledCount(), timeline);
+  }
+
+  private void publishBlocks(int blockCount, @Nullable Timeline timeline) {
     List<Publication> added = new ArrayList<>();
     long rank = getBlockBase(publications.size());
     for (int index = publications.size(); index < blockCount; index++) {
       rank += blocks.get(index).getSummary().rowCount();
-      added.add(createPublication(rank));
+      added.add(createPublication(rank, timeline));
     }
     publications.addAll(added);
   }
