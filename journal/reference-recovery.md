@@ -32,3 +32,27 @@ found by reasoning, and have unit tests only:
 Two restarted nodes of three no longer elect a leader without the third: that state cannot be told
 from the failure above. The checkpoint import test used it to choose a leader. It now starts the third
 node too, with an empty disk, so the importing node is still the only one with all the data.
+
+## Why all nodes are needed after a majority was down
+
+This was examined as a bug, and left. Of 2f + 1 nodes, a commit may be on only f + 1, and any f may return
+with old disks. Suppose that m nodes are unreachable and u have not caught up, with m ≥ 1 and m + u ≥ f + 1.
+The last commit may then have been on unreachable nodes and on at most f restarted ones that have lost it.
+The reachable nodes hold exactly what they would hold if that commit had never happened, so no rule can let
+them elect a leader in one case and not in the other. A lower threshold would have to promise less about
+old disks.
+
+## A full disk
+
+Three nodes shared a tmpfs that another process filled. A failed write of the log or of a checkpoint stopped
+the node, and it restarted correctly. A failed write of the term and vote did not: Ratis 3.2.1 leaves
+`raft-meta` empty, and the next start failed with `'term' not found`. That needs an election while the
+disk is full, and a restart before the next successful write, so the first four attempts to reproduce it did not.
+
+| Option | Result |
+|---|---|
+| Delete the node's data | Rejected: nodes that share a disk fail together. Two of three did in the experiment |
+| Write term 0 | Rejected: if all nodes did so, the recovery bounds would allow a term below those in their logs |
+| Write the highest term of the log and the checkpoint, and no vote | **Chosen.** A later term or vote is lost, as on an old disk, and the bounds cover that |
+
+Ratis also keeps running after the failed election, so the node now checks the file each second and exits.

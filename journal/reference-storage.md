@@ -31,3 +31,4 @@ needs the index, compaction and recovery that RocksDB has).
 **Wrong guess:** that the sweep reads consecutive keys. It reads in retirement order, in which hot and
 cold slots are thousands of generations apart, so the iterator would have sped up only the benchmark.
 The parts of the last change were not measured separately. Together they cost about 190 MiB of disk a node.
+The sweep's order was later changed, which brought the iterator back (sweep-speed.md).
