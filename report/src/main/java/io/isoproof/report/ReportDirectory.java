@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Writes a report in every format to an output directory, replacing an earlier report there. */
 public final class ReportDirectory {
@@ -21,12 +22,16 @@ public final class ReportDirectory {
     Files.deleteIfExists(directory.resolve(ResultsJson.FILE_NAME));
     deleteProofs(directory.resolve(ProofFile.DIRECTORY));
     deleteProofs(directory.resolve(ProofFile.PERMITTED_DIRECTORY));
+    CompletableFuture<String> html =
+        CompletableFuture.supplyAsync(() -> HtmlReport.formatReport(report, history, directory));
+    CompletableFuture<String> json =
+        CompletableFuture.supplyAsync(() -> ResultsJson.formatReport(report));
     writeProofs(report.listProofFiles(), directory);
     writeProofs(report.listPermittedProofFiles(), directory);
-    HtmlReport.writeReport(report, history, directory);
+
     TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
-    TextFiles.replaceFile(
-        directory.resolve(ResultsJson.FILE_NAME), ResultsJson.formatReport(report));
+    TextFiles.replaceFile(directory.resolve(HtmlReport.FILE_NAME), html.join());
+    TextFiles.replaceFile(directory.resolve(ResultsJson.FILE_NAME), json.join());
     if (report.isRun()) {
       RunIndex.refreshParentIndex(directory);
     }

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,6 +34,7 @@ final class KeyPartition {
   /** Archive handles. The handle of a key that is active again is stale. */
   private final OffHeapLongMap archivedKeys;
 
+  private long spareBytes;
   private long idleRanks;
   private long nextEvictionRank;
   private int nextEvictionSize;
@@ -173,7 +173,7 @@ final class KeyPartition {
         return null;
       }
     }
-    KeyState state = spareStates.isEmpty() ? new KeyState() : spareStates.removeLast();
+    KeyState state = acquireState();
     if (handle == OffHeapLongMap.ABSENT) {
       state.reset(key);
       state.firstRank = block.baseRank;
@@ -189,7 +189,7 @@ final class KeyPartition {
 
   private void evictKeys(long currentRank, KeyArchive archive) {
     long keptBudgetBytes = budgetBytes * 2 / 3;
-    if (estimateBytes(activeStates) > keptBudgetBytes) {
+    if (activeStates.size() > maxActiveCount * 2 / 3) {
       activeStates.sort((left, right) -> Long.compare(right.endRank, left.endRank));
     }
     long keptBytes = 0;
@@ -217,13 +217,17 @@ final class KeyPartition {
   }
 
   private void trimSpareStates(long maxBytes) {
-    for (long bytes = estimateBytes(spareStates); bytes > Math.max(0, maxBytes); ) {
-      bytes -= spareStates.removeFirst().estimateBytes();
+    while (spareBytes > Math.max(0, maxBytes)) {
+      spareBytes -= spareStates.removeFirst().estimateBytes();
     }
   }
 
-  private static long estimateBytes(Collection<KeyState> states) {
-    return states.stream().mapToLong(KeyState::estimateBytes).sum();
+  private KeyState acquireState() {
+    if (spareStates.isEmpty()) {
+      return new KeyState();
+    }
+    spareBytes -= spareStates.getLast().estimateBytes();
+    return spareStates.removeLast();
   }
 
   private void evictKey(KeyState state, KeyArchive archive) {
@@ -232,6 +236,7 @@ final class KeyPartition {
     recentlyArchivedCount++;
     if (state.estimateBytes() < MAX_SPARE_STATE_BYTES) {
       spareStates.addLast(state);
+      spareBytes += state.estimateBytes();
     }
   }
 

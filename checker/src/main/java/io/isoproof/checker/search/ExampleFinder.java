@@ -94,7 +94,8 @@ final class ExampleFinder {
             graph, timeline, root, automaton.usesRealtime() ? root + realtimeWindow : -1);
     long startNode =
         type.getCycleClass() == CycleClass.G_SINGLE ? node | CycleAutomaton.UNRESTRICTED : node;
-    LongList vertices = breadthFirst.findCycle(subgraph, automaton, startNode, visitBudget);
+    LongList vertices =
+        breadthFirst.findCycle(subgraph.createSource(), automaton, startNode, visitBudget);
     remainingVisits -=
         breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
     return vertices.isEmpty() || hasNarrowerCycle(type, subgraph, vertices)
@@ -102,14 +103,19 @@ final class ExampleFinder {
         : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
   }
 
+  private static BreadthFirstSearch.PredecessorSource createInducedSource(
+      RankedSubgraph subgraph, LongSet members) {
+    BreadthFirstSearch.PredecessorSource source = subgraph.createSource();
+    return (automaton, node, predecessors) -> {
+      source.listPredecessors(automaton, node, predecessors);
+      predecessors.removeIf(
+          (long predecessor) -> !members.contains(CycleAutomaton.getVertex(predecessor)));
+    };
+  }
+
   private boolean hasNarrowerCycle(AnomalyType type, RankedSubgraph subgraph, LongList vertices) {
     LongSet members = new LongOpenHashSet(vertices);
-    BreadthFirstSearch.PredecessorSource induced =
-        (automaton, node, predecessors) -> {
-          subgraph.listPredecessors(automaton, node, predecessors);
-          predecessors.removeIf(
-              (long predecessor) -> !members.contains(CycleAutomaton.getVertex(predecessor)));
-        };
+
     long firstNode = CycleAutomaton.packNode(vertices.getLong(0), CycleAutomaton.RESTRICTED);
     return CycleTypes.listIncludedTypes(type).stream()
         .filter(narrower -> narrower != type)
@@ -120,7 +126,11 @@ final class ExampleFinder {
                     .anyMatch(
                         node ->
                             !breadthFirst
-                                .findCycle(induced, automaton, node, Integer.MAX_VALUE)
+                                .findCycle(
+                                    createInducedSource(subgraph, members),
+                                    automaton,
+                                    node,
+                                    Integer.MAX_VALUE)
                                 .isEmpty()));
   }
 }

@@ -3,7 +3,6 @@ package io.isoproof.checker.search;
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
-import io.isoproof.history.Timing;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -19,8 +18,7 @@ record RankedSubgraph(
     Timeline timeline,
     long minRank,
     LongList realtimeSources,
-    LongList realtimeEnds)
-    implements BreadthFirstSearch.PredecessorSource {
+    LongList realtimeEnds) {
 
   /** Returns the subgraph with the real-time edges from the ranks {@code [minRank, maxRank]}. */
   static RankedSubgraph create(
@@ -38,8 +36,27 @@ record RankedSubgraph(
     return new RankedSubgraph(graph, timeline, minRank, ranks, ends);
   }
 
-  @Override
-  public void listPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
+  /**
+   * Returns the edges for one search. Each vertex's real-time predecessors are a prefix of {@code
+   * realtimeSources}, so the source omits those that it has listed before.
+   */
+  BreadthFirstSearch.PredecessorSource createSource() {
+    int[] listedCountsByState = new int[2];
+    return (automaton, node, predecessors) -> {
+      listStoredPredecessors(automaton, node, predecessors);
+      if (automaton.usesRealtime()) {
+        long start = timeline.getStart(CycleAutomaton.getVertex(node));
+        int state = automaton.getStateAfterRealtime(CycleAutomaton.getState(node));
+        int index = listedCountsByState[state];
+        for (; index < realtimeEnds.size() && realtimeEnds.getLong(index) < start; index++) {
+          predecessors.add(CycleAutomaton.packNode(realtimeSources.getLong(index), state));
+        }
+        listedCountsByState[state] = index;
+      }
+    };
+  }
+
+  private void listStoredPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
     long vertex = CycleAutomaton.getVertex(node);
     int state = CycleAutomaton.getState(node);
     for (Adjacency adjacency : graph.getPage(graph.getPageIndex(vertex)).getParts()) {
@@ -53,14 +70,6 @@ record RankedSubgraph(
           predecessors.add(CycleAutomaton.packNode(source, nextState));
         }
       }
-    }
-    long start = automaton.usesRealtime() ? timeline.getStart(vertex) : Timing.NO_START;
-    for (int index = 0;
-        index < realtimeEnds.size() && realtimeEnds.getLong(index) < start;
-        index++) {
-      predecessors.add(
-          CycleAutomaton.packNode(
-              realtimeSources.getLong(index), automaton.getStateAfterRealtime(state)));
     }
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 /** Provides storage in unlinked files of {@code directory}, which cannot outlive the process. */
 record ScratchSpace(Path directory) {
   private static final int MAX_HEAP_BYTES = 8 << 20;
+  private static final int WRITE_BYTES = 128 << 10;
 
   FileChannel openFile() {
     try {
@@ -33,6 +35,11 @@ record ScratchSpace(Path directory) {
       return MemorySegment.ofArray(new byte[(int) byteCount]);
     }
     try (FileChannel channel = openFile()) {
+      // Writing reserves the disk blocks, so a full disk is an exception and not a later signal.
+      ByteBuffer zeros = ByteBuffer.allocate(WRITE_BYTES);
+      while (channel.position() < byteCount) {
+        channel.write(zeros.clear());
+      }
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
     } catch (IOException exception) {
       throw wrapException(exception);

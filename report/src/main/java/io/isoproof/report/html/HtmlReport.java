@@ -2,24 +2,17 @@ package io.isoproof.report.html;
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.report.CheckReport;
-import io.isoproof.report.TextFiles;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes report.html: one file of bounded size that needs no network. */
+/** Formats report.html: one file of bounded size that needs no network. */
 public final class HtmlReport {
   public static final String FILE_NAME = "report.html";
 
   private HtmlReport() {}
 
-  public static void writeReport(CheckReport report, HistorySource history, Path directory)
-      throws IOException {
-    TextFiles.replaceFile(directory.resolve(FILE_NAME), formatReport(report, history, directory));
-  }
-
-  /** Returns the page that {@link #writeReport} writes to {@code directory}. */
+  /** Returns the page for a file in {@code directory}. */
   public static String formatReport(CheckReport report, HistorySource history, Path directory) {
     TimeAxis axis = TimeAxis.create(report.runLog(), history);
     List<FaultView> faults =
