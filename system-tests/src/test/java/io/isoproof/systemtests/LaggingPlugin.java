@@ -3,6 +3,7 @@ package io.isoproof.systemtests;
 import io.isoproof.api.Client;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
+import io.isoproof.benchmarks.forwarding.ForwardingClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;

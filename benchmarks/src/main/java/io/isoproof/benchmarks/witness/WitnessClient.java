@@ -3,9 +3,10 @@ package io.isoproof.benchmarks.witness;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.Transaction;
+import io.isoproof.benchmarks.forwarding.ForwardingClient;
 
 /** Reports each call of {@code delegate} and its result. Owned by one worker's thread. */
-record WitnessClient(Client delegate, FingerprintSender sender) implements Client {
+record WitnessClient(Client delegate, FingerprintSender sender) implements ForwardingClient {
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
     long call = Fingerprints.hashCall(transaction.getOperations());
@@ -22,25 +23,5 @@ record WitnessClient(Client delegate, FingerprintSender sender) implements Clien
     } finally {
       sender.addFingerprint(Fingerprints.hashResult(call, outcome, transaction.getOperations()));
     }
-  }
-
-  @Override
-  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
-    return delegate.classifyError(error, transaction);
-  }
-
-  @Override
-  public String describeError(Exception error) {
-    return delegate.describeError(error);
-  }
-
-  @Override
-  public boolean isConnected() {
-    return delegate.isConnected();
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 }

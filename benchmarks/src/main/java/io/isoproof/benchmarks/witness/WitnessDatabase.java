@@ -3,13 +3,13 @@ package io.isoproof.benchmarks.witness;
 import io.isoproof.api.Client;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
+import io.isoproof.benchmarks.forwarding.ForwardingDatabase;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Wraps the clients of a database. The first client connects to the collector. Thread-safe. */
-final class WitnessDatabase implements Database {
+final class WitnessDatabase implements ForwardingDatabase {
   private final Database delegate;
   private final InetSocketAddress collectorAddress;
   private @Nullable FingerprintSender sender;
@@ -25,23 +25,8 @@ final class WitnessDatabase implements Database {
   }
 
   @Override
-  public boolean isReady(Node node) throws Exception {
-    return delegate.isReady(node);
-  }
-
-  @Override
-  public void setUp() throws Exception {
-    delegate.setUp();
-  }
-
-  @Override
-  public void tearDown() throws Exception {
-    delegate.tearDown();
-  }
-
-  @Override
-  public List<Node> findPrimaries() throws Exception {
-    return delegate.findPrimaries();
+  public Database delegate() {
+    return delegate;
   }
 
   @Override

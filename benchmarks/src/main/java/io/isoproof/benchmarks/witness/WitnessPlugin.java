@@ -1,66 +1,22 @@
 package io.isoproof.benchmarks.witness;
 
-import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
-import io.isoproof.api.DatabasePlugin;
-import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
-import io.isoproof.api.Plugins;
+import io.isoproof.benchmarks.forwarding.ForwardingPlugin;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The reference store, with clients that report every call and result to a {@link Collector}. */
-public final class WitnessPlugin implements DatabasePlugin {
+public final class WitnessPlugin extends ForwardingPlugin {
   private static final String COLLECTOR_OPTION = "collector";
 
-  @Override
-  public String getName() {
-    return "witness";
+  public WitnessPlugin() {
+    super("witness", PluginOption.ofText(COLLECTOR_OPTION, "The collector's host:port", null));
   }
 
   @Override
-  public List<PluginOption> getOptions() {
-    PluginOption collector =
-        PluginOption.ofText(COLLECTOR_OPTION, "The collector's host:port", null);
-    return Stream.concat(loadReference().getOptions().stream(), Stream.of(collector)).toList();
-  }
-
-  @Override
-  public String getDefaultConsistencyModel(Map<String, String> options) {
-    return loadReference().getDefaultConsistencyModel(options);
-  }
-
-  @Override
-  public int getPortCount() {
-    return loadReference().getPortCount();
-  }
-
-  @Override
-  public Database openDatabase(Cluster cluster) {
-    InetSocketAddress address = parseAddress(cluster.getOption(COLLECTOR_OPTION));
-    return new WitnessDatabase(
-        loadReference().openDatabase(removeCollectorOption(cluster)), address);
-  }
-
-  @Override
-  public Optional<NodeLauncher> createLauncher(Cluster cluster) {
-    return loadReference().createLauncher(removeCollectorOption(cluster));
-  }
-
-  /** Loading instantiates every plugin, including this one, so a constructor cannot do it. */
-  private static DatabasePlugin loadReference() {
-    return Plugins.loadPlugin("reference", List.of());
-  }
-
-  private static Cluster removeCollectorOption(Cluster cluster) {
-    Map<String, String> options = new HashMap<>(cluster.options());
-    options.remove(COLLECTOR_OPTION);
-    return new Cluster(cluster.runId(), cluster.nodes(), options);
+  protected Database wrapDatabase(Database reference, String collectorAddress) {
+    return new WitnessDatabase(reference, parseAddress(collectorAddress));
   }
 
   private static InetSocketAddress parseAddress(String text) {

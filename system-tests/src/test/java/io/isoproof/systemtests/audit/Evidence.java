@@ -110,6 +110,7 @@ final class Evidence {
         ProofAudit audit = new ProofAudit(proof, history.getCallsById());
         assertNoViolation("P5", audit.findMisquotedTransactions());
         assertNoViolation("P5", audit.findFalseEdges());
+        assertNoViolation("P5", history.findMisquotedProcessOrder(proof));
         assertNoViolation("P5", new MinimalityAudit(proof).findShorterCycles());
         Files.writeString(
             Files.createTempFile(proofDirectory, type.asText(), ".json"), proof.toString());

@@ -1,5 +1,6 @@
 package io.isoproof.systemtests.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -115,6 +116,30 @@ final class HistoryAudit {
         previous = call.isCommitProbe() ? null : entry;
       }
     }
+    return violations;
+  }
+
+  /**
+   * P5: a proof quotes the history's processes, and ranks each in the history's order. {@link
+   * MinimalityAudit} derives process edges from those fields, and P2 ties them to the workers.
+   */
+  List<String> findMisquotedProcessOrder(JsonNode proof) {
+    Map<String, JsonNode> quotedById = new HashMap<>();
+    proof.get("transactions").forEach(quoted -> quotedById.put(quoted.get("id").asText(), quoted));
+    Map<Long, Long> lastRanksByProcess = new HashMap<>();
+    List<String> violations = new ArrayList<>();
+    for (HistoryEntry entry : entries) {
+      JsonNode quoted = quotedById.remove(entry.id());
+      if (quoted != null) {
+        long rank = quoted.get("rank").asLong();
+        Long previousRank = lastRanksByProcess.put(entry.process(), rank);
+        if (quoted.get("process").asLong() != entry.process()
+            || (previousRank != null && previousRank >= rank)) {
+          violations.add(quoted + " misquotes the process or the order of " + entry);
+        }
+      }
+    }
+    quotedById.keySet().forEach(id -> violations.add("the history has no transaction " + id));
     return violations;
   }
 

@@ -2,6 +2,8 @@ package io.isoproof.systemtests.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.transport.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -113,6 +115,22 @@ class HistoryAuditTest {
     assertThat(createAudit().findUnsweptKeys()).hasSize(1);
     markLastEntryAsSweep();
     assertThat(createAudit().findUnsweptKeys()).isEmpty();
+  }
+
+  @Test
+  void reportsAProofThatHidesAProcessEdge() {
+    assertThat(auditQuotedSuccessor("0:4", 1, 8)).isEmpty();
+    assertThat(auditQuotedSuccessor("0:4", 2, 8)).hasSize(1);
+    assertThat(auditQuotedSuccessor("0:4", 1, 6)).hasSize(1);
+    assertThat(auditQuotedSuccessor("0:5", 1, 8)).hasSize(1);
+  }
+
+  /** Audits a proof that quotes the first call with rank 7, and one more transaction. */
+  private List<String> auditQuotedSuccessor(String id, long process, long rank) {
+    ObjectNode proof = Json.MAPPER.createObjectNode();
+    proof.withObject("/transactions/0").put("id", "0:0").put("process", 1).put("rank", 7);
+    proof.withObject("/transactions/1").put("id", id).put("process", process).put("rank", rank);
+    return createAudit().findMisquotedProcessOrder(proof);
   }
 
   static ClientCall createCall(

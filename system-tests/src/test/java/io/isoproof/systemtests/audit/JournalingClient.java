@@ -4,7 +4,7 @@ import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
-import io.isoproof.systemtests.ForwardingClient;
+import io.isoproof.benchmarks.forwarding.ForwardingClient;
 import java.io.IOException;
 
 /** Journals what {@code delegate} is asked and what it answers. Owned by one worker's thread. */

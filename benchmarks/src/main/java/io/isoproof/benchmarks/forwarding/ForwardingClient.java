@@ -1,4 +1,4 @@
-package io.isoproof.systemtests;
+package io.isoproof.benchmarks.forwarding;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
