@@ -64,21 +64,22 @@ final class VerifyCommand implements Callable<Integer> {
         historyPath == null
             ? null
             : HistoryInput.openHistory(historyPath, inputOptions.createOptions())) {
+      HistoryVerifier verifier = history == null ? null : new HistoryVerifier(history);
       for (Path file : files) {
-        allHold &= verifyFile(file, history);
+        allHold &= verifyFile(file, verifier);
       }
     }
     return allHold ? ExitCode.VALID : ExitCode.INVALID;
   }
 
-  private boolean verifyFile(Path file, @Nullable HistorySource history) {
+  private boolean verifyFile(Path file, @Nullable HistoryVerifier historyVerifier) {
     PrintWriter output = specification.commandLine().getOut();
     try {
       Proof proof = ProofJson.readProof(file);
       ProofVerifier.verifyProof(proof);
       String scope = "";
-      if (history != null) {
-        new HistoryVerifier(history).confirmProof(proof);
+      if (historyVerifier != null) {
+        historyVerifier.confirmProof(proof);
         scope = ", confirmed against the history";
       } else if (proof.type() == AnomalyType.GARBAGE_READ) {
         scope = " if no transaction appended the element; pass --history to confirm that";

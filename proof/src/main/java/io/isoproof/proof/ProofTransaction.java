@@ -26,7 +26,12 @@ public record ProofTransaction(
 
   /** Reads the transaction at {@code rank}, which may decode a whole block of {@code history}. */
   public static ProofTransaction readFrom(HistorySource history, long rank) {
-    RecordedTransaction recorded = history.getTransaction(rank);
+    return fromRecorded(history, rank, history.getTransaction(rank));
+  }
+
+  /** Converts {@code recorded}, which is the transaction at {@code rank} in {@code history}. */
+  public static ProofTransaction fromRecorded(
+      HistorySource history, long rank, RecordedTransaction recorded) {
     return new ProofTransaction(
         rank,
         recorded.id(),

@@ -6,24 +6,19 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
-import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Checks what only the history can confirm: that a proof quotes it correctly, and that what the
@@ -31,9 +26,11 @@ import java.util.stream.LongStream;
  */
 public final class HistoryVerifier {
   private final HistorySource history;
+  private final HistorySearch search;
 
   public HistoryVerifier(HistorySource history) {
     this.history = history;
+    search = new HistorySearch(history);
   }
 
   /**
@@ -42,12 +39,13 @@ public final class HistoryVerifier {
    * @throws InvalidProofException if the history contradicts it or cannot confirm it
    */
   public void confirmProof(Proof proof) {
-    // A live check ranks transactions differently from a later check of the same run.
+    List<Optional<ProofTransaction>> originals =
+        proof.transactions().parallelStream().map(search::findOriginal).toList();
     Map<Long, Long> historyRanks = new HashMap<>();
-    proof
-        .transactions()
-        .forEach(
-            transaction -> historyRanks.put(transaction.rank(), confirmTransaction(transaction)));
+    for (int index = 0; index < originals.size(); index++) {
+      ProofTransaction quoted = proof.transactions().get(index);
+      historyRanks.put(quoted.rank(), confirmTransaction(quoted, originals.get(index)));
+    }
     confirmOrder(proof, rank -> Objects.requireNonNull(historyRanks.get(rank)));
     if (proof.claim() instanceof Claim.GarbageRead(var read, String element)) {
       confirmNeverAppended(new Evidence(proof).resolveRead(read).key(), element);
@@ -56,11 +54,17 @@ public final class HistoryVerifier {
     }
   }
 
-  private long confirmTransaction(ProofTransaction quoted) {
-    long rank = findRank(quoted);
+  private long confirmTransaction(ProofTransaction quoted, Optional<ProofTransaction> found) {
+    ProofTransaction original =
+        found.orElseThrow(
+            () ->
+                new InvalidProofException(
+                    "the history has no transaction with ID %s, process %s and wallStartMicros %s"
+                        .formatted(
+                            quoted.id(), quoted.process(), quoted.timing().wallStartMicros())));
     ProofTransaction expected =
         new ProofTransaction(
-            rank,
+            original.rank(),
             quoted.id(),
             quoted.process(),
             quoted.outcome(),
@@ -71,30 +75,10 @@ public final class HistoryVerifier {
             quoted.error(),
             quoted.databaseTransactionId());
     requireThat(
-        ProofTransaction.readFrom(history, rank).equals(expected),
+        original.equals(expected),
         "the transaction with ID %s differs from the history's",
         quoted.id());
-    return rank;
-  }
-
-  private long findRank(ProofTransaction quoted) {
-    if (quoted.rank() >= 0
-        && quoted.rank() < history.getTransactionCount()
-        && history.getTransaction(quoted.rank()).id().equals(quoted.id())) {
-      return quoted.rank();
-    }
-    return scanHistory(
-            block ->
-                Arrays.stream(block.getProcesses(), 0, block.getRowCount())
-                    .anyMatch(process -> process == quoted.process()),
-            transaction -> transaction.id().equals(quoted.id()))
-        .orElseThrow(
-            () ->
-                new InvalidProofException(
-                    "the history has no transaction with ID "
-                        + quoted.id()
-                        + " in process "
-                        + quoted.process()));
+    return original.rank();
   }
 
   private void confirmOrder(Proof proof, LongUnaryOperator historyRank) {
@@ -145,51 +129,22 @@ public final class HistoryVerifier {
       String key,
       String description,
       BiPredicate<RecordedTransaction, MicroOperation> contradictsClaim) {
-    OptionalLong rank =
-        scanHistory(
-            block ->
-                Arrays.stream(block.getKeys(), 0, block.getKeyCount())
-                    .mapToObj(history::formatKey)
-                    .anyMatch(key::equals),
+    Optional<ProofTransaction> contradiction =
+        search.findByKey(
+            key,
             transaction ->
                 transaction.microOperations().stream()
                     .anyMatch(
                         operation ->
                             history.formatKey(operation.key()).equals(key)
                                 && contradictsClaim.test(transaction, operation)));
-    if (rank.isPresent()) {
+    if (contradiction.isPresent()) {
       throw new InvalidProofException(
-          "the history's transaction with ID "
-              + history.getTransaction(rank.getAsLong()).id()
-              + " "
-              + description);
+          "the history's transaction with ID " + contradiction.get().id() + " " + description);
     }
     requireThat(
         history.getGaps().isEmpty(),
         "the history has gaps, which may hold a transaction that %s",
         description);
-  }
-
-  /**
-   * Returns the lowest rank that matches, creating objects only for blocks that pass the filter.
-   */
-  private OptionalLong scanHistory(
-      Predicate<TransactionBlock> blockFilter, Predicate<RecordedTransaction> matches) {
-    return IntStream.range(0, history.getBlockCount())
-        .parallel()
-        .boxed()
-        .flatMapToLong(
-            blockIndex -> {
-              TransactionBlock block = new TransactionBlock();
-              history.readBlock(blockIndex, block);
-              if (!blockFilter.test(block)) {
-                return LongStream.empty();
-              }
-              List<RecordedTransaction> transactions = history.readTransactions(blockIndex);
-              return IntStream.range(0, transactions.size())
-                  .filter(row -> matches.test(transactions.get(row)))
-                  .mapToLong(row -> history.getBlockBase(blockIndex) + row);
-            })
-        .findFirst();
   }
 }

@@ -15,6 +15,8 @@ import io.isoproof.proof.Example;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ReadReference;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,17 @@ class HistoryVerifierTest {
   void findsTransactionsWhoseRanksDiffer() {
     assertThatCode(() -> confirmProof(GARBAGE_READ, parseTransactions("r71; a81; a82").reversed()))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void findsATransactionAtAnyDistanceFromItsQuotedRank() {
+    String history = "r8; ".repeat(9) + "r71" + "; r8".repeat(20);
+    Proof proof = createProof(history, new Claim.GarbageRead(new ReadReference(9, 0), "1"));
+    List<RecordedTransaction> transactions = new ArrayList<>(parseTransactions(history));
+    for (int count = 0; count < transactions.size(); count++) {
+      Collections.rotate(transactions, 1);
+      assertThatCode(() -> confirmProof(proof, transactions)).doesNotThrowAnyException();
+    }
   }
 
   @Test
