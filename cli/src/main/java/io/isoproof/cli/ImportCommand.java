@@ -38,7 +38,8 @@ final class ImportCommand implements Runnable {
     if (RunHistory.isRunDirectory(directory)) {
       throw new BadInputException(directory + " already holds a history; choose another directory");
     }
-    JepsenOptions options = inputOptions.createOptions();
+    JepsenOptions options =
+        inputOptions.createOptions().limitMemory(Runtime.getRuntime().maxMemory());
     try (JepsenHistory history = HistoryInput.readJepsenHistory(file, options)) {
       JepsenImporter.importHistory(history, directory, options.threadCount());
       System.err.printf(

@@ -28,7 +28,8 @@ public abstract class ReferenceWrapperPlugin extends ForwardingPlugin {
       throws IOException, URISyntaxException {
     Path services = Files.createDirectories(directory.resolve("plugin/META-INF/services"));
     Files.writeString(services.resolve(DatabasePlugin.class.getName()), type.getName());
-    return "[plugin, \"%s\", \"%s\"]".formatted(findCodeSource(type), findCodeSource(ForwardingPlugin.class));
+    return "[plugin, \"%s\", \"%s\"]"
+        .formatted(findCodeSource(type), findCodeSource(ForwardingPlugin.class));
   }
 
   private static Path findCodeSource(Class<?> type) throws URISyntaxException {
