@@ -1,5 +1,7 @@
 package io.isoproof.checker.graph;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -9,7 +11,7 @@ final class RootFinder {
   private static final int CHUNK_SIZE = 2048;
 
   /** Keeps the work linear for a transaction with many reads. */
-  private static final int MAX_INSPECTED_EDGES = 64;
+  private static final int MAX_UNCACHED_EDGES = 64;
 
   private final DependencyGraph graph;
   private final RankSet indeterminateRanks;
@@ -17,9 +19,16 @@ final class RootFinder {
   /** Edges whose source has a higher rank than their target or is indeterminate. */
   private final long[] eligibleEdges = new long[CHUNK_SIZE];
 
+  private final Int2ObjectMap<SourceBounds> cachedBounds = new Int2ObjectOpenHashMap<>();
   private byte[] levels = ByteArrays.EMPTY_ARRAY;
   private long baseVertex;
   private int rowCount;
+
+  /**
+   * The highest source among all of a vertex's edges, and among those that are not rw. An
+   * indeterminate source counts as infinitely high.
+   */
+  private record SourceBounds(long maxSource, long maxDependencySource) {}
 
   RootFinder(DependencyGraph graph) {
     this.graph = graph;
@@ -39,6 +48,7 @@ final class RootFinder {
       LongArrayList pendingEdges,
       int[] offsets,
       long[] sortedEdges) {
+    cachedBounds.clear();
     baseVertex = newBaseVertex;
     rowCount = newRowCount;
     levels = ByteArrays.grow(levels, rowCount, 0);
@@ -86,7 +96,9 @@ final class RootFinder {
       int kind = PendingEdge.getKind(eligibleEdges[index]);
       long source = PendingEdge.getSource(eligibleEdges[index]);
       int level = kind < EdgeKind.READ_WRITE ? RootLevel.DEPENDENCY : RootLevel.NONADJACENT;
-      if (kind == EdgeKind.READ_WRITE && source >= baseVertex && source < baseVertex + rowCount) {
+      if (kind == EdgeKind.READ_WRITE
+          && source >= baseVertex
+          && source < baseVertex + graph.getPageSize()) {
         level = findLevelThroughReader(source, baseVertex + row, offsets, sortedEdges);
       }
       levels[row] = (byte) Math.max(levels[row], level);
@@ -102,19 +114,34 @@ final class RootFinder {
    * root}.
    */
   private int findLevelThroughReader(long reader, long root, int[] offsets, long[] sortedEdges) {
-    int from = offsets[(int) (reader - baseVertex)];
-    int to = offsets[(int) (reader - baseVertex) + 1];
-    if (to - from > MAX_INSPECTED_EDGES) {
+    int row = (int) (reader - baseVertex);
+    int from = offsets[Math.min(row, rowCount)];
+    int to = offsets[Math.min(row + 1, rowCount)];
+    return to - from <= MAX_UNCACHED_EDGES
+        ? computeLevel(findBounds(reader, sortedEdges, from, to), root)
+        : computeLevel(
+            cachedBounds.computeIfAbsent(row, _ -> findBounds(reader, sortedEdges, from, to)),
+            root);
+  }
+
+  private static int computeLevel(SourceBounds bounds, long root) {
+    if (bounds.maxDependencySource() >= root) {
       return RootLevel.NONADJACENT;
     }
-    int eligibleKinds = 0;
+    return bounds.maxSource() >= root ? RootLevel.ADJACENT : RootLevel.REALTIME;
+  }
+
+  private SourceBounds findBounds(long vertex, long[] sortedEdges, int from, int to) {
+    long maxSource = -1;
+    long maxDependencySource = -1;
     for (int index = from; index < to; index++) {
-      long edge = sortedEdges[index];
-      eligibleKinds |=
-          getEligibleBit(Adjacency.getSource(edge, reader), root) << Adjacency.getKind(edge);
+      long source = Adjacency.getSource(sortedEdges[index], vertex);
+      long bound = indeterminateRanks.contains(source) ? Long.MAX_VALUE : source;
+      maxSource = Math.max(maxSource, bound);
+      if (Adjacency.getKind(sortedEdges[index]) != EdgeKind.READ_WRITE) {
+        maxDependencySource = Math.max(maxDependencySource, bound);
+      }
     }
-    return RootLevel.REALTIME
-        + Math.min(eligibleKinds, 1)
-        + Math.min(eligibleKinds & ~(1 << EdgeKind.READ_WRITE), 1);
+    return new SourceBounds(maxSource, maxDependencySource);
   }
 }

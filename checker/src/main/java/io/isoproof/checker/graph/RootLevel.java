@@ -30,8 +30,8 @@ public final class RootLevel {
     return (long) row << BITS | (level - 1);
   }
 
-  public static long getRow(long root) {
-    return root >>> BITS;
+  public static int getRow(long root) {
+    return (int) (root >>> BITS);
   }
 
   public static int getLevel(long root) {

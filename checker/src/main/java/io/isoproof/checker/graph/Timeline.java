@@ -99,6 +99,14 @@ public final class Timeline {
     return pageIndex < suffixMinEnds.length ? suffixMinEnds[pageIndex] : Timing.NO_END;
   }
 
+  /** Returns the least end of an ok transaction in the row group of {@code rank} or a later one. */
+  public long getMinEndFromGroup(long rank) {
+    int pageIndex = graph.getPageIndex(rank);
+    return Math.min(
+        getPage(pageIndex).getMinEndFrom(graph.getRow(rank) / TimePage.GROUP_SIZE),
+        getMinEndFrom(pageIndex + 1));
+  }
+
   /** Returns the earliest start of a vertex. An auxiliary vertex follows nothing. */
   public long getStart(long vertex) {
     return vertex < transactionCount

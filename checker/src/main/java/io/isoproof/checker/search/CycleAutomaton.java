@@ -66,18 +66,18 @@ public final class CycleAutomaton {
     return type.getOrderScope() == OrderScope.REALTIME;
   }
 
-  /** Returns the lowest {@link RootLevel} of a vertex that can own an accepted cycle. */
+  /**
+   * Returns the lowest {@link RootLevel} of a vertex that can own an accepted cycle of stored
+   * edges.
+   */
   int getMinRootLevel() {
     if (!allowsKind(EdgeKind.READ_WRITE)) {
       return RootLevel.DEPENDENCY;
     }
-    if (usesRealtime()) {
-      return RootLevel.REALTIME;
-    }
     return type.getCycleClass() == CycleClass.G2 ? RootLevel.ADJACENT : RootLevel.NONADJACENT;
   }
 
-  private boolean allowsKind(int kind) {
+  boolean allowsKind(int kind) {
     return switch (kind) {
       case EdgeKind.WRITE_WRITE -> true;
       case EdgeKind.WRITE_READ -> type.getCycleClass().includes(CycleClass.G1C);

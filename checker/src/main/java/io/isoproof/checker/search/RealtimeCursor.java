@@ -81,12 +81,8 @@ final class RealtimeCursor {
   }
 
   private void moveToRank(long rank) {
-    int pageIndex = graph.getPageIndex(rank);
     nextRank = rank;
-    nextMinEnd =
-        Math.min(
-            timeline.getPage(pageIndex).getMinEndFrom(graph.getRow(rank) / GROUP_SIZE),
-            timeline.getMinEndFrom(pageIndex + 1));
+    nextMinEnd = timeline.getMinEndFromGroup(rank);
   }
 
   private long scanFirstGroup(long start, long minRank) {

@@ -1,6 +1,8 @@
 package io.isoproof.checker.search;
 
+import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RootLevel;
 import io.isoproof.checker.graph.TimePage;
@@ -36,13 +38,35 @@ final class RootSelector {
       return proceed;
     }
     int minLevel = automaton.getMinRootLevel();
+    boolean usesRealtimeReaders =
+        automaton.usesRealtime() && automaton.allowsKind(EdgeKind.READ_WRITE);
     PackedColumn roots = page.getAdjacency().roots();
     for (int index = 0; proceed && index < roots.size(); index++) {
       long root = roots.get(index);
-      if (RootLevel.getLevel(root) >= minLevel) {
-        proceed = visitor.test(page.getBaseVertex() + RootLevel.getRow(root));
+      int row = RootLevel.getRow(root);
+      if (RootLevel.getLevel(root) >= minLevel
+          || (usesRealtimeReaders && mayHaveRealtimePath(pageIndex, row))) {
+        proceed = visitor.test(page.getBaseVertex() + row);
       }
     }
     return proceed;
+  }
+
+  /** Returns false if no predecessor of {@code row} starts after the end of it or a later row. */
+  private boolean mayHaveRealtimePath(int pageIndex, int row) {
+    GraphPage page = graph.getPage(pageIndex);
+    Adjacency adjacency = page.getAdjacency();
+    long vertex = page.getBaseVertex() + row;
+    long minEnd = timeline.getMinEndFromGroup(vertex);
+    int end = adjacency.getFirstEdge(row + 1);
+    for (int index = adjacency.getFirstEdge(row); index < end; index++) {
+      long source = Adjacency.getSource(adjacency.edges().get(index), vertex);
+      // A result is kept until a page that it visited changes, so no other page may decide it.
+      if ((source > vertex || graph.getIndeterminateRanks().contains(source))
+          && (graph.getPageIndex(source) != pageIndex || minEnd < timeline.getStart(source))) {
+        return true;
+      }
+    }
+    return false;
   }
 }
