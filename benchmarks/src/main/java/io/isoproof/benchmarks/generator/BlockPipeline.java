@@ -50,9 +50,10 @@ final class BlockPipeline implements AutoCloseable {
 
   private record RunningProducer(RowQueue rows, CompletableFuture<Void> completion) {}
 
-  private record BlockBuffers(TransactionBlockBuilder builder, TransactionBlock block) {}
+  private record BuiltBlock(TransactionBlock block, int[] rowStreams, List<ClockSample> samples) {}
 
-  private record PendingBlock(BlockBuffers buffers, CompletableFuture<List<ClockSample>> samples) {}
+  private record PendingBlock(
+      TransactionBlockBuilder builder, CompletableFuture<BuiltBlock> result) {}
 
   BlockPipeline(SimulatedClocks clocks, BlockSink sink) {
     this.clocks = clocks;
@@ -117,27 +118,30 @@ final class BlockPipeline implements AutoCloseable {
       return;
     }
     RowBuffer rows = lastRows.get();
-    BlockBuffers buffers =
+    TransactionBlockBuilder builder =
         pendingBlocks.size() == MAX_PENDING_COUNT
             ? writeOldestBlock()
-            : new BlockBuffers(new TransactionBlockBuilder(), new TransactionBlock());
+            : new TransactionBlockBuilder();
     long fromMicros = sampledMicros;
     sampledMicros = toMicros;
     pendingBlocks.add(
         new PendingBlock(
-            buffers,
+            builder,
             CompletableFuture.supplyAsync(
                 () -> {
-                  rows.drainInto(buffers.builder(), clocks);
+                  rows.drainInto(builder, clocks);
                   spareBuffers.add(rows);
-                  buffers.builder().buildInto(buffers.block());
-                  return clocks.listSamples(fromMicros, toMicros);
+                  TransactionBlock block = builder.build();
+                  return new BuiltBlock(
+                      block, clocks.listStreams(block), clocks.listSamples(fromMicros, toMicros));
                 })));
   }
 
-  private BlockBuffers writeOldestBlock() throws IOException {
+  /** Returns the block's builder, for reuse. */
+  private TransactionBlockBuilder writeOldestBlock() throws IOException {
     PendingBlock oldest = pendingBlocks.remove();
-    sink.appendBlock(oldest.buffers().block(), oldest.samples().join());
-    return oldest.buffers();
+    BuiltBlock built = oldest.result().join();
+    sink.appendBlock(built.block(), built.rowStreams(), built.samples());
+    return oldest.builder();
   }
 }

@@ -5,9 +5,9 @@ import io.isoproof.history.TransactionBlock;
 import java.io.IOException;
 import java.util.List;
 
-/** Receives a generated history in order, on one thread. */
-@FunctionalInterface
+/** Receives a generated history in order, and may keep the arguments. */
 public interface BlockSink {
-  /** Takes a block whose times are stamps of each row's stream. The block is reused afterwards. */
-  void appendBlock(TransactionBlock block, List<ClockSample> samples) throws IOException;
+  /** The times in {@code block} are stamps on the clocks of {@code rowStreams}. */
+  void appendBlock(TransactionBlock block, int[] rowStreams, List<ClockSample> samples)
+      throws IOException;
 }

@@ -1,11 +1,9 @@
 package io.isoproof.benchmarks.generator;
 
-import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.run.HistoryWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Generates a history: the simulated workload, and then the final sweep. */
@@ -55,20 +53,9 @@ public final class HistoryGenerator {
       throws IOException {
     try (HistoryWriter writer =
         new HistoryWriter(runDirectory, Runtime.getRuntime().availableProcessors())) {
-      generateHistory(
-          options,
-          minEpochLength,
-          runDirectory,
-          (block, samples) ->
-              writer.append(block, listStreams(block, options.getProcessIds()), samples));
+      generateHistory(options, minEpochLength, runDirectory, writer::appendWithoutCopy);
       writer.seal();
     }
-  }
-
-  private static int[] listStreams(TransactionBlock block, ProcessIds processIds) {
-    return Arrays.stream(block.getProcesses(), 0, block.getRowCount())
-        .mapToInt(processIds::getStream)
-        .toArray();
   }
 
   private static void sweepKeys(

@@ -1,8 +1,10 @@
 package io.isoproof.benchmarks.generator;
 
 import io.isoproof.history.ClockSample;
+import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.ClockSampler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -44,6 +46,13 @@ final class SimulatedClocks {
   /** Returns the reading of a process's monotonic clock, which starts at its host's wall time. */
   long readProcessStamp(long process, long micros) {
     return readStamp(processIds.getStream(process), micros);
+  }
+
+  /** Returns the stream on whose clock each row's stamps are. */
+  int[] listStreams(TransactionBlock block) {
+    return Arrays.stream(block.getProcesses(), 0, block.getRowCount())
+        .mapToInt(processIds::getStream)
+        .toArray();
   }
 
   private long readStamp(int stream, long micros) {

@@ -81,7 +81,7 @@ public final class HistoryWriter implements AutoCloseable {
 
   /** Adds a copy of {@code block}, whose times become stamps of one shared clock. */
   public void append(TransactionBlock block) {
-    appendRows(block, new int[block.getRowCount()], List.of());
+    appendRows(copyBlock(block), new int[block.getRowCount()], List.of());
   }
 
   /**
@@ -92,8 +92,18 @@ public final class HistoryWriter implements AutoCloseable {
    * @param samples the samples to store with the block, with each stream's in order of arrival
    */
   public void append(TransactionBlock block, int[] rowStreams, List<ClockSample> samples) {
+    appendWithoutCopy(
+        copyBlock(block), Arrays.copyOf(rowStreams, block.getRowCount()), List.copyOf(samples));
+  }
+
+  /**
+   * As {@link #append(TransactionBlock, int[], List)}, but the caller must not modify the arguments
+   * afterwards, and {@code rowStreams} must have exactly one entry for each row.
+   */
+  public void appendWithoutCopy(
+      TransactionBlock block, int[] rowStreams, List<ClockSample> samples) {
     sharedClock = false;
-    appendRows(block, Arrays.copyOf(rowStreams, block.getRowCount()), List.copyOf(samples));
+    appendRows(block, rowStreams, samples);
   }
 
   public void appendControlRecord(String json) {
@@ -129,10 +139,14 @@ public final class HistoryWriter implements AutoCloseable {
     executor.close();
   }
 
-  private void appendRows(TransactionBlock source, int[] rowStreams, List<ClockSample> samples) {
+  private static TransactionBlock copyBlock(TransactionBlock source) {
+    TransactionBlock copy = new TransactionBlock();
+    copy.copyFrom(source);
+    return copy;
+  }
+
+  private void appendRows(TransactionBlock block, int[] rowStreams, List<ClockSample> samples) {
     flushBuffer();
-    TransactionBlock block = new TransactionBlock();
-    block.copyFrom(source);
     StreamBuilders reserved = streams.reserveTransactions(rowStreams);
     List<Batch> sampleBatches = streams.encodeSamples(samples);
     submitSegments(
