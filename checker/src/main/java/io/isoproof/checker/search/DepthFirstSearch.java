@@ -101,7 +101,11 @@ final class DepthFirstSearch {
     return status;
   }
 
+  /** Without real-time order, a search reads too little of a page to gain from this. */
   void prefetchPage(int pageIndex) {
+    if (!timeline.isUsed()) {
+      return;
+    }
     Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
     prefetcher.prefetchColumn(adjacency.offsets());
     prefetcher.prefetchColumn(adjacency.edges());

@@ -18,8 +18,10 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class MappedPageLimiter {
   private static final long MIN_LIMIT_BYTES = 16L << 20;
-  private static final long MEASUREMENT_INTERVAL_NANOS = 200_000;
-  private static final long OVERDUE_NANOS = 2 * MEASUREMENT_INTERVAL_NANOS;
+
+  /** A bound on the rate at which all threads map pages. */
+  private static final long MAPPED_BYTES_PER_NANOSECOND = 40;
+
   private static final String RESIDENT_FIELD = "VmRSS:";
   private static final String ANONYMOUS_FIELD = "RssAnon:";
 
@@ -34,6 +36,7 @@ public final class MappedPageLimiter {
   private record Mapping(MemorySegment segment, Retention retention) {}
 
   private final long limitBytes;
+  private final long intervalNanos;
   private final Queue<Mapping> mappings = new ConcurrentLinkedQueue<>();
   private final Lock lock = new ReentrantLock();
 
@@ -42,10 +45,12 @@ public final class MappedPageLimiter {
 
   private volatile boolean active;
 
-  private volatile long lastMeasurementNanos = System.nanoTime() - MEASUREMENT_INTERVAL_NANOS;
+  private volatile long lastMeasurementNanos;
 
   public MappedPageLimiter(long limitBytes) {
     this.limitBytes = Math.max(limitBytes, MIN_LIMIT_BYTES);
+    intervalNanos = this.limitBytes / 2 / MAPPED_BYTES_PER_NANOSECOND;
+    lastMeasurementNanos = System.nanoTime() - intervalNanos;
   }
 
   /** Registers a mapping that has not been accessed yet. */
@@ -67,16 +72,16 @@ public final class MappedPageLimiter {
    */
   public void limitMappedPages() {
     long elapsedNanos = active ? System.nanoTime() - lastMeasurementNanos : 0;
-    if (elapsedNanos < MEASUREMENT_INTERVAL_NANOS) {
+    if (elapsedNanos < intervalNanos) {
       return;
     }
-    if (elapsedNanos > OVERDUE_NANOS) {
+    if (elapsedNanos > 2 * intervalNanos) {
       lock.lock();
     } else if (!lock.tryLock()) {
       return;
     }
     try {
-      if (System.nanoTime() - lastMeasurementNanos >= MEASUREMENT_INTERVAL_NANOS) {
+      if (System.nanoTime() - lastMeasurementNanos >= intervalNanos) {
         if (unloadIfNeeded(Retention.UNLOAD_FIRST)) {
           unloadIfNeeded(Retention.UNLOAD_LAST);
         }
