@@ -146,6 +146,14 @@ public final class TransactionBlock {
     return elements;
   }
 
+  /** Empties the element pool, and returns its array in exchange for {@code replacement}. */
+  public long[] takeElements(long[] replacement) {
+    long[] taken = elements;
+    elements = replacement;
+    elementCount = 0;
+    return taken;
+  }
+
   /** Sets the counts and grows the arrays to hold them, keeping their contents. */
   public void resize(int rowCount, int operationCount, int keyCount, int elementCount) {
     setRowCount(rowCount);

@@ -1,10 +1,15 @@
 package io.isoproof.checker.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +23,18 @@ public final class GraphPage {
   private final long baseVertex;
   private final Queue<LongArrayList> spareLists;
   private final LongAdder totalPendingCount;
+  private final AtomicInteger pendingCount = new AtomicInteger();
+
+  /**
+   * Set while a thread adds to {@link #additions}. Others use {@link #overflow}, and do not wait.
+   */
+  private final AtomicBoolean adding = new AtomicBoolean();
+
+  private final Queue<long[]> overflow = new ConcurrentLinkedQueue<>();
   private @Nullable LongArrayList additions;
   private @Nullable LongArrayList removals;
   private Adjacency adjacency = Adjacency.EMPTY;
-  private List<Adjacency> parts = List.of(adjacency);
+  private volatile List<Adjacency> parts = List.of(adjacency);
   private int version;
   private boolean drained;
 
@@ -53,18 +66,32 @@ public final class GraphPage {
     return version;
   }
 
-  public synchronized int getPendingCount() {
-    return (additions == null ? 0 : additions.size()) + (removals == null ? 0 : removals.size());
+  public int getPendingCount() {
+    return pendingCount.get();
   }
 
-  synchronized void queueAdditions(long[] edges, int count) {
+  void queueAdditions(long[] edges, int count) {
+    addPendingCount(count);
+    if (adding.compareAndSet(false, true)) {
+      appendAdditions(edges, count);
+      adding.set(false);
+    } else {
+      overflow.add(Arrays.copyOf(edges, count));
+    }
+  }
+
+  private void addPendingCount(int count) {
+    pendingCount.addAndGet(count);
+    totalPendingCount.add(count);
+  }
+
+  private synchronized void appendAdditions(long[] edges, int count) {
     if (additions == null) {
       // Spare lists have room for a whole page, which the few late edges would waste.
       LongArrayList spare = drained ? null : spareLists.poll();
       additions = spare == null ? new LongArrayList() : spare;
     }
     additions.addElements(additions.size(), edges, 0, count);
-    totalPendingCount.add(count);
   }
 
   synchronized void queueRemoval(long edge) {
@@ -72,7 +99,7 @@ public final class GraphPage {
       removals = new LongArrayList();
     }
     removals.add(edge);
-    totalPendingCount.increment();
+    addPendingCount(1);
   }
 
   /** The {@link PendingEdge}s to add and to remove. */
@@ -80,11 +107,14 @@ public final class GraphPage {
 
   /** Returns the queued changes, which the caller must apply. */
   synchronized Changes drainChanges() {
-    totalPendingCount.add(-getPendingCount());
     Changes changes =
         new Changes(
             Objects.requireNonNullElseGet(additions, LongArrayList::new),
             Objects.requireNonNullElseGet(removals, LongArrayList::new));
+    for (long[] edges = overflow.poll(); edges != null; edges = overflow.poll()) {
+      changes.additions().addElements(changes.additions().size(), edges);
+    }
+    addPendingCount(-changes.additions().size() - changes.removals().size());
     additions = null;
     removals = null;
     drained = true;
@@ -99,8 +129,14 @@ public final class GraphPage {
     }
   }
 
-  void setParts(List<Adjacency> newParts) {
-    parts = List.copyOf(newParts);
+  synchronized void addDistantPart(Adjacency part) {
+    parts = Stream.concat(parts.stream(), Stream.of(part)).toList();
+    version++;
+  }
+
+  /** Replaces the first {@code count} parts. Others may have been added during a build. */
+  synchronized void replaceParts(int count, List<Adjacency> newParts) {
+    parts = Stream.concat(newParts.stream(), parts.stream().skip(count)).toList();
     adjacency = parts.getFirst();
     version++;
   }

@@ -58,7 +58,8 @@ public final class PageBuilder {
       mergedEdges.addAll(edges);
       edges = mergedEdges;
     }
-    page.setParts(writeParts(page, removalCounts));
+    List<Adjacency> oldParts = page.getParts();
+    page.replaceParts(oldParts.size(), writeParts(page.getBaseVertex(), oldParts, removalCounts));
     if (changes.additions().elements().length <= MAX_RETAINED_EDGES) {
       page.recycleList(changes.additions());
     }
@@ -67,6 +68,12 @@ public final class PageBuilder {
       columnWriter.releaseBuffer();
     }
     edges = new LongArrayList();
+  }
+
+  /** Unlike {@link #buildPage}, this may run while other threads build the same page. */
+  void addDistantPart(GraphPage page, LongArrayList distantEdges) {
+    edges = distantEdges;
+    page.addDistantPart(writeAdjacency(page.getBaseVertex()));
   }
 
   /** Frees the heap of a page's queued changes, if possible without the cost of a rebuild. */
@@ -81,9 +88,9 @@ public final class PageBuilder {
     }
   }
 
-  private List<Adjacency> writeParts(GraphPage page, Long2IntOpenHashMap removalCounts) {
-    long baseVertex = page.getBaseVertex();
-    List<Adjacency> parts = new ArrayList<>(page.getParts());
+  private List<Adjacency> writeParts(
+      long baseVertex, List<Adjacency> oldParts, Long2IntOpenHashMap removalCounts) {
+    List<Adjacency> parts = new ArrayList<>(oldParts);
     unpackAndRelease(parts.getFirst(), baseVertex);
     applyRemovals(removalCounts);
     LongArrayList distantEdges = extractDistantEdges(baseVertex);

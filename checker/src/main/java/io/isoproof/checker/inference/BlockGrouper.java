@@ -8,14 +8,16 @@ import java.util.Arrays;
 
 /**
  * Turns a decoded block into a {@link GroupedBlock} with two counting sorts. The loops over
- * operations have no data-dependent branches. One thread owns an instance.
+ * operations have no unpredictable branches. One thread owns an instance.
  */
 final class BlockGrouper {
   private final int partitionCount;
   private int[] groupsByKey = IntArrays.EMPTY_ARRAY;
   private int[] headers = IntArrays.EMPTY_ARRAY;
-  private int[] groups = IntArrays.EMPTY_ARRAY;
-  private int[] sortedOperations = IntArrays.EMPTY_ARRAY;
+
+  // These two are indexed by the block's key index.
+  private int[] cursors = IntArrays.EMPTY_ARRAY;
+  private int[] longestReads = IntArrays.EMPTY_ARRAY;
 
   BlockGrouper(int partitionCount) {
     this.partitionCount = partitionCount;
@@ -26,17 +28,18 @@ final class BlockGrouper {
     return (int) Math.unsignedMultiplyHigh(HashCommon.murmurHash3(~identifier), partitionCount);
   }
 
+  /** Fills {@code target}, which takes over the element pool of {@code block}. */
   void groupBlock(TransactionBlock block, long baseRank, GroupedBlock target) {
     target.baseRank = baseRank;
     target.endRank = baseRank + block.getRowCount();
-    target.elements = LongArrays.grow(target.elements, block.getElementCount() + 1, 0);
-    System.arraycopy(block.getElements(), 0, target.elements, 0, block.getElementCount());
+    target.elements = LongArrays.grow(block.takeElements(target.elements), 1);
     sortKeys(block, target);
     markRowStarts(block);
-    countOperations(block, target);
-    findLastReads(block, target);
-    sortOperations(block.getOperationCount(), target.groupOffsets);
-    gatherOperations(block, target);
+    countOperations(block);
+    reserveGroups(block.getKeyCount(), target);
+    clearOperations(block, target);
+    scatterOperations(block, target);
+    finishGroups(block.getKeyCount(), target);
   }
 
   private void sortKeys(TransactionBlock block, GroupedBlock target) {
@@ -71,59 +74,66 @@ final class BlockGrouper {
     }
   }
 
-  /** Assigns each operation to its key's group, or to an extra last group if it is ignored. */
-  private void countOperations(TransactionBlock block, GroupedBlock target) {
-    int ignoredGroup = block.getKeyCount();
-    int[] offsets = clearCounters(target.groupOffsets, ignoredGroup + 3);
-    groups = IntArrays.grow(groups, block.getOperationCount(), 0);
+  private void countOperations(TransactionBlock block) {
+    cursors = clearCounters(cursors, block.getKeyCount());
+    int[] keyIndexes = block.getKeyIndexes();
+    for (int operation = 0; operation < block.getOperationCount(); operation++) {
+      cursors[keyIndexes[operation]]++;
+    }
+  }
+
+  /** Replaces each key's operation count in {@link #cursors} by the start of its group. */
+  private void reserveGroups(int keyCount, GroupedBlock target) {
+    int[] starts = clearCounters(target.groupStarts, keyCount + 1);
+    for (int index = 0; index < keyCount; index++) {
+      starts[groupsByKey[index] + 1] = cursors[index];
+    }
+    accumulateCounters(starts, keyCount + 1);
+    for (int index = 0; index < keyCount; index++) {
+      cursors[index] = starts[groupsByKey[index]];
+    }
+    target.groupStarts = starts;
+  }
+
+  /** Sequential stores bring the array into the cache faster than scattered ones would. */
+  private void clearOperations(TransactionBlock block, GroupedBlock target) {
+    int count = block.getOperationCount();
+    if (target.operations.length < count) {
+      target.operations = new long[count + count / 8];
+    } else {
+      Arrays.fill(target.operations, 0, count, 0);
+    }
+    target.wideArguments.clear();
+    longestReads = clearCounters(longestReads, block.getKeyCount());
+  }
+
+  /** An operation that is ignored does not advance its key's cursor. */
+  private void scatterOperations(TransactionBlock block, GroupedBlock target) {
     byte[] kinds = block.getKinds();
     int[] keyIndexes = block.getKeyIndexes();
+    long[] arguments = block.getArguments();
+    long[] operations = target.operations;
     int rowHeader = 0;
-    for (int operation = 0; operation < block.getOperationCount(); operation++) {
+    for (int operation = 0, count = block.getOperationCount(); operation < count; operation++) {
       rowHeader = Math.max(rowHeader, headers[operation]);
       int kind = kinds[operation];
+      int readMask = -(kind & TransactionBlock.READ);
+      int code = target.encodeArgument(kind, arguments[operation]);
+      int keyIndex = keyIndexes[operation];
+      operations[cursors[keyIndex]] =
+          GroupedOperation.pack(rowHeader | (readMask & OperationHeader.READ), code);
       // The product is 0 for an append, 1 for a read of an ok transaction, and larger otherwise.
-      int ignoredMask = (1 - kind * (OperationHeader.getOutcome(rowHeader) + 1)) >> 31;
-      int group = Math.max(groupsByKey[keyIndexes[operation]], ignoredGroup & ignoredMask);
-      headers[operation] = rowHeader | (kind & TransactionBlock.READ) * OperationHeader.READ;
-      groups[operation] = group;
-      offsets[group + 2]++;
-    }
-    accumulateCounters(offsets, ignoredGroup + 3);
-    target.groupOffsets = offsets;
-  }
-
-  private void findLastReads(TransactionBlock block, GroupedBlock target) {
-    long[] lastReads = LongArrays.grow(target.lastReads, block.getKeyCount() + 2, 0);
-    Arrays.fill(lastReads, 0, block.getKeyCount() + 1, 0);
-    long[] arguments = block.getArguments();
-    byte[] kinds = block.getKinds();
-    for (int operation = 0; operation < block.getOperationCount(); operation++) {
-      long range = arguments[operation];
-      int length =
-          TransactionBlock.getReadLength(range) & -(kinds[operation] & TransactionBlock.READ);
-      lastReads[(groups[operation] + 1) & (-length >> 31)] = range;
-    }
-    target.lastReads = lastReads;
-  }
-
-  private void sortOperations(int operationCount, int[] groupOffsets) {
-    sortedOperations = clearCounters(sortedOperations, operationCount);
-    for (int operation = 0; operation < operationCount; operation++) {
-      sortedOperations[groupOffsets[groups[operation] + 1]++] = operation;
+      cursors[keyIndex] += (kind * (OperationHeader.getOutcome(rowHeader) + 1) - 2) >>> 31;
+      longestReads[keyIndex] = Math.max(longestReads[keyIndex], code & readMask);
     }
   }
 
-  /** Writes in sequence, because the arrays of {@code target} are not in this processor's cache. */
-  private void gatherOperations(TransactionBlock block, GroupedBlock target) {
-    int count = target.groupOffsets[block.getKeyCount()];
-    target.headers = IntArrays.grow(target.headers, count, 0);
-    target.arguments = LongArrays.grow(target.arguments, count, 0);
-    long[] arguments = block.getArguments();
-    for (int index = 0; index < count; index++) {
-      int operation = sortedOperations[index];
-      target.headers[index] = headers[operation];
-      target.arguments[index] = arguments[operation];
+  private void finishGroups(int keyCount, GroupedBlock target) {
+    target.groupEnds = clearCounters(target.groupEnds, keyCount);
+    target.longestReads = clearCounters(target.longestReads, keyCount);
+    for (int index = 0; index < keyCount; index++) {
+      target.groupEnds[groupsByKey[index]] = cursors[index];
+      target.longestReads[groupsByKey[index]] = longestReads[index];
     }
   }
 

@@ -24,23 +24,22 @@ final class GroupAnalyzer {
 
   void analyzeGroup(KeyState state, GroupedBlock block, int from, int to) {
     recorder.beginGroup();
-    int[] headers = block.headers;
     for (int operation = from; operation < to; ) {
-      int header = headers[operation];
+      int header = block.getHeader(operation);
       int row = OperationHeader.getRow(header);
       int end = operation + 1;
-      while (end < to && OperationHeader.getRow(headers[end]) == row) {
+      while (end < to && OperationHeader.getRow(block.getHeader(end)) == row) {
         end++;
       }
       long rank = block.baseRank + row;
       if (end > operation + 1) {
         analyzeTransaction(state, block, operation, end);
       } else if (OperationHeader.isRead(header)) {
-        recorder.recordRead(state, rank, header, block.elements, block.arguments[operation]);
+        recorder.recordRead(state, rank, header, block.elements, block.getReadRange(operation));
       } else {
         recorder.recordAppend(
             state,
-            block.arguments[operation],
+            block.getAppendedValue(operation),
             Append.pack(rank, OperationHeader.getOutcome(header), 0, false));
       }
       operation = end;
@@ -58,14 +57,14 @@ final class GroupAnalyzer {
     }
     long rank = block.getRank(from);
     int lastAppend = to - 1;
-    while (lastAppend >= from && OperationHeader.isRead(block.headers[lastAppend])) {
+    while (lastAppend >= from && OperationHeader.isRead(block.getHeader(lastAppend))) {
       lastAppend--;
     }
     int ordinal = 0;
     int previousRead = NONE;
     for (int operation = from; operation < to; operation++) {
-      int header = block.headers[operation];
-      long argument = block.arguments[operation];
+      int header = block.getHeader(operation);
+      long argument = block.getArgument(operation);
       if (OperationHeader.isRead(header)) {
         boolean isPrefix = recorder.recordRead(state, rank, header, block.elements, argument);
         if (isPrefix && ordinal == 0 && operation < lastAppend) {
@@ -100,20 +99,22 @@ final class GroupAnalyzer {
   private static boolean isInternallyConsistent(
       GroupedBlock block, int from, int previousRead, int read) {
     int firstAppend = previousRead == NONE ? from : previousRead + 1;
-    int start = TransactionBlock.getReadOffset(block.arguments[read]);
-    int end = start + TransactionBlock.getReadLength(block.arguments[read]);
+    int start = TransactionBlock.getReadOffset(block.getArgument(read));
+    int end = start + TransactionBlock.getReadLength(block.getArgument(read));
     int suffixStart = end - (read - firstAppend);
-    if (suffixStart < start
-        || (suffixStart < end
-            && !Arrays.equals(
-                block.elements, suffixStart, end, block.arguments, firstAppend, read))) {
+    if (suffixStart < start) {
       return false;
+    }
+    for (int append = firstAppend; append < read; append++) {
+      if (block.elements[suffixStart + append - firstAppend] != block.getAppendedValue(append)) {
+        return false;
+      }
     }
     if (previousRead == NONE) {
       return true;
     }
-    int previousStart = TransactionBlock.getReadOffset(block.arguments[previousRead]);
-    int previousLength = TransactionBlock.getReadLength(block.arguments[previousRead]);
+    int previousStart = TransactionBlock.getReadOffset(block.getArgument(previousRead));
+    int previousLength = TransactionBlock.getReadLength(block.getArgument(previousRead));
     return previousLength == suffixStart - start
         && (previousLength == 0
             || previousStart == start
@@ -128,8 +129,8 @@ final class GroupAnalyzer {
 
   private static boolean isReadIn(GroupedBlock block, int from, int to, long value) {
     for (int operation = from; operation < to; operation++) {
-      if (OperationHeader.isRead(block.headers[operation])
-          && ElementPools.containsValue(block.elements, block.arguments[operation], value)) {
+      if (OperationHeader.isRead(block.getHeader(operation))
+          && ElementPools.containsValue(block.elements, block.getArgument(operation), value)) {
         return true;
       }
     }

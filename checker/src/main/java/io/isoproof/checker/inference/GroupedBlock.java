@@ -22,20 +22,21 @@ final class GroupedBlock {
   /** The key of each group. */
   long[] keys = LongArrays.EMPTY_ARRAY;
 
-  /** Group g has the operations {@code [groupOffsets[g], groupOffsets[g+1])}. */
-  int[] groupOffsets = IntArrays.EMPTY_ARRAY;
+  /** Group g has the operations {@code [groupStarts[g], groupEnds[g])}. */
+  int[] groupStarts = IntArrays.EMPTY_ARRAY;
 
-  /** The {@link OperationHeader} of each operation. */
-  int[] headers = IntArrays.EMPTY_ARRAY;
+  int[] groupEnds = IntArrays.EMPTY_ARRAY;
 
-  /** As {@link TransactionBlock#getArguments}. */
-  long[] arguments = LongArrays.EMPTY_ARRAY;
+  /** Each group's greatest code of a narrow read, or 0. It is only a hint for prefetching. */
+  int[] longestReads = IntArrays.EMPTY_ARRAY;
 
-  /** As {@link TransactionBlock#getElements}, with room for one more element. */
+  /** The {@link GroupedOperation}s. */
+  long[] operations = LongArrays.EMPTY_ARRAY;
+
+  final LongArrayList wideArguments = new LongArrayList();
+
+  /** As {@link TransactionBlock#getElements}, but never of length 0. */
   long[] elements = LongArrays.EMPTY_ARRAY;
-
-  /** At index g + 1, the argument of the last non-empty read of group g, or 0. */
-  long[] lastReads = LongArrays.EMPTY_ARRAY;
 
   /** Pairs of process and rank, for the transactions whose process has no earlier ok row here. */
   final LongArrayList processHeads = new LongArrayList();
@@ -43,34 +44,84 @@ final class GroupedBlock {
   /** Pairs of process and rank, for the last ok row of each process. */
   final LongArrayList processTails = new LongArrayList();
 
+  int encodeArgument(int kind, long argument) {
+    if (GroupedOperation.isNarrow(kind, argument)) {
+      return GroupedOperation.encodeNarrowArgument(argument);
+    }
+    wideArguments.add(argument);
+    return ~(wideArguments.size() - 1);
+  }
+
+  /** Returns an operation's argument, as in {@link TransactionBlock#getArguments}. */
+  long getArgument(int operation) {
+    return OperationHeader.isRead(getHeader(operation))
+        ? getReadRange(operation)
+        : getAppendedValue(operation);
+  }
+
+  long getReadRange(int operation) {
+    int code = GroupedOperation.getCode(operations[operation]);
+    return code < 0 ? wideArguments.getLong(~code) : GroupedOperation.decodeNarrowRead(code);
+  }
+
+  long getAppendedValue(int operation) {
+    int code = GroupedOperation.getCode(operations[operation]);
+    return code < 0 ? wideArguments.getLong(~code) : code;
+  }
+
+  int getHeader(int operation) {
+    return GroupedOperation.getHeader(operations[operation]);
+  }
+
   long getRank(int operation) {
-    return baseRank + OperationHeader.getRow(headers[operation]);
+    return baseRank + OperationHeader.getRow(getHeader(operation));
   }
 
   /** Prefetches a range of groups. Another thread wrote them, so they are not in this cache. */
   void prefetchGroups(int fromGroup, int toGroup, Prefetcher prefetcher) {
+    prefetcher.prefetchRange(groupStarts, fromGroup, toGroup);
+    prefetcher.prefetchRange(groupEnds, fromGroup, toGroup);
+    prefetcher.prefetchRange(longestReads, fromGroup, toGroup);
     prefetcher.prefetchRange(keys, fromGroup, toGroup);
-    prefetcher.prefetchRange(lastReads, fromGroup + 1, toGroup + 1);
-    prefetcher.prefetchRange(groupOffsets, fromGroup, toGroup);
-    prefetcher.prefetchRange(headers, groupOffsets[fromGroup], groupOffsets[toGroup]);
-    prefetcher.prefetchRange(arguments, groupOffsets[fromGroup], groupOffsets[toGroup]);
-    long sum = 0;
-    for (int group = fromGroup; group < toGroup; group++) {
-      int offset = TransactionBlock.getReadOffset(lastReads[group + 1]);
-      int length = TransactionBlock.getReadLength(lastReads[group + 1]);
-      int third = length / 3;
-      sum +=
-          elements[offset]
-              + elements[offset + third]
-              + elements[offset + length - third]
-              + elements[offset + length];
+    prefetcher.prefetchRange(operations, groupStarts[fromGroup], groupStarts[toGroup]);
+    prefetchLists(fromGroup, toGroup, prefetcher);
+    if (!wideArguments.isEmpty()) {
+      prefetchWideArguments(groupStarts[fromGroup], groupStarts[toGroup], prefetcher);
     }
-    prefetcher.consumeSum(sum);
   }
 
   long estimateBytes() {
     return (long) Long.BYTES
-            * ((long) keys.length + lastReads.length + arguments.length + elements.length)
-        + (long) Integer.BYTES * ((long) groupOffsets.length + headers.length);
+            * ((long) keys.length
+                + operations.length
+                + wideArguments.elements().length
+                + elements.length)
+        + (long) Integer.BYTES
+            * ((long) groupStarts.length + groupEnds.length + longestReads.length);
+  }
+
+  private void prefetchLists(int fromGroup, int toGroup, Prefetcher prefetcher) {
+    long sum = 0;
+    for (int group = fromGroup; group < toGroup; group++) {
+      long range = GroupedOperation.decodeNarrowRead(longestReads[group]);
+      int first = Math.min(TransactionBlock.getReadOffset(range), elements.length - 1);
+      int span = Math.max(TransactionBlock.getReadLength(range) - 1, 0);
+      int third = span / 3;
+      sum +=
+          elements[first]
+              + elements[first + third]
+              + elements[first + span - third]
+              + elements[first + span];
+    }
+    prefetcher.consumeSum(sum);
+  }
+
+  private void prefetchWideArguments(int from, int to, Prefetcher prefetcher) {
+    long[] arguments = wideArguments.elements();
+    long sum = 0;
+    for (int operation = from; operation < to; operation++) {
+      sum += arguments[Math.max(~GroupedOperation.getCode(operations[operation]), 0)];
+    }
+    prefetcher.consumeSum(sum);
   }
 }

@@ -117,7 +117,7 @@ public final class Inference {
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
       addBuildTasks(laggingPages, tasks);
       addAnalysisTasks(decoded, tasks);
-      pool.runTasks(tasks, worker -> workers.get(worker).edges.flush());
+      pool.runTasks(tasks, worker -> workers.get(worker).flushEdges());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
       limitHeap();

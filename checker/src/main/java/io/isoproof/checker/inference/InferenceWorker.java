@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.TimePageBuilder;
@@ -17,6 +18,7 @@ final class InferenceWorker {
   final Prefetcher prefetcher = new Prefetcher();
   final BlockGrouper grouper;
   final EdgeBuffer edges;
+  final DistantEdgeBuffer sweepEdges;
   final ElementRecorder recorder;
   final DependencyResolver resolver;
   final GroupAnalyzer analyzer;
@@ -35,5 +37,13 @@ final class InferenceWorker {
     pageBuilder =
         new PageBuilder(context.graph(), columnWriter, context.settings().minDistantEdgeCount());
     timePageBuilder = new TimePageBuilder(columnWriter);
+    sweepEdges =
+        new DistantEdgeBuffer(
+            context.graph(), edges, pageBuilder, context.settings().minDistantEdgeCount());
+  }
+
+  void flushEdges() {
+    sweepEdges.flush();
+    edges.flush();
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.storage.BumpAllocator;
@@ -78,16 +79,20 @@ final class KeyArchive {
    * that is no anomaly, and a slot is free. Returns the key's new handle. Otherwise it changes
    * nothing, and returns {@link #NOT_RECORDED}.
    */
-  long tryRecordRead(long handle, GroupedBlock block, int operation) {
-    int header = block.headers[operation];
+  long tryRecordRead(long handle, GroupedBlock block, int operation, DistantEdgeBuffer sweepEdges) {
+    int header = block.getHeader(operation);
     if (!OperationHeader.isRead(header)
-        || !matchesOrder(handle, block.elements, block.arguments[operation])) {
+        || !matchesOrder(handle, block.elements, block.getArgument(operation))) {
       return NOT_RECORDED;
     }
     long rank = block.getRank(operation);
     long newHandle = storeLateReader(handle, rank, OperationHeader.isSweep(header));
     if (newHandle != NOT_RECORDED && lastWriter != KeyState.NONE) {
-      edges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
+      if (OperationHeader.isSweep(header)) {
+        sweepEdges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
+      } else {
+        edges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
+      }
     }
     return newHandle;
   }

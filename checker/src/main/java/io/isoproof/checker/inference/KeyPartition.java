@@ -74,7 +74,7 @@ final class KeyPartition {
       }
       if (state != null) {
         worker.analyzer.analyzeGroup(
-            state, block, block.groupOffsets[group], block.groupOffsets[group + 1]);
+            state, block, block.groupStarts[group], block.groupEnds[group]);
       }
       if (activeStates.size() > maxActiveCount) {
         evictKey(activeStates.removeLast(), worker.archive);
@@ -164,9 +164,9 @@ final class KeyPartition {
   private @Nullable KeyState activateKey(GroupedBlock block, int group, InferenceWorker worker) {
     long key = block.keys[group];
     long handle = archivedKeys.get(key);
-    int from = block.groupOffsets[group];
-    if (handle != OffHeapLongMap.ABSENT && block.groupOffsets[group + 1] == from + 1) {
-      long newHandle = worker.archive.tryRecordRead(handle, block, from);
+    int from = block.groupStarts[group];
+    if (handle != OffHeapLongMap.ABSENT && block.groupEnds[group] == from + 1) {
+      long newHandle = worker.archive.tryRecordRead(handle, block, from, worker.sweepEdges);
       if (newHandle != KeyArchive.NOT_RECORDED) {
         archivedKeys.put(key, newHandle);
         archivedReadCount++;

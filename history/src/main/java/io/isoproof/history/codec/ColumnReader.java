@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.isoproof.history.HistoryFormatException;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -12,9 +13,17 @@ import java.util.Arrays;
  * malformed input. One thread owns an instance.
  */
 public final class ColumnReader {
+  /** Planes are merged in tiles that fit the first-level cache. */
+  private static final int TILE_SIZE = 1024;
+
   private final ByteReader input;
   private final int maxCount;
-  private byte[] plane = ByteArrays.EMPTY_ARRAY;
+  private Buffers buffers = new Buffers();
+
+  private static final class Buffers {
+    final byte[][] planes = new byte[Long.BYTES][0];
+    long[] tile = LongArrays.EMPTY_ARRAY;
+  }
 
   /** Creates a reader that refuses any count above {@code maxCount}. */
   public ColumnReader(ByteReader input, int maxCount) {
@@ -32,7 +41,7 @@ public final class ColumnReader {
 
   /** Takes over the scratch buffer of {@code previous}, which must not be used afterwards. */
   public void reuseBuffer(ColumnReader previous) {
-    plane = previous.plane;
+    buffers = previous.buffers;
   }
 
   public int readCount(String name) {
@@ -46,16 +55,31 @@ public final class ColumnReader {
   /** Reads a column into {@code buffer}, or into a new array if that is too short. */
   public long[] readColumn(int count, long[] buffer) {
     long[] values = LongArrays.grow(buffer, count, 0);
-    int width = input.readBoundedInt("column width", Long.BYTES);
-    if (width == 0) {
-      Arrays.fill(values, 0, count, 0);
-    }
-    for (int shift = 0; shift < width * Byte.SIZE; shift += Byte.SIZE) {
-      mergePlane(readPlane(count), values, count, shift);
+    int width = readPlanes(count);
+    for (int from = 0; from < count; from += TILE_SIZE) {
+      int length = Math.min(TILE_SIZE, count - from);
+      fillTile(width, from, length);
+      System.arraycopy(buffers.tile, 0, values, from, length);
     }
     for (int remaining = input.readCount("exception count"); remaining > 0; remaining--) {
       int index = input.readBoundedInt("exception index", count - 1);
       values[index] = input.readUnsigned();
+    }
+    return values;
+  }
+
+  /** As {@link #readColumn(int, long[])}, but refuses a value above {@code maximum}. */
+  public int[] readIntColumn(int count, int[] buffer, String name, int maximum) {
+    int[] values = IntArrays.grow(buffer, count, 0);
+    int width = readPlanes(count);
+    for (int from = 0; from < count; from += TILE_SIZE) {
+      int length = Math.min(TILE_SIZE, count - from);
+      fillTile(width, from, length);
+      narrowTile(values, from, length, name, maximum);
+    }
+    for (int remaining = input.readCount("exception count"); remaining > 0; remaining--) {
+      int index = input.readBoundedInt("exception index", count - 1);
+      values[index] = input.readBoundedInt(name, maximum);
     }
     return values;
   }
@@ -73,26 +97,54 @@ public final class ColumnReader {
   /** Returns a reader of what {@link ColumnWriter#writeBlob} wrote. */
   public ByteReader readBlob() {
     int length = readCount("blob length");
-    return new ByteReader(Arrays.copyOf(readPlane(length), length), 0, length);
+    return new ByteReader(Arrays.copyOf(readPlane(0, length), length), 0, length);
+  }
+
+  /** Decompresses a column's planes, and returns their number. */
+  private int readPlanes(int count) {
+    int width = input.readBoundedInt("column width", Long.BYTES);
+    for (int planeIndex = 0; planeIndex < width; planeIndex++) {
+      readPlane(planeIndex, count);
+    }
+    buffers.tile = LongArrays.grow(buffers.tile, Math.min(count, TILE_SIZE), 0);
+    return width;
+  }
+
+  private void fillTile(int width, int from, int length) {
+    if (width == 0) {
+      Arrays.fill(buffers.tile, 0, length, 0);
+    }
+    for (int planeIndex = 0; planeIndex < width; planeIndex++) {
+      mergePlane(buffers.planes[planeIndex], from, buffers.tile, length, planeIndex * Byte.SIZE);
+    }
+  }
+
+  private void narrowTile(int[] values, int from, int length, String name, int maximum) {
+    long[] tile = buffers.tile;
+    for (int index = 0; index < length; index++) {
+      values[from + index] = (int) ByteReader.checkBound(name, tile[index], maximum);
+    }
   }
 
   /**
    * Replaces the bits from {@code shift} on by {@code plane}. The JIT compiler vectorizes this loop
    * only with a signed load and a variable mask.
    */
-  private static void mergePlane(byte[] plane, long[] values, int count, int shift) {
+  private static void mergePlane(byte[] plane, int from, long[] values, int count, int shift) {
     long planeMask = 0xFFL << shift;
     long lowerMask = (1L << shift) - 1;
     for (int index = 0; index < count; index++) {
-      values[index] = (values[index] & lowerMask) | (((long) plane[index] << shift) & planeMask);
+      values[index] =
+          (values[index] & lowerMask) | (((long) plane[from + index] << shift) & planeMask);
     }
   }
 
-  private byte[] readPlane(int length) {
+  private byte[] readPlane(int planeIndex, int length) {
     int storedLength = input.readCount("stored plane length");
     int offset = input.getPosition();
     input.skipBytes(storedLength);
-    plane = ByteArrays.grow(plane, length, 0);
+    byte[] plane = ByteArrays.grow(buffers.planes[planeIndex], length, 0);
+    buffers.planes[planeIndex] = plane;
     if (storedLength == length) {
       System.arraycopy(input.getBytes(), offset, plane, 0, length);
       return plane;

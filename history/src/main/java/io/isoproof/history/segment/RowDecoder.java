@@ -121,7 +121,8 @@ public final class RowDecoder {
 
   private void readOperationColumns(
       SegmentSummary summary, ColumnReader columns, TransactionBlock target) {
-    readKeyIndexes(columns, target);
+    columns.readIntColumn(
+        target.getOperationCount(), target.getKeyIndexes(), "key index", target.getKeyCount() - 1);
     readOperations(columns, target, summary.payloadBytes());
     columns.readColumn(target.getKeyCount(), target.getKeys());
     columns.readColumn(target.getElementCount(), target.getElements());
@@ -187,19 +188,10 @@ public final class RowDecoder {
     }
   }
 
-  private static void readKeyIndexes(ColumnReader columns, TransactionBlock target) {
-    int operationCount = target.getOperationCount();
-    long[] indexes = columns.readColumn(operationCount, target.getArguments());
-    int[] keyIndexes = target.getKeyIndexes();
-    int maxKeyIndex = target.getKeyCount() - 1;
-    for (int operation = 0; operation < operationCount; operation++) {
-      keyIndexes[operation] = (int) checkBound("key index", indexes[operation], maxKeyIndex);
-    }
-  }
-
   private void readOperations(ColumnReader columns, TransactionBlock target, int payloadBytes) {
     int operationCount = target.getOperationCount();
-    columns.readColumn(operationCount, target.getArguments());
+    reads =
+        columns.readIntColumn(operationCount, reads, "micro-operation kind", RowFormat.KIND_MASK);
     int valueCount = columns.readCount("append count");
     values = columns.readColumn(valueCount, LongArrays.grow(values, operationCount, 0));
     int lengthCount = columns.readCount("read count");
@@ -210,7 +202,6 @@ public final class RowDecoder {
     offsetsByKey = IntArrays.grow(offsetsByKey, target.getKeyCount(), 0);
     Arrays.fill(offsetsByKey, 0, target.getKeyCount(), 0);
 
-    reads = IntArrays.grow(reads, operationCount, 0);
     int readCount = resolveKindsAndAppends(target, valueCount);
     checkBound("read count", readCount, lengthCount);
     resolveReadOffsets(target, readCount, offsetCount);
@@ -218,7 +209,7 @@ public final class RowDecoder {
   }
 
   /**
-   * Replaces the stored kinds in the arguments column by the appended values, lists the reads, and
+   * Stores kinds and appended values, replaces the stored kinds in {@link #reads} by the reads, and
    * returns their number. Kinds are unpredictable, so the loop selects with masks.
    */
   private int resolveKindsAndAppends(TransactionBlock target, int valueCount) {
@@ -228,7 +219,7 @@ public final class RowDecoder {
     int valueIndex = 0;
     int readCount = 0;
     for (int operation = 0; operation < operationCount; operation++) {
-      int kind = (int) arguments[operation] & RowFormat.KIND_MASK;
+      int kind = reads[operation];
       int appendMask = (kind - 1) >> 31;
       kinds[operation] = (byte) (kind & ~(kind << 1));
       arguments[operation] = values[valueIndex] & appendMask;
