@@ -50,6 +50,7 @@ final class BlockPipeline implements AutoCloseable {
 
   private record RunningProducer(RowQueue rows, CompletableFuture<Void> completion) {}
 
+  @SuppressWarnings("ArrayRecordComponent")
   private record BuiltBlock(TransactionBlock block, int[] rowStreams, List<ClockSample> samples) {}
 
   private record PendingBlock(

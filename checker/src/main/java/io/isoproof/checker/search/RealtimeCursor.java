@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 final class RealtimeCursor {
   static final long NONE = -1;
 
-  private final DependencyGraph graph;
   private final Timeline timeline;
   private final NodeMarks marks;
   private final int groupSize;
@@ -46,7 +45,6 @@ final class RealtimeCursor {
   }
 
   RealtimeCursor(DependencyGraph graph, Timeline timeline, NodeMarks marks) {
-    this.graph = graph;
     this.timeline = timeline;
     this.marks = marks;
     groupSize = Math.min(GROUP_SIZE, graph.getPageSize());

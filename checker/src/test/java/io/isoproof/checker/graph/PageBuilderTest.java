@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.checker.storage.PackedColumnWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,30 @@ class PageBuilderTest {
     assertThat(parts)
         .map(Adjacency::dependencyCount)
         .containsExactly(0, DISTANT_EDGE_COUNT, DISTANT_EDGE_COUNT - 1);
+  }
+
+  @Test
+  void ranksRootsByTheEdgesIntoTheirReaders() {
+    graph.getIndeterminateRanks().add(3);
+    for (long root = 16; root < 20; root++) {
+      edges.addEdge(root + 10, root, EdgeKind.READ_WRITE);
+    }
+    edges.addEdge(15, 26, EdgeKind.WRITE_READ);
+    edges.addEdge(17, 27, EdgeKind.READ_WRITE);
+    edges.addEdge(18, 28, EdgeKind.WRITE_READ);
+    edges.addEdge(3, 29, EdgeKind.WRITE_READ);
+    edges.addEdge(30, 20, EdgeKind.WRITE_WRITE);
+
+    PackedColumn roots = buildSecondPage().getAdjacency().roots();
+
+    assertThat(IntStream.range(0, roots.size()).mapToLong(roots::get))
+        .containsExactly(
+            RootLevel.packRoot(0, RootLevel.REALTIME),
+            RootLevel.packRoot(1, RootLevel.ADJACENT),
+            RootLevel.packRoot(2, RootLevel.NONADJACENT),
+            RootLevel.packRoot(3, RootLevel.NONADJACENT),
+            RootLevel.packRoot(4, RootLevel.DEPENDENCY),
+            RootLevel.packRoot(13, RootLevel.DEPENDENCY));
   }
 
   private void addReadsOfFirstPage(long reader) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.history.HistoryFormatException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -25,6 +26,32 @@ class ColumnCodecTest {
     writer.writeColumn(values, count);
 
     assertThat(createReader(writer, count).readColumn(count)).isEqualTo(values);
+  }
+
+  @Property(tries = 100)
+  void intColumnAfterASkippedOneRoundTripsWithinItsBound(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 3_000) int count) {
+    long[] values =
+        new SplittableRandom(seed)
+            .longs(count, 1, Integer.MAX_VALUE)
+            .map(value -> value % 300 == 0 ? value : 1 + value % 999)
+            .toArray();
+    int maximum = (int) Arrays.stream(values).max().orElseThrow();
+    ColumnWriter writer = new ColumnWriter(1);
+    for (int copy = 0; copy < 3; copy++) {
+      writer.writeColumn(values, count);
+    }
+    ColumnReader reader = createReader(writer, count);
+
+    reader.skipColumn();
+
+    assertThat(
+            Arrays.stream(reader.readIntColumn(count, new int[count], "value", maximum))
+                .asLongStream()
+                .toArray())
+        .isEqualTo(values);
+    assertThatThrownBy(() -> reader.readIntColumn(count, new int[count], "value", maximum - 1))
+        .hasMessageContaining("value is " + maximum);
   }
 
   @Property(tries = 300)
