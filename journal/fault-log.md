@@ -16,7 +16,7 @@ A fenced coordinator can leave unacknowledged records. Its successor may not see
 
 ## Results
 
-100,000 seeds, each with three endings (a normal end, no recorder majority, no coordinator), pass in 25 s on 8 cores. The normal endings logged 1.82 million faults: 585,000 took effect, and 383,000 ended stuck.
+100,000 seeds, each with three endings (a normal end, no recorder majority, no coordinator), pass. They include intents that are logged ahead, replaced and withdrawn. The normal endings logged 1.99 million faults: 683,000 took effect, and 343,000 ended stuck.
 
 ```sh
 bin/mvn -pl coordinator -am test -Dtest=FaultLogSimulationTest -Disoproof.faultScheduleCount=100000

@@ -88,10 +88,7 @@ public record AgentConfiguration(
     if (retainedRunCount != null) {
       requireRange("retained-run-count", retainedRunCount, 1, Integer.MAX_VALUE);
     }
-    if (scratchDirectory != null && !Files.isDirectory(Path.of(scratchDirectory))) {
-      throw new IllegalArgumentException(
-          "scratch-directory " + scratchDirectory + " is not a directory");
-    }
+
     scratchDirectory =
         scratchDirectory == null ? null : Path.of(scratchDirectory).toAbsolutePath().toString();
     directory = Path.of(directory).toAbsolutePath().normalize().toString();
@@ -117,10 +114,19 @@ public record AgentConfiguration(
         mergeSettings(settings, YAML.readTree(file.toFile()));
       }
       mergeSettings(settings, YAML.valueToTree(overrides));
-      return YAML.treeToValue(settings, AgentConfiguration.class);
+      AgentConfiguration configuration = YAML.treeToValue(settings, AgentConfiguration.class);
+      configuration.checkScratchDirectory();
+      return configuration;
     } catch (IOException e) {
       String source = file == null ? "" : " " + file;
       throw new IOException("Invalid agent configuration" + source + ": " + describeError(e), e);
+    }
+  }
+
+  /** Not in the constructor, because a saved run must be healed even if the directory is gone. */
+  private void checkScratchDirectory() throws IOException {
+    if (scratchDirectory != null && !Files.isDirectory(Path.of(scratchDirectory))) {
+      throw new IOException("scratch-directory " + scratchDirectory + " is not a directory");
     }
   }
 

@@ -45,6 +45,10 @@ class FleetRunTest {
     }
   }
 
+  private static int readNiceValue(ProcessHandle process) {
+    return Integer.parseInt(TestRun.readProcessFile(process, "stat").split(" ", -1)[18]);
+  }
+
   private Path resolveAgent(int number) {
     return directory.resolve("agent" + number);
   }
@@ -86,6 +90,11 @@ class FleetRunTest {
       standby.awaitStatus(
           "the pause is applied",
           status -> status.faults().stream().anyMatch(FaultRecord::effective));
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(4)))
+          .as("the node, which must not inherit its agent's priority")
+          .filteredOn(process -> TestRun.readProcessFile(process, "cmdline").contains("NodeMain"))
+          .map(FleetRunTest::readNiceValue)
+          .containsExactly(readNiceValue(ProcessHandle.current()));
       TestRun.killMarkedProcesses(primary.getDirectory());
       TestRun.killMarkedProcesses(resolveAgent(1));
       DurableFiles.deleteRecursively(resolveAgent(1));

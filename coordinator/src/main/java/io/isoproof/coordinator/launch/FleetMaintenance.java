@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -135,14 +136,15 @@ public final class FleetMaintenance implements AutoCloseable {
     List<Placement.Location> recorders =
         Stream.ofNullable(manifest.placement())
             .flatMap(placement -> placement.recorders().stream())
-            .sorted(Comparator.comparing(isComplete.negate()::test))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     Predicate<Placement.Location> isReachable = recorder -> isConnected(recorder.agent());
     loop.runUntil(
         () ->
             recorders.stream().allMatch(isReachable)
                 || recorders.stream().anyMatch(isComplete.and(isReachable)),
         section.joinTimeout());
+    recorders.sort(
+        Comparator.comparing(isComplete.negate()::test).thenComparing(isReachable.negate()::test));
     int copyCount = 0;
     for (Placement.Location recorder : recorders) {
       if (fetchRecorder(recorder)) {

@@ -17,6 +17,7 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
+import io.isoproof.recorder.ClockFault;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;
@@ -24,6 +25,9 @@ import io.isoproof.transport.Json;
 import io.isoproof.transport.Listener;
 import io.isoproof.transport.Request;
 import io.isoproof.transport.Transport;
+import io.isoproof.workload.WorkerParameters;
+import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -158,6 +162,24 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
 
   void rejoinRun(long epoch) throws IOException {
     call(new AgentRequest.OpenRun(run, epoch));
+  }
+
+  void setReportInterval(int seconds) throws IOException {
+    call(new AgentRequest.OpenRun(run, 1, seconds));
+  }
+
+  /** Starts recorder r1, and worker process w1 with one idle worker. */
+  void startRecorderAndWorker() throws IOException {
+    call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE));
+    call(
+        new AgentRequest.StartWorker(
+            "w1",
+            new WorkerParameters(
+                0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
+  }
+
+  List<WorkerStatus> listWorkerStatuses() {
+    return reports.stream().flatMap(report -> report.workerStatuses().stream()).toList();
   }
 
   void startRun(String runId, int nodeCount, Map<String, String> options) throws IOException {

@@ -10,11 +10,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Capability;
-import io.isoproof.recorder.ClockFault;
-import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
-import io.isoproof.workload.WorkerStatus;
-import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,6 +49,24 @@ class NetworkFaultTest {
       }
       verifyClientPartition(agent, 2, CLIENTS_TO_N1);
       verifyClientPartition(agent, 3, CLIENTS_TO_N1.reverse());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void preparedPartitionCutsNothingUntilAppliedAndThenEveryPackedNode(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 3)) {
+      Fault partition = new Fault.Partition(List.of(CLIENTS_TO_N1, new Link(Link.CLIENTS, "n3")));
+      agent.call(new AgentRequest.PrepareFault(partition));
+      agent.awaitNode("n1");
+
+      assertThat(agent.applyFault(1, partition).detail())
+          .isEqualTo("clients cannot reach n1; n1 can reach n2");
+
+      assertThat(agent.isAnswering("n1")).isFalse();
+      assertThat(agent.isAnswering("n3")).isFalse();
+      agent.awaitNode("n2");
     }
   }
 
@@ -108,23 +122,14 @@ class NetworkFaultTest {
   void workerThatIsCutFromRecordersRecordsNothingUntilHealed(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      agent.call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE));
-      agent.call(
-          new AgentRequest.StartWorker(
-              "w1",
-              new WorkerParameters(
-                  0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
+      agent.startRecorderAndWorker();
       agent.applyFault(1, new Fault.RecorderPartition(List.of("w1")));
       agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start(0)));
-      waitUntil("the worker reports", () -> listWorkerStatuses(agent).size() >= 2);
-      assertThat(listWorkerStatuses(agent)).allMatch(status -> status.recordedCount() == 0);
+      waitUntil("the worker reports", () -> agent.listWorkerStatuses().size() >= 2);
+      assertThat(agent.listWorkerStatuses()).allMatch(status -> status.recordedCount() == 0);
       agent.healFault(1);
       waitUntil(
-          "the worker records", () -> listWorkerStatuses(agent).getLast().recordedCount() > 0);
+          "the worker records", () -> agent.listWorkerStatuses().getLast().recordedCount() > 0);
     }
-  }
-
-  private static List<WorkerStatus> listWorkerStatuses(AgentFixture agent) {
-    return agent.reports.stream().flatMap(report -> report.workerStatuses().stream()).toList();
   }
 }

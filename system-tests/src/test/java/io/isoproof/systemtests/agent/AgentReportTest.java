@@ -1,0 +1,41 @@
+package io.isoproof.systemtests.agent;
+
+import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ExtendWith(EnvironmentExtension.class)
+class AgentReportTest {
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void workersPhaseChangesAreReportedWhateverTheInterval(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(AgentFixture.RUN_ID, 1, Map.of());
+      agent.setReportInterval(3_600);
+      agent.startRecorderAndWorker();
+      waitUntil("the first status is reported", () -> !agent.listWorkerStatuses().isEmpty());
+
+      agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start(0)));
+      awaitPhase(agent, WorkerStatus.Phase.RUNNING);
+      agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Stop()));
+      awaitPhase(agent, WorkerStatus.Phase.IDLE);
+
+      assertThat(agent.reports).filteredOn(report -> !report.workerStatuses().isEmpty()).hasSize(3);
+    }
+  }
+
+  private static void awaitPhase(AgentFixture agent, WorkerStatus.Phase phase) throws IOException {
+    waitUntil(phase + " is reported", () -> agent.listWorkerStatuses().getLast().phase() == phase);
+  }
+}
