@@ -26,9 +26,13 @@ final class LiveCheckerProcess implements AutoCloseable {
     Files.createSymbolicLink(
         Files.createDirectories(directory.resolve(RunLayout.RECORDERS_DIRECTORY)).resolve("r"),
         recorders.getDirectory(index).toAbsolutePath());
+    List<String> arguments =
+        List.of(
+            "follow",
+            directory.toString(),
+            Files.createDirectory(directory.resolve("scratch")).toString());
     process =
-        new ProcessBuilder(
-                launch.createCommand(index, JAVA_OPTIONS, List.of("follow", directory.toString())))
+        new ProcessBuilder(launch.createCommand(index, JAVA_OPTIONS, arguments))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();
