@@ -11,6 +11,7 @@ database:
 workload:
   workers: 400
   rate: 51000 # 2% above the goal, because a fault just before the end cannot be made up
+  lookahead: 12 # fewer fsyncs by the recorders, which share the database's disk
 
 faults:
   interval: 20s

@@ -30,8 +30,37 @@ A process also sends a batch every `lookahead` milliseconds. With four processes
 
 ## Decision
 
-The default is 2. On a dedicated machine the p99 acknowledgement is about 4 ms, which is one whole transaction, so 1 leaves no slack. Use 6 with one-core recorders.
+The default is 2. On a dedicated machine the p99 acknowledgement is about 4 ms, which is one whole transaction, so 1 leaves no slack. Use 6 or more with one-core recorders.
 
-## What remains
+## Recording's share of the unlimited rate
 
-At the reference store's unlimited rate of about 100,000 a second, `bin/benchmark recording-cost` gave 10.5, 11.8 and 0.1% with lookahead 2 on a dedicated machine. An earlier 1.9 to 4.6% was misleading, because a [lock convoy](worker-threads.md) capped both sides at 40,000. Whether the cost is waiting for acknowledgements or the recorders' fsyncs on the database's disk was not separated.
+`bin/benchmark recording-cost` first gave 0.1, 10.5 and 11.8%, from three pairs of 6 s in a fixed order. The store's own rate varies by about 6% from second to second, and rises for the first 40 s, so that method could not resolve 5%. An even earlier 1.9 to 4.6% was misleading, because a [lock convoy](worker-threads.md) capped both sides at 40,000. The benchmark now runs many one-second pairs in random order, and reports two standard errors.
+
+A dedicated 32-core machine, with nine nodes and three recorders on one disk, at about 100,000 a second:
+
+| Batch timers | Lookahead | Pairs | Cost, % |
+|---|---|---|---|
+| Independent | 2 | 11 | 13.2 ± 4.3 |
+| Independent | 4 | 11 | 8.9 ± 6.3 |
+| Independent | 8 | 11 | 10.2 ± 6.2 |
+| Independent; recorders on tmpfs | 2 | 12 | 4.1 ± 5.1 |
+| Aligned | 2 | 16 | 11.0 ± 4.0 |
+| Aligned | 6 | 16 | 8.3 ± 3.9 |
+
+**Wrong guess:** that workers wait for acknowledgements. Counters showed that they wait for 0.7 to 1.2% of their time at lookahead 2, even on a loaded machine, and at 6 or 12 only for their first transaction. An adaptive lookahead, which would grow when workers wait, was therefore not built. The live checker is not part of this benchmark.
+
+Most of the cost is on the disk. The recorders' fsyncs queue with those that the store's commits wait for. So the remedy is fewer fsyncs:
+
+- The processes of one machine now send at the same multiples of its monotonic clock, so that their batches can share an fsync. Alone, this gain is within the noise.
+- A process sent about 400 batches a second at lookahead 2, 165 at 6, and 90 at 12.
+
+## Costs of a lookahead of 12
+
+The command above with 400 workers, `--rate 51000` and 25 s, in three alternating rounds on the shared machine. All six runs were valid.
+
+| Lookahead | Contention, % | Aborts, % | Indeterminate after 100 workers crash | Bytes a transaction |
+|---|---|---|---|---|
+| 2 | 14.5 / 13.9 / 14.5 | 18.7 to 19.6 | 300 | 13.0 to 13.3 |
+| 12 | 14.3 / 14.2 / 14.0 | 17.9 to 18.3 | 1,300 | 14.0 to 14.1 |
+
+`examples/nightly.yaml` uses 12. The default stays 2: a slower database needs no more, and with few keys or slow workers, keys chosen twelve transactions ahead may have retired before they are used.

@@ -29,11 +29,12 @@ runs each, after a warm-up of only 5 s.
 
 | Options | p99 at 50,000, ms | Highest rate, million a second | Compaction left after 15 s at that rate, s |
 |---|---|---|---|
-| **`-Xmx384m`** (G1) | 5.3, 5.5 | 1.19, 1.21 | 1.9, 2.3 |
+| `-Xmx384m` (G1) | 5.3, 5.5 | 1.19, 1.21 | 1.9, 2.3 |
 | `-Xmx768m -XX:+UseZGC` | 5.2, 5.9 | 1.30, 1.28 | 0.8, 1.4 |
 | `-Xmx384m -XX:+UseSerialGC` | 5.2, 5.1 | 1.07, 1.12 | 2.7, 2.5 |
 
-**Wrong guess:** that collector pauses set the p99. They do not, so the default collector stays. With
+**Wrong guess:** that collector pauses set the p99. On many cores they do not. On one core they
+stall the workers, so recorders [now use ZGC](recorder-latency.md). With
 a warm-up of 20 s, at commit 0e38292, the p99 was 3.9, 4.0 and 4.4 ms, which points to compilation. The
 heap is bounded because, without a limit, a recorder grew to 1.15 GB on a 4 GiB machine that it shares
 with the checker.
