@@ -41,4 +41,4 @@ Single failures showed no violation. Both wrong verdicts needed an outage of all
 - It counted each stopped node as a pause. A crash also stops the process tree before it kills it. An effect now needs a matching fault that was not yet healed.
 - A false `lost-write` was expected from `long-fork` with a lag of 2 s and `timeouts.settle: 1ms`. Three runs were valid: the sweep's rereads waited out the lag.
 - Killing the coordinator or the agent during the seal, or the coordinator after the check, was expected to lose the verdict. All three runs ended valid.
-- The minimality check first tried one `wr`, `rw` or process chord at a time. That is weaker than the proof format's definition: it missed `ww`, `snapshot-ww` and real-time chords and cycles of several chords, and let any quoted read exempt a key. It now derives every edge of the definition and enumerates the shorter cycles.
+- The minimality check first tried one `wr`, `rw` or process chord at a time. That is weaker than the proof format's definition: it missed `ww`, `snapshot-ww` and real-time chords and cycles of several chords, and let any quoted read exempt a key. It now derives every edge of the definition and enumerates the shorter cycles. A second reading found it weaker in one respect: it takes process edges from the proof's own process IDs and ranks, as the format does, so a proof that misquoted them could hide a chord. The audit now compares both with the history, whose processes P2 ties to the workers.

@@ -27,6 +27,34 @@ would hold the whole history in the queue. So a first pass finds such rare trans
 A plain cut leaves reads whose elements have no writer, which is a false `garbage-read`. Removing those elements from the
 reads would change what was recorded. The export instead adds the appends of those writers.
 
+## Speed
+
+Export and import each ran on one thread. In an export, only the merge must be sequential, because it assigns indexes and
+process IDs. Blocks are now decoded and sorted in parallel, so the merge compares the heads of a few runs instead of keeping
+five blocks in one heap. Text is formatted after the merge, from the blocks' columns; formatting first would keep five
+blocks of text alive. The output was byte for byte the old one on six histories, in all three formats and with both filters.
+An import encodes each four chunks as a task. Its segments are smaller, which costs 5% of disk: 15.9 bytes a transaction
+instead of 15.1.
+
+3 million transactions, alternately, on a 32-core machine with a load average above 100:
+
+| | One thread | Parallel |
+|---|---|---|
+| Export | 30.0, 48.7, 41.9 s | 8.6, 18.3, 18.7 s |
+| Import | 21.7, 34.3, 29.4 s | 10.3, 13.2, 12.7 s |
+
+The collector then took 40% of an export's time. With the check's young generation of 256 MiB, every block in flight was
+promoted, and the old generation grew by 450 bytes a transaction without being collected. 10 million transactions, one run
+each; the load varied too much to compare wall times:
+
+| Collector | CPU time | Peak memory | Note |
+|---|---|---|---|
+| Parallel, young generation of 256 MiB | 85 s | 4.4 GiB, and growing | |
+| G1, young generation of 1 GiB | 73 s | 8.3 GiB | |
+| ZGC with a soft limit of 3 GiB | 67 s | 3.0 GiB | Warns about `max_map_count` on a large machine |
+| Parallel, fixed young generation of 2 GiB, half of it survivor spaces | 59 s | 2.2 GiB | Out of memory with a heap of 300 MiB |
+| The same, sized as a fraction of memory | 49 s | 2.7 GiB, against 2.6 at 3 million | Chosen |
+
 ## Checked and not checked
 
 Clojure's `clojure.edn` and `clojure.data.json`, the readers that elle-cli uses, read the exports of a real run. The export

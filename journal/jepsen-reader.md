@@ -36,10 +36,24 @@ The pipe was furthest from its limit. Raising its capacity to 1 MiB with `F_SETP
 from 8.1 s (8.0 to 8.6) to 5.0 s (4.7 to 5.3); the file took 4.6 to 5.8 s in the same runs. On a busy machine the capacity
 had made no difference (1.7 GB/s), probably because only idle processors are slow to wake, so that test nearly hid the fix.
 
-Compressed input is bound by one decompressing thread: the JDK's inflater alone gives 400 MB/s on this data, which is 16 s.
-Read sizes of 64 KiB and 1 MiB made no difference. Going faster needs speculative decoding from guessed DEFLATE block
-boundaries, which the JDK's inflater does not offer. We did not write our own: at 240,000 transactions gzip costs only 0.1 s,
-and a large file can be piped from a parallel decompressor. Also not tried: checking while reading, which could save up to 3 s.
+## Compressed input
+
+In the table above, one decompressing thread bounds compressed input: the JDK's inflater alone gives 400 MB/s on this data,
+which is 16 s. Read sizes of 64 KiB and 1 MiB made no difference.
+
+| Option for gzip | Assessment |
+|---|---|
+| A faster native inflater | Not built. libdeflate does not stream, and any other would still be one thread |
+| Our own DEFLATE decoder that tracks unknown references | Not built. It would replace the library on the path that decides what the file says |
+| The JDK's inflater from guessed block boundaries, twice | Chosen |
+
+We had assumed that the JDK's inflater cannot do this, because it neither starts within a byte nor works without the
+previous 32 KiB. Empty blocks of 93 bits align it to any bit. Two passes with different placeholder dictionaries show which
+output bytes are copies, and from where. In this text nearly every field name is such a copy, so both passes cover the whole
+range. A wrong guess, a range that expands beyond 32 MiB, and any further gzip member are inflated sequentially, and the
+CRC covers everything. The second pass is extra work, so fewer than 8 threads, which parsing keeps busy, do not try it.
+
+A zstd frame cannot be split like this, because its blocks reuse each other's entropy tables. Not tried: checking while reading.
 
 ## Failures under a 256 MB heap
 

@@ -32,6 +32,14 @@ needs a reachability search for each rw edge. The verifier searches breadth-firs
 one bit of state for the rw rule. It agrees with an enumeration of all simple cycles in 10,000 random histories, with
 accepted and rejected cycles of all 15 types.
 
+## Confirming against the history
+
+A live check ranks transactions differently from a later check, so the ranks in a run's own proofs can miss. `verify --history`
+then scanned the history from its start for each quoted transaction, and its filter, the process, passed nearly every block.
+With the ranks of 50 proofs shifted by 1,000 in a history of 10 million, we stopped it after 10 minutes and 30 minutes of CPU
+time. It now searches outward from the quoted rank, and compares process and wall time as columns: 3.6 s and 18 s of CPU
+time, on the same busy machine. A claim of absence still decodes the whole history once.
+
 ## Fuzzing
 
 The fuzz target repairs the digest, or no mutated input would reach the rules. Jazzer ran 5,476,682 inputs in 301 s through
