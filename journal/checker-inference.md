@@ -64,5 +64,5 @@ The first version used 14 GB under a limit of 8 GiB, while its off-heap pools ob
 | The sweep's 14 million wr edges share one page, whose buffers each worker kept | Large buffers are dropped |
 
 Unloading spilled summaries from the resident set was a mistake: their access is random, so they were mapped again at once, and
-page faults on index writes took 12% of the CPU. Only edges and details are unloaded now. The sweep's page is still the largest
-heap user, and one thread builds it.
+page faults on index writes took 12% of the CPU. Only edges and details were unloaded after that. `memory-limit.md` describes how the
+limit later became a hard one.
