@@ -109,6 +109,16 @@ class CheckerTest {
   }
 
   @Test
+  void namesAGapAsAPossibleCauseOfADuplicateAppend() {
+    Gap gap = new Gap("process 1", 2, 2, "The completion on line 2 has no invocation.");
+    InMemoryHistory history = new InMemoryHistory(parseTransactions("ax1", "ax1"), 2, List.of(gap));
+
+    assertThatThrownBy(() -> Checker.check(history, OPTIONS))
+        .hasMessageContaining("twice")
+        .hasMessageEndingWith(gap.description());
+  }
+
+  @Test
   void gapGivesUnknownAndOnlyAnomaliesThatItCannotRefute() {
     List<Gap> gaps = List.of(new Gap("stream 1", 3, 4, "Batches 3 to 4 of stream 1 are missing."));
     List<RecordedTransaction> transactions =

@@ -189,12 +189,20 @@ final class ElementRecorder {
   private HistoryFormatException describeDuplicateAppend(
       long key, long value, long first, long second) {
     HistorySource history = context.history();
+    String otherCause =
+        history.getGaps().stream()
+            .findFirst()
+            .map(
+                gap ->
+                    ". Check whether this gap splits one transaction in two: " + gap.description())
+            .orElse("");
     return new HistoryFormatException(
-        "element %s is appended to key %s twice, by transactions %s and %s; the workload must append unique elements"
+        "element %s is appended to key %s twice, by transactions %s and %s; the workload must append unique elements%s"
             .formatted(
                 history.formatElement(value),
                 history.formatKey(key),
                 history.getTransaction(Append.getRank(first)).id(),
-                history.getTransaction(Append.getRank(second)).id()));
+                history.getTransaction(Append.getRank(second)).id(),
+                otherCause));
   }
 }
