@@ -43,8 +43,8 @@ final class RunFollower {
   /** How often the history is read while a request waits for it. */
   private static final Duration REQUEST_POLL_INTERVAL = Duration.ofMillis(25);
 
-  /** The next warm-up starts after this many times the duration of the last one. */
-  private static final int WARM_UP_PAUSE_FACTOR = 100;
+  /** The pause between warm-ups grows by this much each time, so a night has about 20. */
+  private static final Duration WARM_UP_PAUSE_STEP = Duration.ofSeconds(30);
 
   private final Path directory;
   private final CheckOptions options;
@@ -54,6 +54,7 @@ final class RunFollower {
   private final BlockingQueue<CheckerMessage> requests = new LinkedBlockingQueue<>();
   private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
   private @Nullable IncompleteKeys lastKeys;
+  private int warmUpCount;
   private long nextWarmUpNanos = System.nanoTime();
 
   RunFollower(Path directory, CheckOptions options, Consumer<CheckerMessage> output) {
@@ -107,12 +108,11 @@ final class RunFollower {
 
   /** Proofs and reports take several times as long in code that has never run. */
   private void warmUpReporting() {
-    long startNanos = System.nanoTime();
     ReportWarmUp.formatAndDiscard(
         new CheckReport(
             directory.toString(), check.computeInterimResult(), RunLog.readFromHistory(history)),
         history);
-    nextWarmUpNanos = System.nanoTime() + (System.nanoTime() - startNanos) * WARM_UP_PAUSE_FACTOR;
+    nextWarmUpNanos = System.nanoTime() + WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos();
   }
 
   /** Returns the request that replaces {@code pending}, or else {@code pending}. */
