@@ -42,8 +42,9 @@ one-core recorders with TLS. Three alternating runs on 32 shared cores with a lo
 | Each recorder, CPU s | 31 to 36 | 28 to 32 |
 | Each worker process, CPU s | 16 to 22 | 15 to 23 |
 
-A one-core recorder is now the limit. Its compaction can lag, and the seal then waits for it. About half of its
-profile is compaction and half is TLS and log writes, with no method above a tenth, so it was left alone.
+A one-core recorder is now the limit. Its compaction can lag, and the seal then waits for it: at a load average
+near 26, the sweep took 16.0 s and the seal 14.4 s. Compaction is 70% of the recorder's profile. Its largest parts
+are zstd and decoding the lists, each under a fifth, so it was left alone.
 
 The benchmark has no live checker and no network. It never reproduced the 193 s, so part of that figure belongs
 to the fleet's machines or their tunnel.
