@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
+import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.SecretRedactor;
@@ -53,6 +54,12 @@ public final class WorkerCommand implements Callable<Integer> {
       process.awaitTermination();
       return ExitCode.VALID;
     } catch (ExecutionException | RuntimeException e) {
+      if (e.getCause() instanceof RecordingException failure
+          && failure.getReason() == RecordingException.Reason.FENCED) {
+        // The seal does not wait for worker processes, so it can precede the request to exit.
+        System.err.println("Exiting: " + failure.getMessage());
+        return ExitCode.VALID;
+      }
       e.printStackTrace(System.err);
       return ExitCode.INTERNAL_ERROR;
     }
