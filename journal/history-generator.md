@@ -19,6 +19,25 @@ a goal of about 7 s. The figures below are profiler samples of the simulation th
 | Choosing slots in a task that shares no object with the simulation | No clear gain: false sharing was not the main cost |
 | Retirement indexes and append counters in flat arrays | Targets the two largest entries, 337 of 1,269 samples; gain not yet measured |
 
+## Parallel epochs
+
+One thread needs 35 minutes for 3.6 billion transactions. But timing and commit decisions depend only on whether a list has grown
+since a snapshot, not on its contents, and the coldest key lives for 1.1 million transactions. So about every 12 million
+transactions, the workers finish, and everything but the lists is reset to a function of the seed and the transaction index. Two
+simulations run on from there: the earlier one with the true lists, and a new one with empty lists, whose output is discarded. Once
+the last of those keys has retired, their states are equal, and the new one takes over. Keys, dependencies and planted cycles cross
+every boundary. What differs from one simulation is a pause and new process IDs at each boundary.
+
+Stale snapshots, late commits and long-lived keys have a longer memory, and still use one simulation.
+
+| Dedicated 32-core machine, one run each | 360 million | 2.2 billion |
+|---|---|---|
+| One simulation | 210 s | |
+| Epochs | 86 s | |
+| No copy of each block on the ordering thread, and a fixed 40 GiB heap | 63 s | 269 s |
+
+It is now limited by CPU time, at 3.4 µs a transaction. Nearly half of that encodes batches and compacts them as a recorder does.
+
 ## Checking the answer
 
 The verdict alone says little, because one planted G0 makes any report "invalid". The benchmark verifies every proof,

@@ -13,7 +13,7 @@ to a peer.
   invocation whose completion it holds, and every block decodes on its own. What is left unpaired at
   segment boundaries costs 0.14 bytes a transaction.
 - **Byte planes, not varints.** Each byte of a column is compressed as its own array. Decoding has no
-  branch for a value, and one codec serves all columns. Varint columns were not built.
+  branch for a value, and one codec serves all columns.
 - **One segment is one block.** Sweep reads share no prefixes, so a log of the usual size gave blocks
   of over a million elements. The checker holds about 100 blocks at once, so sweep bytes now count 9
   times toward closing a log.
@@ -38,6 +38,24 @@ that 12.3 more bytes take from a 210 MB/s disk. Higher levels find almost nothin
 have skewed bytes but few repeats. All levels remain, as the argument of `Segments.encode`.
 
 At level 1, rows take 11.9 bytes, details 1.1, pairing 0.14, clock samples 0.04 and batch counts 0.03.
+
+## Other codecs
+
+Commit 9a43b19 has four, selected by `BENCHMARK_JAVA_OPTIONS=-Disoproof.columnCodec=NAME`, and 47154a9
+removes three. The histories are generated, with 5 million transactions. Times are from
+`bin/benchmark history-read`, which includes file reads, checksums and real-time conversion: one
+thread of a shared machine, a warm page cache, the third fastest of ten passes, three alternating runs.
+
+| Name | Codec | `standard`: bytes | ns | `broken-database`: bytes | ns |
+|---|---|---|---|---|---|
+| `VARINTS` | LEB128 for each value | 29.1 | 114 to 126 | 29.9 | 112 to 125 |
+| `PLANES` | Uncompressed byte planes | 29.1 | 57 to 73 | 30.1 | 61 to 83 |
+| `ZSTD_FAST` | Planes at zstd level -1, without entropy coding of literals | 18.8 | 92 to 111 | 19.1 | 91 to 104 |
+| **`ZSTD`** | Planes at zstd level 1 | 14.2 | 93 to 101 | 14.4 | 101 to 108 |
+
+Varints lose on both counts. Uncompressed planes save about 30 ns, or 5% of a check, and miss the
+budget. Wrong guess: that entropy coding is the costly part of zstd. Leaving it out gains nothing
+measurable.
 
 ## Smaller steps
 

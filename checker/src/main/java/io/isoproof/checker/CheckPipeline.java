@@ -44,7 +44,7 @@ final class CheckPipeline implements AutoCloseable {
             : MAX_PARTITION_COUNT;
     MemoryBudget budget =
         new MemoryBudget(options.memoryLimitBytes(), Runtime.getRuntime().maxMemory());
-    storage = budget.createStorage(options.scratchDirectory());
+    storage = budget.createStorage(options.scratchDirectory(), history.getTransactionCount());
     pool =
         new WorkerPool(
             budget.limitThreadCount(Math.min(options.threadCount(), partitionCount)),

@@ -38,6 +38,9 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
   /** The key index gets most of this much of their share. It suffices for 14 million keys. */
   private static final long INDEX_PRIORITY_BYTES = 384L << 20;
 
+  /** In the standard workload. */
+  private static final int INDEX_BYTES_PER_TRANSACTION = 1;
+
   int limitThreadCount(int threadCount) {
     return Math.clamp(getHeapBytes() / HEAP_BYTES_PER_THREAD, 1, threadCount);
   }
@@ -47,7 +50,8 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     return getHeapBytes() / 100 * INFERENCE_HEAP_PERCENT;
   }
 
-  Storage createStorage(Path scratchDirectory) {
+  /** {@code transactionCount} is what the history is known to have so far. */
+  Storage createStorage(Path scratchDirectory, long transactionCount) {
     boolean isHardLimit = maxHeapBytes <= getHeapBytes();
     long jvmBytes = JVM_FIXED_BYTES + getHeapBytes() / 100 * JVM_PERCENT_OF_HEAP;
     long offHeapBytes = Math.max(0, limitBytes - getHeapBytes() - (isHardLimit ? jvmBytes : 0));
@@ -56,13 +60,21 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     long bulkBytes = Math.max(stateBytes / 5, (stateBytes - SUMMARY_PRIORITY_BYTES) / 2);
     long keyBytes = stateBytes - bulkBytes;
     long indexBytes = Math.max(keyBytes / 2, Math.min(keyBytes * 3 / 4, INDEX_PRIORITY_BYTES));
+    long summaryBytes = keyBytes - indexBytes;
+    long expectedIndexBytes = transactionCount * INDEX_BYTES_PER_TRANSACTION;
+    if (expectedIndexBytes > indexBytes) {
+      // Nearly all other state spills then anyway, and only the index has no locality.
+      indexBytes = Math.min(expectedIndexBytes, stateBytes);
+      summaryBytes = stateBytes - indexBytes;
+      bulkBytes = 0;
+    }
     MappedPageLimiter limiter = new MappedPageLimiter(mappedBytes);
     Retention summaryRetention = isHardLimit ? Retention.UNLOAD_LAST : Retention.KEEP;
     Consumer<MemorySegment> summaryListener =
         mapping -> limiter.addMapping(mapping, summaryRetention);
     return new Storage(
         new MemoryPool(indexBytes, scratchDirectory, summaryListener),
-        new MemoryPool(keyBytes - indexBytes, scratchDirectory, summaryListener),
+        new MemoryPool(summaryBytes, scratchDirectory, summaryListener),
         new MemoryPool(
             bulkBytes,
             scratchDirectory,
