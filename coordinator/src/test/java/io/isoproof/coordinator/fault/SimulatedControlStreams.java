@@ -67,6 +67,20 @@ final class SimulatedControlStreams {
                     && fault.state() == FaultState.INTENDED);
   }
 
+  /**
+   * Returns whether the last record of a fault in the stream of {@code epoch} is a durable {@code
+   * intent}.
+   */
+  boolean isLatestDurableIntent(int epoch, FaultRecord intent) {
+    ControlStream stream = streams.get(epoch - 1);
+    for (int index = stream.records.size() - 1; index >= 0; index--) {
+      if (stream.records.get(index) instanceof FaultRecord fault && fault.id() == intent.id()) {
+        return index < stream.durableCount && fault.equals(intent);
+      }
+    }
+    return false;
+  }
+
   RunLog readLog() {
     return new RunLog(
         streams.stream()

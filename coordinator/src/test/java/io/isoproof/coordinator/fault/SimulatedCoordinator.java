@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.log.ControlRecord;
@@ -107,6 +109,9 @@ final class SimulatedCoordinator implements FaultEffects {
   @Override
   public void applyFault(
       String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
+    assertThat(controlStreams.isLatestDurableIntent(epoch, fault))
+        .as("fault %d has a durable intent with its current targets", fault.id())
+        .isTrue();
     sendCall(
         agent,
         machine -> machine.applyFault(epoch, fault.id(), new Fault.Pause(List.of()), leaseMillis),
