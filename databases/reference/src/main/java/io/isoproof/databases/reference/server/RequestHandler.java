@@ -90,7 +90,8 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
                 if (error != null) {
                   reply.clear().writeLong(requestId).writeByte(Frames.COMMIT_UNKNOWN);
                 }
-                channel.writeAndFlush(reply);
+                // A direct write could overtake early results that another thread has queued.
+                channel.eventLoop().execute(() -> channel.writeAndFlush(reply));
               });
     } catch (RuntimeException e) {
       reply.release();
