@@ -40,24 +40,22 @@ final class ProvisionalBlocks {
   /**
    * Removes and returns the blocks for which samples may have arrived. Until the history is {@code
    * complete}, a block waits until its distance from the last settled one has doubled, so that a
-   * stream which stays off the timeline does not cause quadratic work.
+   * stream which stays off the timeline does not cause quadratic work. Then every block is
+   * returned, because the timeline may have reached the last samples of a stream that has ended.
    */
   synchronized List<Integer> takeOutdatedBlocks(boolean complete) {
     List<Integer> outdated =
         missingByBlock.entrySet().stream()
-            .filter(
-                entry ->
-                    complete
-                        || settledCount >= 2 * entry.getValue().settledCount() - entry.getKey())
-            .filter(entry -> hasNewSamples(entry.getValue()))
+            .filter(entry -> complete || isRetimingDue(entry.getKey(), entry.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     outdated.forEach(missingByBlock::remove);
     return outdated;
   }
 
-  private boolean hasNewSamples(MissingSamples missing) {
-    return missing.streams().stream()
-        .anyMatch(stream -> endsByStream.get((int) stream) > missing.settledCount());
+  private boolean isRetimingDue(int blockIndex, MissingSamples missing) {
+    return settledCount >= 2 * missing.settledCount() - blockIndex
+        && missing.streams().stream()
+            .anyMatch(stream -> endsByStream.get((int) stream) > missing.settledCount());
   }
 }

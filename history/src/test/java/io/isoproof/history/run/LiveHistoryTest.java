@@ -132,15 +132,59 @@ class LiveHistoryTest {
 
   @Test
   void announcesEveryBlockWhoseTimesChange() throws IOException {
+    verifyRetiming(
+        (run, live, random, step) -> {
+          switch (random.nextInt(8)) {
+            case 0, 1 -> run.pauseProcess(random.nextInt(4), random.nextInt(8_000));
+            case 2 -> {
+              run.killRecorder(step % 3);
+              run.restartRecorder(step % 3);
+            }
+            case 3, 4 -> assertThat(live.tryPublishBatches(Map.of())).isTrue();
+            default -> {}
+          }
+        });
+  }
+
+  @Test
+  void retimesStreamsThatEndedBeforeTheTimelineReachedThem() throws IOException {
+    verifyRetiming(
+        (run, live, random, step) -> {
+          switch (random.nextInt(8)) {
+            case 0, 1 -> run.applyRandomFault();
+            case 2 -> {
+              run.killRecorder(step % 3);
+              run.restartRecorder(step % 3);
+            }
+            case 3, 4 -> assertThat(live.tryPublishBatches(Map.of())).isTrue();
+            case 5 -> run.pauseRecorder(random.nextInt(3), random.nextInt(8_000));
+            case 6 -> {
+              run.killProcess(random.nextInt(4));
+              run.startProcess();
+            }
+            default -> {
+              if (random.nextInt(3) == 0) {
+                run.restartAllProcesses(random.nextInt(500), 2);
+              }
+            }
+          }
+        });
+  }
+
+  private interface StepAction {
+    void applyAction(SimulatedRun run, RunHistory live, SplittableRandom random, int step);
+  }
+
+  private void verifyRetiming(StepAction action) throws IOException {
     int interimChangeCount = 0;
     for (int seed = 0; seed < Integer.getInteger("isoproof.retiming.seeds", 6); seed++) {
-      interimChangeCount += followRunWithPauses(seed, directory.resolve("run" + seed));
+      interimChangeCount += followRun(seed, action, directory.resolve("run" + seed));
     }
     assertThat(interimChangeCount).isPositive();
   }
 
   /** Returns the number of blocks whose times changed before the seal. */
-  private static int followRunWithPauses(int seed, Path runDirectory) throws IOException {
+  private static int followRun(int seed, StepAction action, Path runDirectory) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     SimulatedRun run = new SimulatedRun(seed, 4, 3, seed % 2 == 1);
     GrowingCopy copy = new GrowingCopy(RunFiles.createCopy(runDirectory, 0), 300);
@@ -149,15 +193,7 @@ class LiveHistoryTest {
     try (RunHistory live = RunHistory.follow(runDirectory, Duration.ZERO)) {
       for (int step = 0; step < 24; step++) {
         int batchCount = run.getBatches().size();
-        switch (random.nextInt(8)) {
-          case 0, 1 -> run.pauseProcess(random.nextInt(4), random.nextInt(8_000));
-          case 2 -> {
-            run.killRecorder(step % 3);
-            run.restartRecorder(step % 3);
-          }
-          case 3, 4 -> assertThat(live.tryPublishBatches(Map.of())).isTrue();
-          default -> {}
-        }
+        action.applyAction(run, live, random, step);
         changeCount += updateTimes(live, timesByBlock);
         run.advanceMillis(700);
         copy.appendBatches(run.getBatches().subList(batchCount, run.getBatches().size()));
