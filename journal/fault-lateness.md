@@ -27,6 +27,8 @@ Three imitated machines, each a network and PID namespace pinned to one core, ra
 
 Under autogroup scheduling, a nice value ranks a process only within its session, and each supervised process has its own session. The launcher therefore also sets the nice value of the agent's session, if the agent leads it.
 
+On separate one-core VMs, all changes together brought the latest confirmation with 100 machines from 1,700 to 568 ms, and no fault was applied more than 168 ms late.
+
 ## The cost of an early intent
 
 - A successor cannot tell whether a logged fault was applied, so it heals it. A coordinator failure thus also cancels the faults of the next 2 s. Nothing is planned past a scheduled crash of the coordinator.
