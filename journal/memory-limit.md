@@ -63,3 +63,12 @@ Such a history still costs several times the standard one for each transaction.
 
 `few-keys` was blamed on evidence and the report, where its memory peaked. The history is valid and needs no evidence: the cause was
 its four clock samples for each transaction, which the plots converted without using them.
+
+## What remains
+
+On a dedicated 32-core machine, `few-keys` went from 3.9 to 1.6 times the time of `standard` (the first figure is from a busy
+machine). But `standard` itself went from 5.6 to 1.9 s through other work, so most ratios grew: `large-transactions` from 2.1 to 3.0,
+`appends-256` from 1.4 to 1.8, and `long-lists` from 1.0 to 1.8.
+
+`long-lists`, `sparse-keys`, `few-keys` and `permanent-keys` take 50 to 70 s of CPU there, but 25 to 37 s when few cores are free.
+The untested guess is that they take branches that the start-up cache's training lacks, so that 32 threads return to profiled code.
