@@ -51,6 +51,12 @@ old record in the scratch file. Keys beyond a partition's budget are now archive
 exact size. With 500,000 live keys and 5 million transactions, scratch space fell from 446 to 173 MiB, and CPU time from 53 to 46 s.
 Such a history still costs several times the standard one for each transaction.
 
+## Scratch space
+
+A small limit causes more rebuilds of pages. A rebuilt column is a little larger than the old one, so freed extents were rarely
+reused: 213 million `broken-database` transactions without a sweep took 9,777 MiB of scratch space under 2 GiB. Merging adjacent
+free extents brought that to 4,541 MiB, with no change in CPU time (266 and 275 s).
+
 ## Time
 
 | Change | Input | Gain |

@@ -7,8 +7,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +39,8 @@ public final class MemoryPool implements AutoCloseable {
 
   private final NavigableSet<Extent> freeExtents =
       new TreeSet<>(Comparator.comparingLong(Extent::byteCount).thenComparingLong(Extent::address));
+
+  private final NavigableMap<Long, Extent> freeExtentsByAddress = new TreeMap<>();
 
   public MemoryPool(long residentLimitBytes, Path scratchDirectory) {
     this(residentLimitBytes, scratchDirectory, _ -> {});
@@ -65,9 +70,7 @@ public final class MemoryPool implements AutoCloseable {
   /** Makes a range available for reuse. */
   public void releaseRange(long address, long byteCount) {
     if (byteCount >= MIN_REUSED_BYTES) {
-      synchronized (this) {
-        freeExtents.add(new Extent(address, byteCount));
-      }
+      addFreeExtent(address, address + byteCount);
     }
   }
 
@@ -78,7 +81,35 @@ public final class MemoryPool implements AutoCloseable {
   }
 
   private synchronized @Nullable Extent pollFreeExtent(long minBytes) {
-    return freeExtents.tailSet(new Extent(0, minBytes), true).pollFirst();
+    Extent extent = freeExtents.ceiling(new Extent(0, minBytes));
+    if (extent != null) {
+      removeFreeExtent(extent);
+    }
+    return extent;
+  }
+
+  /**
+   * Merges neighbors, because a rebuilt column is a little larger than the one that it replaces.
+   */
+  private synchronized void addFreeExtent(long start, long end) {
+    Map.Entry<Long, Extent> before = freeExtentsByAddress.lowerEntry(start);
+    if (before != null && before.getKey() + before.getValue().byteCount() == start) {
+      start = before.getKey();
+      removeFreeExtent(before.getValue());
+    }
+    Extent after = freeExtentsByAddress.get(end);
+    if (after != null) {
+      end += after.byteCount();
+      removeFreeExtent(after);
+    }
+    Extent merged = new Extent(start, end - start);
+    freeExtents.add(merged);
+    freeExtentsByAddress.put(start, merged);
+  }
+
+  private void removeFreeExtent(Extent extent) {
+    freeExtents.remove(extent);
+    freeExtentsByAddress.remove(extent.address());
   }
 
   private long allocateInFile(long byteCount) {

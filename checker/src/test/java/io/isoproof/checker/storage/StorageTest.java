@@ -86,6 +86,20 @@ class StorageTest {
   }
 
   @Test
+  void adjacentReleasedRangesAreMergedAndReusedOnce() {
+    try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
+      long address = pool.allocateExtent(20_000, 20_000).address();
+      for (long offset : new long[] {0, 8_000, 16_000, 4_000}) {
+        pool.releaseRange(address + offset, 4_000);
+      }
+
+      assertThat(pool.allocateExtent(4_001, 4_001)).isEqualTo(new Extent(address, 12_000));
+      assertThat(pool.allocateExtent(1, 1)).isEqualTo(new Extent(address + 16_000, 4_000));
+      assertThat(pool.allocateExtent(1, 1).byteCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void releasedExtentIsReused() {
     try (MemoryPool pool = new MemoryPool(Long.MAX_VALUE, directory)) {
       Extent extent = pool.allocateExtent(8192, 8192);
