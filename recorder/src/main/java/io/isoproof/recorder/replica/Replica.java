@@ -164,7 +164,7 @@ public final class Replica implements StateMachine {
     if (!append.vector().equals(group.vector())) {
       mergeGroup(group.withVector(append.vector()));
     }
-    if (isActive() && storage.hasSpaceFor(append.stream())) {
+    if (isActive() && canAccept(append.stream())) {
       long arrivalReading = environment.readStamp();
       writers.addMessage(append.stream(), environment.readTimerNanos());
       pendingReplies.put(
@@ -172,6 +172,12 @@ public final class Replica implements StateMachine {
           new PendingReply(
               writer, storeBatches(append), append.attempt(), append.sendStamp(), arrivalReading));
     }
+  }
+
+  /** A refused message counts as lost: the writer's next probe finds the gap, and it resends. */
+  private boolean canAccept(int stream) {
+    return storage.hasSpaceFor(stream)
+        && (StreamIds.isControl(stream) || !storage.isCompactionBacklogFull());
   }
 
   private Message.AppendResult storeBatches(Append append) {

@@ -33,6 +33,9 @@ public interface Storage {
   /** Returns whether to accept batches of {@code stream} from its writer. */
   boolean hasSpaceFor(int stream);
 
+  /** Returns whether workers must wait for compaction, which the seal and the checker wait for. */
+  boolean isCompactionBacklogFull();
+
   /**
    * Returns whether to copy batches of {@code stream} from peers. This may use reserved space,
    * because a restart and a seal both depend on it.

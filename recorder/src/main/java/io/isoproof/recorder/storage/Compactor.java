@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
 
+  /** About 2 s of work at most, and 20 s of a workload of 50,000 transactions a second. */
+  static final int MAX_QUEUED_LOGS_PER_THREAD = 16;
+
   private final Disk disk;
   private final FileCatalog catalog;
   private final int parallelism;
@@ -30,6 +33,10 @@ final class Compactor {
   void addLog(DataFile log) {
     queuedLogs.add(log);
     startQueuedWork();
+  }
+
+  boolean isBacklogFull() {
+    return queuedLogs.size() >= MAX_QUEUED_LOGS_PER_THREAD * parallelism;
   }
 
   void runWhenIdle(Runnable action) {

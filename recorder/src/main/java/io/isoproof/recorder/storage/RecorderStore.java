@@ -112,6 +112,11 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   @Override
+  public boolean isCompactionBacklogFull() {
+    return compactor.isBacklogFull();
+  }
+
+  @Override
   public boolean hasSpaceToCatchUp(int stream) {
     return StreamIds.isControl(stream) || space.hasSpaceToCatchUp();
   }

@@ -180,6 +180,21 @@ final class RecorderStoreTest {
   }
 
   @Test
+  void reportsAFullBacklogUntilCompactionCatchesUp() throws IOException {
+    RecorderStore store = openStore("a");
+    for (int sequence = 0; sequence < 10_000 && !store.isCompactionBacklogFull(); sequence++) {
+      store.append(TestBatches.createBatch(0, sequence));
+    }
+
+    // One more log is being compacted, and one is open.
+    assertThat(disks.get("a").listFiles())
+        .filteredOn(name -> name.endsWith(".log"))
+        .hasSize(Compactor.MAX_QUEUED_LOGS_PER_THREAD + 2);
+    executor.runAllTasks();
+    assertThat(store.isCompactionBacklogFull()).isFalse();
+  }
+
+  @Test
   void refusesTheDirectoryOfAnotherRun() throws IOException {
     createFilledStore("a", 1, 10);
     StoreOptions otherRun =
