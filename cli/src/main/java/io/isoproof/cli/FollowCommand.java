@@ -42,6 +42,8 @@ final class FollowCommand implements Callable<Integer> {
     RunFollower follower = new RunFollower(directory, options, FollowCommand::printMessage);
     Thread.ofPlatform().daemon().name("follower").start(() -> runFollower(follower));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
+      // Requests arrive after the workload, when the run waits only for the checker.
+      CpuPriority.restoreProcess();
       follower.submitRequest(Json.MAPPER.readValue(line, CheckerMessage.class));
     }
     return 0;

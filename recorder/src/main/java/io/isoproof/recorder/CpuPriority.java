@@ -33,44 +33,53 @@ public final class CpuPriority {
 
   public static void lowerCurrentThread() {
     if (HAS_ONE_CORE) {
-      lowerThread(CALLER_ID);
+      setThreadNiceValue(CALLER_ID, BACKGROUND_NICE_VALUE);
     }
   }
 
   public static void lowerCompilerThreads() {
     if (HAS_ONE_CORE) {
-      lowerThreads("Compiler");
+      setNiceValues("Compiler", BACKGROUND_NICE_VALUE);
     }
   }
 
   /** Lowers all threads. Those that they start later inherit the priority. */
   public static void lowerProcess() {
+    setProcessNiceValue(BACKGROUND_NICE_VALUE);
+  }
+
+  /** Undoes {@link #lowerProcess}. Without root, only the session's priority can rise. */
+  public static void restoreProcess() {
+    setProcessNiceValue(0);
+  }
+
+  private static void setProcessNiceValue(int niceValue) {
     if (HAS_ONE_CORE) {
-      lowerThreads("");
+      setNiceValues("", niceValue);
       if (callFunction("getsid", CALLER_ID) == ProcessHandle.current().pid()) {
-        lowerSession();
+        setSessionNiceValue(niceValue);
       }
     }
   }
 
   /** With autogroup scheduling, the nice values of threads apply only within their session. */
-  private static void lowerSession() {
+  private static void setSessionNiceValue(int niceValue) {
     try {
-      Files.writeString(Path.of("/proc/self/autogroup"), String.valueOf(BACKGROUND_NICE_VALUE));
+      Files.writeString(Path.of("/proc/self/autogroup"), String.valueOf(niceValue));
     } catch (IOException e) {
-      LOGGER.info("Cannot lower the priority of the session: {}", e.toString());
+      LOGGER.info("Cannot set the priority of the session: {}", e.toString());
     }
   }
 
-  private static void lowerThreads(String nameSubstring) {
+  private static void setNiceValues(String nameSubstring, int niceValue) {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (readThreadName(thread).contains(nameSubstring)) {
-          lowerThread(Integer.parseInt(thread.getFileName().toString()));
+          setThreadNiceValue(Integer.parseInt(thread.getFileName().toString()), niceValue);
         }
       }
     } catch (IOException e) {
-      LOGGER.info("Cannot list the threads to lower their priority: {}", e.toString());
+      LOGGER.info("Cannot list the threads to set their priority: {}", e.toString());
     }
   }
 
@@ -82,9 +91,9 @@ public final class CpuPriority {
     }
   }
 
-  private static void lowerThread(int threadId) {
-    if (callFunction("setpriority", PRIO_PROCESS, threadId, BACKGROUND_NICE_VALUE) != 0) {
-      LOGGER.debug("Thread {} has ended, or already has a lower priority", threadId);
+  private static void setThreadNiceValue(int threadId, int niceValue) {
+    if (callFunction("setpriority", PRIO_PROCESS, threadId, niceValue) != 0) {
+      LOGGER.debug("Cannot set the nice value of thread {} to {}", threadId, niceValue);
     }
   }
 
