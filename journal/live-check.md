@@ -1,0 +1,84 @@
+# From the end of the sweep to the verdict
+
+## Problem
+
+The target is 5 s at 360 million transactions. The first live checker took 5.1 to 11.9 s on 8 threads of a busy machine, and
+70 s in a fleet night, on a recorder's single core with 4 GiB. That night was not profiled, so the causes below come from the code
+and from replays.
+
+| Work that grew with the history | Change |
+|---|---|
+| The sweep's 14 million wr edges share one page, which every round rebuilt and scanned | Edges from ok transactions in earlier pages go into immutable parts |
+| Where a retirement read failed, the sweep adds edges to an old page, which is then rebuilt and searched | Those edges are predicted when the key is archived. A right prediction changes no page |
+| Each sweep read wrote to its key's summary, mostly in a scratch file | The reader is in spare bits of the index, which has its own memory. Summaries take 1 byte an element instead of 2 |
+| Blocks waited 3.5 s for clock samples, so a tenth of the sweep came after its end | In the sweep, blocks are analyzed at once without times, and retimed later |
+| One late clock sample, or one batch past the seal, caused a whole cold check: 337 s on one core | Only the affected blocks are retimed. Batches without records are tolerated |
+| Every key with an unread indeterminate append was restored at the end | Its summary lists the writers, and it is restored only if one committed |
+| The report opened every segment for control records | Empty sections are recognized by their length |
+| Scratch files were freed before the result was returned | The process frees them by exiting |
+| Proofs and reports ran in code that had never run | They are computed and discarded about 20 times a night |
+
+## Roofline
+
+The sweep has 14 million keys and 340 million elements. Decoding and comparing at an estimated 5 ns an element, and two cache
+misses a key, give a floor of about 4 s on one core, which fits inside a 30 s sweep. Measured, decoding and analysis take 7 s.
+After the sweep there remain two scans of the 350 MB index (0.04 s each at memory bandwidth; 0.2 s each measured, with the keys
+that they select), the check of the seal against all summaries (0.15 s), proofs (0.1 s) and the report (0.25 s).
+
+A recorder on the same core needs about 28 s of CPU to store the sweep. Whatever part of the two sums exceeds the sweep's own
+duration delays the verdict, and no change to the checker alone removes that.
+
+## Results
+
+360 million transactions, a 30 s sweep, a dedicated machine:
+
+| Version | Cores | Seconds | Note |
+|---|---|---|---|
+| Before | 8 | 2.06 | One run. In process, with no list of incomplete keys and no report |
+| All changes but the early analysis of sweep blocks | 8 | 1.07 | One run, with huge pages |
+| The same | 1 | 2.56 | One run, with huge pages. 1.4 s were the blocks that waited |
+| All changes | 4 | 1.14 to 1.26 | |
+| The same | 1 | 2.07 to 2.34 | |
+
+So most of the old 5.1 s was other load on the machine. No run here limited the page cache, so the changes for spilled state are
+not measured.
+
+Each change removed by itself, at 120 million, with a 10 s sweep, on one core of a heavily loaded machine. There is one run of
+each, and the load varied, so only the large differences count.
+
+| Variant | Seconds | CPU seconds from the sweep on |
+|---|---|---|
+| All changes | 1.7 | 5.8 |
+| No immutable parts | 9.3 | 7.5 |
+| No prediction | 4.8 | 10.7 |
+| Sweep blocks wait for their samples | 4.5 | 6.7 |
+| No warm-up | 3.3 | 7.8 |
+
+In `isoproof run --duration 15s`, the verdict came 1.09 to 1.17 s after the sweep and now comes after 0.56 to 0.64 s. The exit
+moved from 2.7 to 1.2 s. A JVM's exit waits 300 ms for a thread that is blocked in a native read, and several such exits ran in
+sequence. The coordinator and its supervisor now close their input first, and the checker stops together with the recorders.
+
+## What failed, and wrong guesses
+
+- The first version with these changes still took 21 s on one loaded core. It searched after every block of the sweep, and each
+  search followed edges to indeterminate writers all over the run. Searches now take at most a fifth of the sweep's time.
+- Polling without a pause spent a sixth of the checker's time on listing the segment files.
+- A pause that began before the sweep could outlast it. The sweep's first block now ends the pause.
+- A predicted edge can close a cycle that does not exist, and provisional times can make a cycle seem minimal when it is not. Random
+  histories found the second at once. Interim candidates that give no verified proof are skipped; final ones are still errors.
+- Retiming a block only when its stream had a later block missed the rows of dead workers. At the seal, every provisional block is
+  retimed.
+
+Rejected on paper:
+- A hash in place of each archived list would fit in memory, but makes the verdict probabilistic.
+- Searching only around a late edge needs a second search algorithm, and its budgets would differ from the cold check's.
+- Retrying failed retirement reads does not help with stale reads or dead workers.
+
+## What remains
+
+- Huge pages. The one-core run with them used 11.7 s of CPU from the sweep on, and later runs without them 17 to 19 s, but those
+  also shared the machine with five other checkers. Agents do not enable them, because their effect on a recorder that shares the
+  core is not measured.
+- Wrong predictions still cost a page each. With 10% stale snapshots, they took 2 s after the seal at only 10 million transactions.
+- Pages that exceed their search budget are searched in groups only at the end.
+- A checker that restarts late in the run needs over 3 minutes of one core to catch up.
