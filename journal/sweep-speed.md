@@ -42,9 +42,13 @@ one-core recorders with TLS. Three alternating runs on 32 shared cores with a lo
 | Each recorder, CPU s | 31 to 36 | 28 to 32 |
 | Each worker process, CPU s | 16 to 22 | 15 to 23 |
 
-A one-core recorder is now the limit. Its compaction can lag, and the seal then waits for it: at a load average
+A one-core recorder is now the limit. Its compaction could lag, and the seal then waited for it: at a load average
 near 26, the sweep took 16.0 s and the seal 14.4 s. Compaction is 70% of the recorder's profile. Its largest parts
 are zstd and decoding the lists, each under a fifth, so it was left alone.
+
+On a dedicated 32-core machine, three runs swept in 16.7 to 18.7 s and sealed in 14.5 to 15.7 s, which delays the
+verdict. Recorders now bound their compaction backlog. Three runs at a load average near 30 then swept in 30.8 to
+32.4 s and sealed in 0.1 s. The sum is unchanged: the wait only moved into the sweep.
 
 The benchmark has no live checker and no network. It never reproduced the 193 s, so part of that figure belongs
 to the fleet's machines or their tunnel.
