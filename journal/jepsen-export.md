@@ -55,6 +55,11 @@ each; the load varied too much to compare wall times:
 | Parallel, fixed young generation of 2 GiB, half of it survivor spaces | 59 s | 2.2 GiB | Out of memory with a heap of 300 MiB |
 | The same, sized as a fraction of memory | 49 s | 2.7 GiB, against 2.6 at 3 million | Chosen |
 
+With idle cores, an export still reaches only 0.9 million transactions a second, and its CPU time doubles to 9 µs each,
+mostly in the formatting threads. We guessed at false sharing between their reused buffers, but a new buffer for each batch
+changed nothing (23.4 and 20.9 s against 21.3 s). The cause is open. The profile's largest entry, 19%, is the comparison of
+the filter with `ExportFilter.ALL` for each operation.
+
 ## Checked and not checked
 
 Clojure's `clojure.edn` and `clojure.data.json`, the readers that elle-cli uses, read the exports of a real run. The export

@@ -53,7 +53,18 @@ output bytes are copies, and from where. In this text nearly every field name is
 range. A wrong guess, a range that expands beyond 32 MiB, and any further gzip member are inflated sequentially, and the
 CRC covers everything. The second pass is extra work, so fewer than 8 threads, which parsing keeps busy, do not try it.
 
-A zstd frame cannot be split like this, because its blocks reuse each other's entropy tables. Not tried: checking while reading.
+A zstd frame cannot be split like this, because its blocks reuse each other's entropy tables. It gets a thread of its own,
+which reads 8 MiB ahead. Not tried: checking while reading.
+
+20 million transactions, alternately, on a 32-core machine that was 61 to 96% idle before each run:
+
+| Input | Decompressed by the reading thread | Now |
+|---|---|---|
+| gzip | 25.9, 25.2, 24.7 s | 16.4, 14.1, 11.2 s, for 36% more CPU time |
+| zstd | 19.4, 20.5, 17.7 s | 14.5, 15.2, 15.2 s |
+
+Neither gains without idle cores. At a load average above 100, gzip went from 39 and 50 s to 38 and 56 s, and zstd from
+44 and 47 s to 48 and 43 s.
 
 ## Failures under a 256 MB heap
 
