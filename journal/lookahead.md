@@ -46,6 +46,10 @@ A dedicated 32-core machine, with nine nodes and three recorders on one disk, at
 | Independent; recorders on tmpfs | 2 | 12 | 4.1 ± 5.1 |
 | Aligned | 2 | 16 | 11.0 ± 4.0 |
 | Aligned | 6 | 16 | 8.3 ± 3.9 |
+| Aligned; busy host | 2 | 28 | 15.4 ± 8.8 |
+| Aligned; busy host | 12 | 28 | 4.7 ± 6.1 |
+
+The last two rows are one run, in which the VM waited 277 s for its host's cores and the store averaged 80,000 a second. By then the store reported conflicts without replication. That run suggests that 12 meets the target of 5%, but does not show it.
 
 **Wrong guess:** that workers wait for acknowledgements. Counters showed that they wait for 0.7 to 1.2% of their time at lookahead 2, even on a loaded machine, and at 6 or 12 only for their first transaction. An adaptive lookahead, which would grow when workers wait, was therefore not built. The live checker is not part of this benchmark.
 

@@ -39,7 +39,7 @@ All are within the variation of the unchanged rows, so none was kept for this pu
 
 **Wrong guess:** that recorders use G1. On one core the JVM selects the serial collector. And in a recorder's first 22 s on one core of the shared machine, the compilers ran for 8.3 s and compaction for 1.9 s, while the event loop ran for 4.2 s and waited for the core for 6.8 s.
 
-`bin/benchmark recording --first-core N --tls --fail-minority --streams 4`, on tmpfs, with a heap of 384 MiB:
+`bin/benchmark recording --first-core N --tls --fail-minority --streams 4`, on tmpfs, with a heap of 384 MiB and without a checker:
 
 | Collector | Other change | p99, ms | Longest stall, ms | Longest JVM pause, start included, ms |
 |---|---|---|---|---|
@@ -52,11 +52,24 @@ All are within the variation of the unchanged rows, so none was kept for this pu
 
 The last row needs Linux 6.12 and a raw system call for a gain within the noise, so it was not kept. One ZGC run had an allocation stall, so 384 MiB is now a soft limit under a hard one of 1 GiB.
 
-The live checker also takes nice 10 on one core, for its session too: Linux divides a core between sessions before it considers threads. Priorities stay unchanged on more cores, where they gained nothing and could starve compaction on a saturated machine.
+The live checker also takes nice 10 on one core, for its session too: Linux divides a core between sessions before it considers threads. It restores its priority after the workload, when the run waits only for it. Priorities stay unchanged on more cores, where they gained nothing and could starve compaction on a saturated machine.
 
 Catch-up needed no rate limit. While two empty recorders copied 107 MB each from one-core peers with real disks, the longest stall was 33 ms.
 
-Pinned cores do not reproduce the fleet's 88 and 281 ms, even with the old settings: its cores are slower and also run the network tunnel. The serial collector's pauses have the right size for that stall, but the gain on separate VMs has not been measured.
+With real disks and `--live-checker`, pinned cores come close to the fleet's figures. Three alternating runs:
+
+| Settings | p99, ms | Longest stall, ms |
+|---|---|---|
+| Serial collector, equal priorities | 78, 71, 31 | 162, 117, 82 |
+| ZGC and all lower priorities | 11, 21, 9 | 49, 56, 17 |
+
+Without the checker, the p99 was 14 ms before and 7.5 to 8.6 ms after, so the checker was the largest cause. Its priority was not timed alone, and the gain on separate VMs has not been measured.
+
+## The seal waited for compaction
+
+A final sweep outran compaction on one core, and the seal then waited 14 s. A recorder now refuses worker batches while 16 logs for each thread are queued, and writers resend them as after a lost message. After a sweep of 5.9 million keys on the shared machine, the seal took 1.0 s. This bounds the backlog but removes no work: the time moves into the sweep. Sealing without compaction was rejected, because the checker would have to compact the logs itself.
+
+The simulator does not reach that limit. With a limit of 1, it passed 5,000 schedules.
 
 ## Highest rate
 
