@@ -71,3 +71,9 @@ proven, and no index overflowed.
 Under `8g`, the cores in use fell from 27 to 15 as the run went on. The likely cause is that the key index outgrew its share, and
 its randomly accessed pages were unloaded and mapped again. A cold check knows its size, so the index now takes the other pools'
 memory when it will need it.
+
+With that, at 913937a, 3.6 billion transactions with 9.6 billion dependencies took 90.5 s under `8g` and 73.9 s under `80g`. The
+first run was mostly idle for about 15 s in its middle, probably while the kernel wrote scratch pages back.
+
+Between 360 million and 3.6 billion under `80g`, a transaction adds 19.5 ns, and 430 ns of CPU. So 3.6 s of the 10.6 s at 360
+million, and 100 s of its CPU time, are still a fixed cost. Most of it is probably compilation, and it is the largest known headroom.
