@@ -54,3 +54,10 @@ The CPU time of processes hid the bottleneck above, so agents now also report th
 | Coordinator | 1,200 | Reports every 3 s instead of every second. Heartbeats follow 3.75 s of silence instead of 1 s, for the same reason |
 
 A run with 49 nodes also crashed the coordinator once, while it decoded a worker's latency histogram. Two threads that resize an HdrHistogram at once can leave it with a range smaller than its contents. Stress tests did not reproduce that, but forcing the interleaving gave the same exception. The range is now fixed.
+
+## 866 machines
+
+With the client pacing of reference-many-clients.md, the budgets above and the changes of fault-lateness.md, a ten-minute run with 860 worker processes committed 95% of its transactions instead of 36%, and applied every fault within 241 ms. The changes were measured only together.
+
+- The recorders' machines were still 96 to 98% busy, with their JVMs at 0.27 cores at most. The checker got 0.09 cores there, and the verdict came 62 s after the sweep, against 18 s before it ran at a lower priority and listed incomplete keys. This was not profiled. The untried remedy is a checker on a machine without a recorder.
+- The one-second rate swung between 170 and 3,000 while the recorded total rose evenly. Agents that start together probably send their three-second reports in the same second.

@@ -40,8 +40,12 @@ duration delays the verdict, and no change to the checker alone removes that.
 | All changes | 4 | 1.14 to 1.26 | |
 | The same | 1 | 2.07 to 2.34 | |
 
-So most of the old 5.1 s was other load on the machine. No run here limited the page cache, so the changes for spilled state are
-not measured.
+So most of the old 5.1 s was other load on the machine. No run in the table limited the page cache.
+
+On a real one-core VM with 4 GiB, two replays took 17.8 and 18.5 s. Thread dumps of the second show 7 s of sweep blocks that
+were still waiting, and 8 s in the final depth-first search; an interim search had taken 6 s. The likely cause is that the
+sweep's reads have edges from indeterminate writers all over the run, and the search reads each one's predecessors from disk.
+Keeping those lists in memory has not been tried.
 
 Each change removed by itself, at 120 million, with a 10 s sweep, on one core of a heavily loaded machine. There is one run of
 each, and the load varied, so only the large differences count.
