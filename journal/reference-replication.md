@@ -96,6 +96,19 @@ result usually waited for its own request's commit. With the flush (**chosen**),
 fell from about 7.4 to 4.8 ms and the run held its limit of 55,000 a second. The flush was not
 measured without local reads.
 
+That was one good leader: over 20 minutes the mean was 50,800. The machines were then tuned during the run.
+
+| Setting | Thousands a second |
+|---|---|
+| BBR; database on 3 or 4 virtual CPUs, alternating every 7 s | 46, 41 |
+| BBR, 3 CPUs | 51 |
+| CUBIC, 3 CPUs | 48 |
+| CUBIC, alternating: 3 CPUs polling for 2 ms; 4 CPUs polling for 2, 0.8 or 0.4 ms | 54; 54, 57, 58 |
+| CUBIC, 4 CPUs polling for 0.5 ms, for the remaining 85 minutes (**chosen**) | 54 |
+
+Under CUBIC each connection carried about 1,000 packets a second, so BBR's pacing probably caused the
+convoy. Long polling on every CPU gave a stall each 100 ms, probably from the host's CPU quota.
+
 ## Ratis defaults that had to change
 
 | Default | Problem | Now |
