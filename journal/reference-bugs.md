@@ -27,3 +27,9 @@ name `lost-update` needs both writers to have read the key.
 ## The short lost-update test
 
 It failed on 2 cores: 5 seconds over 800 keys gave only `G-single-item`. A separate script counted the pairs of transactions that read one version and both appended, in 64 exported runs. The checker reported `lost-update` exactly when a pair existed, so the test was wrong: 4 of 10 such runs on 2 cores had no pair. With 16 keys and 10 seconds, runs on one core have 13 to 36 pairs.
+
+## `lost-write` on two cores
+
+With replication deferred by 10 ms, 7 of 16 short runs on two busy cores lost nothing at either leader crash: they were valid, with
+no unread append. Slow clients often had no request inside that window. At probability 1, where no client waits for replication,
+the delay is now 250 ms, and 16 of 16 concurrent runs proved a lost write.

@@ -19,8 +19,12 @@ final class LostWriteExecutor extends DefectiveExecutor {
 
   LostWriteExecutor(DocumentStore documents, double probability) {
     super(documents, probability);
-    // The fewer clients wait for replication, the longer it is deferred: by up to 10 ms.
-    replicationDelay = Duration.ofNanos(Math.round(probability * 10e6));
+    // The fewer clients wait for replication, the longer it is deferred: by up to 10 ms. If none
+    // waits, the delay exceeds the gaps between slow clients' requests, so a crash finds a write.
+    replicationDelay =
+        probability == 1
+            ? Duration.ofMillis(250)
+            : Duration.ofNanos(Math.round(probability * 10e6));
   }
 
   @Override
