@@ -2,6 +2,7 @@ package io.isoproof.api;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One process's handle on the cluster. Thread-safe. Workers call {@link #openClient}; the
@@ -17,6 +18,20 @@ public interface Database extends AutoCloseable {
    *     blocked after twice this time is interrupted.
    */
   Client openClient(Node node, Duration timeout) throws Exception;
+
+  /**
+   * Opens a client whose reads {@code node} answers from its own copy of the data, whether it is a
+   * primary or a replica. The final sweep uses it, for read-only transactions only. The client must
+   * never route to another node, and must return only committed data. That data may be stale, and
+   * need not be one snapshot across keys.
+   *
+   * @param timeout as in {@link #openClient}
+   * @return empty if the plugin cannot pin reads to a node. The sweep then uses {@link #openClient}
+   *     for {@code node}, and attributes each read to {@link Transaction#getNode()}.
+   */
+  default Optional<Client> openPinnedClient(Node node, Duration timeout) throws Exception {
+    return Optional.empty();
+  }
 
   /** Returns whether {@code node} accepts connections. An exception counts as false. */
   default boolean isReady(Node node) throws Exception {
