@@ -23,6 +23,7 @@
     <module>api</module>
     <module>workload</module>
     <module>agent</module>
+    <module>run-model</module>
     <module>coordinator</module>
     <module>report</module>
     <module>conformance</module>
@@ -145,6 +146,11 @@
       <dependency>
         <groupId>io.isoproof</groupId>
         <artifactId>isoproof-agent</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isoproof</groupId>
+        <artifactId>isoproof-run-model</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

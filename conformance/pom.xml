@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-coordinator</artifactId>
+      <artifactId>isoproof-run-model</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -12,33 +12,14 @@
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-api</artifactId>
+      <artifactId>isoproof-run-model</artifactId>
     </dependency>
     <dependency>
       <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-agent</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-checker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-recorder</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-workload</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.snakeyaml</groupId>
-      <artifactId>snakeyaml-engine</artifactId>
-      <version>2.10</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-text</artifactId>
-      <version>1.15.0</version>
+      <artifactId>isoproof-run-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

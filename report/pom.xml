@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-coordinator</artifactId>
+      <artifactId>isoproof-run-model</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

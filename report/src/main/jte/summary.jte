@@ -1,4 +1,4 @@
-@import io.isoproof.coordinator.log.FaultRecord
+@import io.isoproof.run.log.FaultRecord
 @import io.isoproof.history.Gap
 @import io.isoproof.proof.ConsistencyModel
 @import io.isoproof.proof.OrderScope

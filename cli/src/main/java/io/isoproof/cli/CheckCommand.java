@@ -1,13 +1,13 @@
 package io.isoproof.cli;
 
 import io.isoproof.checker.CheckOptions;
-import io.isoproof.coordinator.config.Quantities;
-import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.isoproof.cli;
 
 import io.isoproof.coordinator.run.Coordinator;
-import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

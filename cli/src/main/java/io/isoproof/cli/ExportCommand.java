@@ -1,11 +1,11 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.config.Quantities;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.JepsenExporter;
 import io.isoproof.history.jepsen.JepsenFormat;
+import io.isoproof.run.config.Quantities;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -3,9 +3,9 @@ package io.isoproof.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.checker.CheckOptions;
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.run.CheckerMessage;
 import io.isoproof.recorder.CpuPriority;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;
 import java.io.BufferedReader;
 import java.io.IOException;

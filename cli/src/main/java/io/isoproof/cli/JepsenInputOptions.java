@@ -1,8 +1,8 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.config.Quantities;
 import io.isoproof.history.jepsen.JepsenFormat;
 import io.isoproof.history.jepsen.JepsenOptions;
+import io.isoproof.run.config.Quantities;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.html.RunIndex;
+import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

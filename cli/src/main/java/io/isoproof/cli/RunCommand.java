@@ -2,11 +2,11 @@ package io.isoproof.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.coordinator.config.ScheduleFormatter;
-import io.isoproof.coordinator.config.TestFile;
-import io.isoproof.coordinator.config.TestFileParser;
 import io.isoproof.coordinator.launch.RunPreparation;
-import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.run.config.ScheduleFormatter;
+import io.isoproof.run.config.TestFile;
+import io.isoproof.run.config.TestFileParser;
+import io.isoproof.run.state.RunFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

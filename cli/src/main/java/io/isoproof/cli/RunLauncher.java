@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
-import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.launch.RunSupervisor;
 import io.isoproof.coordinator.status.MetricsEndpoint;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunManifest;
-import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

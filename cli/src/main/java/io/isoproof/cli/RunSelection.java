@@ -1,10 +1,10 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunOutcome;
-import io.isoproof.coordinator.status.RunStatus;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;

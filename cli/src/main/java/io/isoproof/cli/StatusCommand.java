@@ -1,8 +1,8 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunStatus;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.status.RunFiles;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -2,8 +2,8 @@ package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
-import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.log.RunLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.Verdict;
-import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.run.log.FaultRecord;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.regex.Pattern;

@@ -1,9 +1,9 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
-import io.isoproof.coordinator.log.FaultRecord;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.run.log.FaultRecord;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,11 +10,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
-import io.isoproof.coordinator.log.ControlRecord.CoordinatorStarted;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.RunLog;
-import io.isoproof.coordinator.schedule.FaultKind;
 import io.isoproof.proof.json.ProofJson;
+import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.FaultKind;
 import java.util.Collection;
 import java.util.Map;
 

@@ -1,9 +1,9 @@
 package io.isoproof.report;
 
-import io.isoproof.coordinator.config.Quantities;
-import io.isoproof.coordinator.log.MetricsSample;
-import io.isoproof.coordinator.log.MetricsSample.RoleUsage;
-import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample.RoleUsage;
+import io.isoproof.run.schedule.TargetRole;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.DoubleSummaryStatistics;

@@ -6,7 +6,7 @@ import static io.isoproof.report.RunFixture.WRITE_SKEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultKind;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

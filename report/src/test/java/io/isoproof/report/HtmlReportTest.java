@@ -6,8 +6,8 @@ import static io.isoproof.report.RunFixture.SERIAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.coordinator.schedule.FaultKind;
 import io.isoproof.report.html.RunIndex;
+import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

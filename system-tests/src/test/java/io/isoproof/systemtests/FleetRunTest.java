@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.AgentProtocols;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.MetricsSample;
-import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunLog;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.net.InetAddress;

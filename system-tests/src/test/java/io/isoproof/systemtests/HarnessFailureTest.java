@@ -3,8 +3,8 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.coordinator.log.RunLog;
-import io.isoproof.coordinator.log.RunPhase;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.FaultState;
-import io.isoproof.coordinator.schedule.FaultKind;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.FaultKind;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;

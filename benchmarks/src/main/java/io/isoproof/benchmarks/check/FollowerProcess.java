@@ -2,8 +2,8 @@ package io.isoproof.benchmarks.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

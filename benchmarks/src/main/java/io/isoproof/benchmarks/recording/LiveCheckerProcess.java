@@ -2,9 +2,9 @@ package io.isoproof.benchmarks.recording;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.isoproof.coordinator.config.TestConfiguration;
-import io.isoproof.coordinator.config.TestFileParser;
 import io.isoproof.history.storage.RunLayout;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.config.TestFileParser;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.io.Writer;

@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.run.log.FaultRecord;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

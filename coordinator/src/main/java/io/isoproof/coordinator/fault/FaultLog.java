@@ -2,8 +2,8 @@ package io.isoproof.coordinator.fault;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.FaultState;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
-import io.isoproof.coordinator.schedule.FaultKind;
-import io.isoproof.coordinator.schedule.FaultSpecification;
-import io.isoproof.coordinator.schedule.PartitionShape;
-import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.isoproof.coordinator.fault;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.run.log.FaultRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Times the steps of one fault from its scheduled start. Owned by the thread of its fault. */

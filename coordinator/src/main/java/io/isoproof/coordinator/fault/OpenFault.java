@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.FaultState;
-import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedMap;

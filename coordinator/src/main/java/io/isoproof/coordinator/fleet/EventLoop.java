@@ -2,7 +2,7 @@ package io.isoproof.coordinator.fleet;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.run.config.Quantities;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

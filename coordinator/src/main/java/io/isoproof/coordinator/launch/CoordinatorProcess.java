@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.status.CoordinatorOutput;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunOutcome;
-import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.LocalAgent;
-import io.isoproof.coordinator.config.LocalSettings;
-import io.isoproof.coordinator.config.Quantities;
-import io.isoproof.coordinator.config.TestConfiguration;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunManifest;
-import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
 import io.isoproof.transport.Addresses;
 import java.io.IOException;
 import java.io.PrintStream;

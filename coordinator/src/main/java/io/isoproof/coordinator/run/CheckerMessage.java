@@ -2,8 +2,8 @@ package io.isoproof.coordinator.run;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.isoproof.coordinator.log.ControlRecord;
-import io.isoproof.coordinator.status.RunOutcome;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.outcome.RunOutcome;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.FencedException;
-import io.isoproof.coordinator.log.ControlRecord;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecordingException;
+import io.isoproof.run.log.ControlRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;

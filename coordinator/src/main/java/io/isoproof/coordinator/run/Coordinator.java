@@ -1,11 +1,11 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.fleet.FencedException;
 import io.isoproof.coordinator.status.CoordinatorOutput;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunOutcome;
-import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 

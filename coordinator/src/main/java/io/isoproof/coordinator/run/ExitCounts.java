@@ -2,7 +2,7 @@ package io.isoproof.coordinator.run;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isoproof.coordinator.log.ControlRecord.ProcessExited;
+import io.isoproof.run.log.ControlRecord.ProcessExited;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

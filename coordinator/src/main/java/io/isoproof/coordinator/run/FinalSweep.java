@@ -1,6 +1,6 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.config.Quantities;
+import io.isoproof.run.config.Quantities;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.Optional;

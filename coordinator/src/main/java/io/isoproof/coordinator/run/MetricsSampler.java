@@ -2,7 +2,7 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
-import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.api.Node;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
-import io.isoproof.coordinator.placement.Placement;
+import io.isoproof.run.placement.Placement;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

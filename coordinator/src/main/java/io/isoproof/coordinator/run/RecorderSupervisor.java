@@ -1,14 +1,14 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
-import io.isoproof.coordinator.log.MetricsSample;
-import io.isoproof.coordinator.placement.Placement;
-import io.isoproof.coordinator.schedule.Keywords;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.Keywords;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.run.config.ConfigurationException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;

@@ -1,10 +1,10 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.config.Quantities;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RereadSchedule.KeyDigest;
 import io.isoproof.coordinator.run.RereadSchedule.Progress;
+import io.isoproof.run.config.Quantities;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.EventLoop;
-import io.isoproof.coordinator.placement.Placement;
-import io.isoproof.coordinator.status.RunFiles;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.RunFiles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

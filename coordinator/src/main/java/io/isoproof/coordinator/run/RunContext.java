@@ -1,10 +1,10 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
-import io.isoproof.coordinator.placement.Placement;
-import io.isoproof.coordinator.status.RunDescription;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.RunDescription;
 import java.time.Duration;
 import java.util.function.Consumer;
 

@@ -1,15 +1,15 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.config.Quantities;
-import io.isoproof.coordinator.config.TestConfiguration;
 import io.isoproof.coordinator.fleet.EventLoop;
-import io.isoproof.coordinator.log.ControlRecord;
-import io.isoproof.coordinator.log.RunLog;
-import io.isoproof.coordinator.log.RunPhase;
-import io.isoproof.coordinator.placement.Placement;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunOutcome;
-import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.HashMap;

@@ -2,16 +2,16 @@ package io.isoproof.coordinator.run;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.coordinator.config.LocalSettings;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.status.CoordinatorOutput;
-import io.isoproof.coordinator.status.RunDescription;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunManifest;
-import io.isoproof.coordinator.status.RunOutcome;
-import io.isoproof.coordinator.status.RunStatus;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;

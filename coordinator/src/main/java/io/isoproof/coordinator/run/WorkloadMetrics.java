@@ -1,6 +1,6 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
 import java.util.ArrayDeque;

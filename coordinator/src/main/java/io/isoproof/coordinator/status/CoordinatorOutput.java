@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

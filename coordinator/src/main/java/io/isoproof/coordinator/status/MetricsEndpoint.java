@@ -3,10 +3,12 @@ package io.isoproof.coordinator.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
-import io.isoproof.coordinator.config.ConfigurationException;
-import io.isoproof.coordinator.log.FaultState;
-import io.isoproof.coordinator.log.MetricsSample;
-import io.isoproof.coordinator.log.RunPhase;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

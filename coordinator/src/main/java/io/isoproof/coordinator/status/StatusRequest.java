@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.status;
 
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Request;
 
 /** A request of a standby or an operator to the active coordinator. */

@@ -2,8 +2,11 @@ package io.isoproof.coordinator.status;
 
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.CoordinatorRequest;
-import io.isoproof.coordinator.config.ConfigurationException;
 import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;

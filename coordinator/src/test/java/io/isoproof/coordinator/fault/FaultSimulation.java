@@ -2,8 +2,8 @@ package io.isoproof.coordinator.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.FaultState;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
-import io.isoproof.coordinator.schedule.FaultKind;
-import io.isoproof.coordinator.schedule.FaultSpecification;
-import io.isoproof.coordinator.schedule.PartitionShape;
-import io.isoproof.coordinator.schedule.TargetRole;
-import io.isoproof.coordinator.schedule.TargetSelector;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package io.isoproof.coordinator.fault;
 
-import io.isoproof.coordinator.log.ControlRecord;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.FaultState;
-import io.isoproof.coordinator.log.RunLog;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.List;
 

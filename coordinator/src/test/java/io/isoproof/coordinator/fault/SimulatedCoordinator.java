@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.coordinator.log.ControlRecord;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.schedule.FaultKind;
-import io.isoproof.coordinator.schedule.FaultSpecification;
-import io.isoproof.coordinator.schedule.TargetRole;
-import io.isoproof.coordinator.schedule.TargetSelector;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,12 +3,12 @@ package io.isoproof.coordinator.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.coordinator.config.FakePlugin;
-import io.isoproof.coordinator.config.LocalSettings;
-import io.isoproof.coordinator.config.TestFile;
-import io.isoproof.coordinator.status.RunFiles;
-import io.isoproof.coordinator.status.RunOutcome;
-import io.isoproof.coordinator.status.RunStatus;
+import io.isoproof.run.config.FakePlugin;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.config.TestFile;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.coordinator.config.FakePlugin;
-import io.isoproof.coordinator.placement.Placement.Location;
+import io.isoproof.run.config.FakePlugin;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.placement.Placement.Location;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

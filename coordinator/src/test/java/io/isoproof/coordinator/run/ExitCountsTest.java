@@ -2,8 +2,8 @@ package io.isoproof.coordinator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.coordinator.log.ControlRecord.ProcessExited;
-import io.isoproof.coordinator.schedule.TargetRole;
+import io.isoproof.run.log.ControlRecord.ProcessExited;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

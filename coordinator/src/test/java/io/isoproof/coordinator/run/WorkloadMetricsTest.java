@@ -2,7 +2,7 @@ package io.isoproof.coordinator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
 import java.util.List;

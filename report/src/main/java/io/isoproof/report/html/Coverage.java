@@ -3,10 +3,10 @@ package io.isoproof.report.html;
 import static io.isoproof.report.Formats.formatCount;
 
 import io.isoproof.checker.CheckStatistics;
-import io.isoproof.coordinator.log.ControlRecord.SweepEnded;
-import io.isoproof.coordinator.log.FaultRecord;
-import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.report.CheckReport;
+import io.isoproof.run.log.ControlRecord.SweepEnded;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

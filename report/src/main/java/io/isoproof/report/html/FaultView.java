@@ -2,7 +2,7 @@ package io.isoproof.report.html;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isoproof.coordinator.log.FaultRecord;
+import io.isoproof.run.log.FaultRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A fault on the report's time axis. */

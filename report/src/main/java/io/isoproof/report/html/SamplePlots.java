@@ -1,10 +1,10 @@
 package io.isoproof.report.html;
 
-import io.isoproof.coordinator.log.MetricsSample;
-import io.isoproof.coordinator.log.MetricsSample.Latency;
-import io.isoproof.coordinator.log.MetricsSample.RecorderHealth;
 import io.isoproof.report.html.Plot.Series;
 import io.isoproof.report.html.Plot.Style;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample.Latency;
+import io.isoproof.run.log.MetricsSample.RecorderHealth;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;

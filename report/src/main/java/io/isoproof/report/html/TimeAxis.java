@@ -1,8 +1,8 @@
 package io.isoproof.report.html;
 
-import io.isoproof.coordinator.log.RunLog;
-import io.isoproof.coordinator.log.RunPhase;
 import io.isoproof.history.HistorySource;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

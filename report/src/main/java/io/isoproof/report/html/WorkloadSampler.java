@@ -1,11 +1,11 @@
 package io.isoproof.report.html;
 
-import io.isoproof.coordinator.log.MetricsSample;
-import io.isoproof.coordinator.log.MetricsSample.Latency;
-import io.isoproof.coordinator.log.RunLog;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample.Latency;
+import io.isoproof.run.log.RunLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -1,6 +1,6 @@
 package io.isoproof.systemtests.audit;
 
-import io.isoproof.coordinator.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.ReferenceWrapperPlugin;
 import io.isoproof.systemtests.TestRun;

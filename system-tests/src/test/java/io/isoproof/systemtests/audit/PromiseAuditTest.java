@@ -2,7 +2,7 @@ package io.isoproof.systemtests.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.coordinator.log.RunPhase;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.TestRun;

@@ -1,4 +1,0 @@
-package io.isoproof.coordinator.config;
-
-/** A parsed and validated test file, with defaults applied. */
-public record TestFile(TestConfiguration configuration, LocalSettings localSettings) {}

@@ -1,5 +1,0 @@
-/** The records of the control streams, and the run log that they add up to. */
-@NullMarked
-package io.isoproof.coordinator.log;
-
-import org.jspecify.annotations.NullMarked;

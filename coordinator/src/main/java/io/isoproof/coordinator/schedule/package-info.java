@@ -1,5 +1,0 @@
-/** Fault specifications, and their expansion into a timed schedule. */
-@NullMarked
-package io.isoproof.coordinator.schedule;
-
-import org.jspecify.annotations.NullMarked;

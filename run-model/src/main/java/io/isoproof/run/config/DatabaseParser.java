@@ -1,0 +1,147 @@
+package io.isoproof.run.config;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.PluginOption;
+import io.isoproof.api.Plugins;
+import io.isoproof.run.config.TestConfiguration.DatabaseSection;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/** Parses the {@code database} section, whose options the selected plugin defines. */
+final class DatabaseParser {
+  static final List<String> KEYS =
+      List.of(
+          "plugin",
+          "plugin-jars",
+          "nodes",
+          "attach",
+          "port",
+          "options",
+          "leave-running",
+          "host-network");
+  static final List<String> SECRET_KEYS = List.of("env", "file");
+  private static final int MAX_NODE_COUNT = 10_000;
+
+  private final YamlMapping section;
+  private final Path baseDirectory;
+  private final List<Path> pluginJars;
+  private final DatabasePlugin plugin;
+  private final YamlMapping options;
+
+  DatabaseParser(YamlMapping section, Path baseDirectory) {
+    this.section = section;
+    this.baseDirectory = baseDirectory;
+    pluginJars =
+        section.getList("plugin-jars").stream()
+            .map(jar -> TestFileParser.resolveExistingPath(jar, baseDirectory))
+            .toList();
+    Map<String, DatabasePlugin> plugins;
+    try {
+      plugins = Plugins.loadPlugins(pluginJars);
+    } catch (IllegalArgumentException e) {
+      throw section.createError("plugin-jars", String.valueOf(e.getMessage()));
+    }
+    String name =
+        section
+            .findValue("plugin")
+            .map(value -> value.asChoice(plugins.keySet()))
+            .orElse("reference");
+    plugin = requireNonNull(plugins.get(name), "the reference plugin is not on the class path");
+    options =
+        section.getMapping(
+            "options", plugin.getOptions().stream().map(PluginOption::name).toList());
+  }
+
+  DatabasePlugin getPlugin() {
+    return plugin;
+  }
+
+  List<String> getPluginJars() {
+    return pluginJars.stream().map(Path::toString).toList();
+  }
+
+  boolean usesHostNetwork() {
+    return section.getBoolean("host-network", false);
+  }
+
+  DatabaseSection parseSection() {
+    List<String> addresses =
+        section.getList("attach").stream().map(TestFileParser::parseAddress).toList();
+    if (!addresses.isEmpty() && section.findValue("nodes").isPresent()) {
+      throw section.createError(
+          "nodes", "'attach' already lists the nodes. Remove one of the two keys.");
+    }
+    return new DatabaseSection(
+        plugin.getName(),
+        addresses.isEmpty() ? section.getInteger("nodes", 1, MAX_NODE_COUNT, 3) : addresses.size(),
+        addresses,
+        section.getInteger("port", 1, 65_535, 0),
+        parseTestOptions(),
+        section.getBoolean("leave-running", false));
+  }
+
+  private Map<String, String> parseTestOptions() {
+    Map<String, String> values =
+        parseOptions(PluginOption.Scope.TEST, DatabaseParser::parseOptionValue);
+    for (PluginOption option : plugin.getOptions()) {
+      if (option.scope() == PluginOption.Scope.TEST && option.defaultValue() != null) {
+        values.putIfAbsent(option.name(), option.defaultValue());
+      }
+    }
+    return values;
+  }
+
+  Map<String, String> parseLocalOptions() {
+    return parseOptions(
+        PluginOption.Scope.LOCAL,
+        (option, value) ->
+            parseOptionValue(option, value).replace("${TEST_DIRECTORY}", baseDirectory.toString()));
+  }
+
+  Map<String, SecretSource> parseSecretSources() {
+    return parseOptions(PluginOption.Scope.SECRET, (_, value) -> parseSecretSource(value));
+  }
+
+  private <T> Map<String, T> parseOptions(
+      PluginOption.Scope scope, BiFunction<PluginOption, YamlValue, T> parser) {
+    Map<String, T> values = new TreeMap<>();
+    for (PluginOption option : plugin.getOptions()) {
+      if (option.scope() == scope) {
+        options
+            .findValue(option.name())
+            .ifPresent(value -> values.put(option.name(), parser.apply(option, value)));
+      }
+    }
+    return values;
+  }
+
+  private static String parseOptionValue(PluginOption option, YamlValue value) {
+    return option.allowedValues().isEmpty()
+        ? value.asText()
+        : value.asChoice(option.allowedValues());
+  }
+
+  private SecretSource parseSecretSource(YamlValue value) {
+    if (!value.isMapping() || value.asMapping(SECRET_KEYS).entries().size() != 1) {
+      throw value.createError(
+          "a secret must not be in the test file. Write {env: VARIABLE} or {file: PATH}.");
+    }
+    YamlMapping mapping = value.asMapping(SECRET_KEYS);
+    boolean fromFile = mapping.entries().containsKey("file");
+    return mapping
+        .requireValue(fromFile ? "file" : "env")
+        .parseText(
+            text -> {
+              SecretSource source =
+                  new SecretSource(
+                      fromFile, fromFile ? baseDirectory.resolve(text).toString() : text);
+              source.readSecret();
+              return source;
+            });
+  }
+}

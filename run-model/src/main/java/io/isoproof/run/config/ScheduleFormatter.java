@@ -1,0 +1,48 @@
+package io.isoproof.run.config;
+
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** Writes a schedule as the {@code faults} section of a test file, for dry runs and replays. */
+public final class ScheduleFormatter {
+  private ScheduleFormatter() {}
+
+  public static String formatSchedule(TestConfiguration configuration) {
+    List<ScheduledFault> schedule = configuration.generateSchedule();
+    return "duration: %s\nseed: %d\nfaults:\n  schedule:%s\n"
+            .formatted(
+                Quantities.formatDuration(configuration.duration()),
+                configuration.seed(),
+                schedule.isEmpty() ? " []" : "")
+        + schedule.stream().map(ScheduleFormatter::formatFault).collect(Collectors.joining());
+  }
+
+  private static String formatFault(ScheduledFault fault) {
+    FaultSpecification specification = fault.specification();
+    StringJoiner entry = new StringJoiner(", ", "    - {", "}\n");
+    entry.add("at: " + Quantities.formatMillis(fault.startMillis()));
+    entry.add("duration: " + Quantities.formatMillis(fault.durationMillis()));
+    entry.add("kind: " + specification.kind());
+    if (specification.role() != TargetRole.DATABASE) {
+      entry.add("role: " + specification.role());
+    }
+    switch (specification.kind()) {
+      case PARTITION -> entry.add("shape: " + specification.shape());
+      case PACKET_LOSS -> entry.add("loss-percent: " + specification.lossPercent());
+      case CLOCK_OFFSET ->
+          entry.add("offset: " + Quantities.formatMillis(specification.offsetMillis()));
+      case CRASH, RESTART, PAUSE -> {}
+    }
+    entry.add(
+        "target: "
+            + (specification.selector() == TargetSelector.NAMED
+                ? specification.targets()
+                : specification.selector()));
+    return entry.toString();
+  }
+}

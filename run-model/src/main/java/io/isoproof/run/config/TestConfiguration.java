@@ -1,0 +1,146 @@
+package io.isoproof.run.config;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.run.schedule.ScheduleGenerator;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkloadOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run tests. It is stored with the history and sent over the network, so it holds no secret,
+ * command or path: those are in {@link LocalSettings}.
+ *
+ * @param durability whether the run ends with the final sweep, which detects lost writes
+ * @param failFast whether the first proven anomaly ends the workload
+ */
+public record TestConfiguration(
+    String name,
+    Duration duration,
+    long seed,
+    List<ConsistencyModel> consistencyModels,
+    boolean durability,
+    boolean failFast,
+    DatabaseSection database,
+    WorkloadSection workload,
+    RecordingSection recording,
+    ScheduleOptions faults,
+    Timeouts timeouts) {
+  public static final String CHECKER_NAME = "checker";
+  public static final String COORDINATOR_NAME = "coordinator";
+  static final String RECORDER_PREFIX = "r";
+  static final String WORKER_PREFIX = "w";
+
+  /**
+   * The database under test.
+   *
+   * @param attachedAddresses {@code host:port} of running nodes; empty if agents start the nodes
+   * @param firstPort the port of the first node on each machine, or 0 for the agent's choice
+   * @param options the plugin's options of scope TEST
+   */
+  public record DatabaseSection(
+      String plugin,
+      int nodeCount,
+      List<String> attachedAddresses,
+      int firstPort,
+      Map<String, String> options,
+      boolean leaveRunning) {
+    public boolean managesNodes() {
+      return attachedAddresses.isEmpty();
+    }
+  }
+
+  /**
+   * The clients.
+   *
+   * @param rate transactions a second over all workers, or 0 for no limit
+   */
+  public record WorkloadSection(
+      int workerCount, int processCount, double rate, WorkloadOptions options) {}
+
+  /**
+   * The recorders.
+   *
+   * @param maxBytes the limit for each recorder's directory, at which the run ends early
+   * @param retainedRunCount how many runs to keep, this one included, or 0 to keep all
+   * @param clockFaults by the name of a worker process or a recorder
+   */
+  public record RecordingSection(
+      int recorderCount, long maxBytes, int retainedRunCount, Map<String, ClockFault> clockFaults) {
+    public RecordingSection {
+      clockFaults = requireNonNullElse(clockFaults, Map.of()); // Absent from the oldest histories.
+    }
+
+    public RecordingSection(int recorderCount, long maxBytes, int retainedRunCount) {
+      this(recorderCount, maxBytes, retainedRunCount, Map.of());
+    }
+
+    public ClockFault getClockFault(String processName) {
+      return clockFaults.getOrDefault(processName, ClockFault.NONE);
+    }
+  }
+
+  /**
+   * The deadlines of the run's waits.
+   *
+   * @param startup for the recorders, the database and the workers to start, each
+   * @param recorderMajority for a lost majority of recorders to return
+   * @param agent for an unreachable agent to return, before its workers and checker are replaced
+   * @param heal for a heal to be confirmed, before the fault is reported as stuck
+   * @param recovery for the database to commit again after the last heal
+   * @param settle the delay between that commit and the final sweep
+   * @param reread for the next key that lacks a committed append to catch up; null in a history
+   *     that predates this setting
+   */
+  public record Timeouts(
+      Duration startup,
+      Duration recorderMajority,
+      Duration agent,
+      Duration heal,
+      Duration recovery,
+      Duration settle,
+      Duration sweep,
+      @Nullable Duration reread,
+      Duration check) {
+    static final Duration DEFAULT_REREAD = Duration.ofSeconds(30);
+
+    public Duration resolveReread() {
+      return requireNonNullElse(reread, DEFAULT_REREAD);
+    }
+  }
+
+  /** Returns the process names of every role except agents, which are known only at run time. */
+  public Map<TargetRole, List<String>> listProcessNames() {
+    return listProcessNames(database, workload, recording);
+  }
+
+  static Map<TargetRole, List<String>> listProcessNames(
+      DatabaseSection database, WorkloadSection workload, RecordingSection recording) {
+    return Map.of(
+        TargetRole.DATABASE, createNames("n", database.nodeCount()),
+        TargetRole.RECORDER, createNames(RECORDER_PREFIX, recording.recorderCount()),
+        TargetRole.WORKER, createNames(WORKER_PREFIX, workload.processCount()),
+        TargetRole.CHECKER, List.of(CHECKER_NAME),
+        TargetRole.COORDINATOR, List.of(COORDINATOR_NAME));
+  }
+
+  public List<String> listProcessNames(TargetRole role) {
+    return listProcessNames().getOrDefault(role, List.of());
+  }
+
+  public List<ScheduledFault> generateSchedule() {
+    return ScheduleGenerator.generateSchedule(faults, listProcessNames(), duration, seed);
+  }
+
+  static List<String> createNames(String prefix, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + number).toList();
+  }
+}

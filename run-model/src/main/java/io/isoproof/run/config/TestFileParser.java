@@ -1,0 +1,289 @@
+package io.isoproof.run.config;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.recorder.RecorderConfiguration;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.run.config.LocalSettings.FleetSection;
+import io.isoproof.run.config.TestConfiguration.DatabaseSection;
+import io.isoproof.run.config.TestConfiguration.RecordingSection;
+import io.isoproof.run.config.TestConfiguration.Timeouts;
+import io.isoproof.run.config.TestConfiguration.WorkloadSection;
+import io.isoproof.workload.KeyDistribution;
+import io.isoproof.workload.WorkloadOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.nodes.Node;
+
+/**
+ * Parses a test file together with the command-line options that override it. Every mistake is a
+ * {@link ConfigurationException} that names the line or the option. Owned by one thread.
+ */
+public final class TestFileParser {
+  static final List<String> ROOT_KEYS =
+      List.of(
+          "name",
+          "duration",
+          "seed",
+          "consistency-models",
+          "durability",
+          "fail-fast",
+          "database",
+          "workload",
+          "recording",
+          "faults",
+          "timeouts",
+          "fleet",
+          "metrics-port");
+  static final List<String> WORKLOAD_KEYS =
+      List.of(
+          "workers",
+          "processes",
+          "rate",
+          "min-operations",
+          "max-operations",
+          "read-fraction",
+          "live-keys",
+          "key-distribution",
+          "key-skew",
+          "appends-per-key",
+          "lookahead",
+          "timeout");
+  static final List<String> RECORDING_KEYS =
+      List.of("recorders", "max-size", "keep-runs", "clock-faults");
+  static final List<String> TIMEOUT_KEYS =
+      List.of(
+          "startup",
+          "recorder-majority",
+          "agent",
+          "heal",
+          "recovery",
+          "settle",
+          "sweep",
+          "reread",
+          "check");
+  static final List<String> FLEET_KEYS =
+      List.of("coordinators", "credentials", "agents", "join-timeout");
+  private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
+  private static final int DEFAULT_WORKER_COUNT = 32;
+  private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
+
+  /** The packet rate of the recorders and the database grows with the process count. */
+  private static final int MAX_DEFAULT_PROCESS_COUNT = 250;
+
+  private final Map<String, Node> overrides = new HashMap<>();
+
+  /** Replaces the value at the dotted {@code path} with the YAML {@code text} of an option. */
+  public void addOverride(String optionName, String path, String text) {
+    if (text.isBlank()) {
+      throw new ConfigurationException(optionName + ": the value of " + path + " is empty.");
+    }
+    overrides.put(path, YamlValue.parseOption(optionName, text));
+  }
+
+  /** Takes the duration, the seed and the faults from a file of {@link ScheduleFormatter}. */
+  public void addScheduleFile(Path file) {
+    new YamlValue(YamlValue.parseFile(file), "", Map.of())
+        .asMapping(SCHEDULE_FILE_KEYS)
+        .entries()
+        .forEach((key, value) -> overrides.put(key, value.node()));
+  }
+
+  /** Parses {@code file}, or only the overrides if it is null. */
+  public TestFile parseTestFile(@Nullable Path file) {
+    Node document = file == null ? YamlValue.createEmptyMapping() : YamlValue.parseFile(file);
+    Path absoluteFile = (file == null ? Path.of("default") : file).toAbsolutePath().normalize();
+    Path baseDirectory = requireNonNull(absoluteFile.getParent());
+    YamlMapping root = new YamlValue(document, "", overrides).asMapping(ROOT_KEYS);
+    DatabaseParser databaseParser =
+        new DatabaseParser(root.getMapping("database", DatabaseParser.KEYS), baseDirectory);
+    YamlMapping fleetSection = root.getMapping("fleet", FLEET_KEYS);
+    FleetSection fleet =
+        fleetSection.entries().isEmpty() ? null : parseFleet(fleetSection, baseDirectory);
+    String defaultName = absoluteFile.getFileName().toString().replaceFirst("\\.ya?ml$", "");
+    return new TestFile(
+        parseConfiguration(root, databaseParser, defaultName, fleet != null),
+        new LocalSettings(
+            databaseParser.getPluginJars(),
+            databaseParser.parseLocalOptions(),
+            databaseParser.parseSecretSources(),
+            databaseParser.usesHostNetwork(),
+            fleet,
+            root.getInteger("metrics-port", 0, 65_535, 0)));
+  }
+
+  private static TestConfiguration parseConfiguration(
+      YamlMapping root, DatabaseParser databaseParser, String defaultName, boolean usesFleet) {
+    DatabaseSection database = databaseParser.parseSection();
+    WorkloadSection workload = parseWorkload(root.getMapping("workload", WORKLOAD_KEYS));
+    RecordingSection recording =
+        parseRecording(
+            root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
+    Duration duration = root.getDuration("duration", Duration.ofSeconds(60));
+    List<ConsistencyModel> models =
+        root.getList("consistency-models").stream().map(TestFileParser::parseModel).toList();
+    return new TestConfiguration(
+        root.findValue("name").map(YamlValue::asText).orElse(defaultName),
+        duration,
+        root.findValue("seed")
+            .map(TestFileParser::parseSeed)
+            .orElseGet(() -> ThreadLocalRandom.current().nextLong(1_000_000_000)),
+        models.isEmpty()
+            ? List.of(
+                ConsistencyModel.parseName(
+                    databaseParser.getPlugin().getDefaultConsistencyModel(database.options())))
+            : models,
+        root.getBoolean("durability", true),
+        root.getBoolean("fail-fast", false),
+        database,
+        workload,
+        recording,
+        new FaultsParser(
+                TestConfiguration.listProcessNames(database, workload, recording),
+                database.managesNodes(),
+                duration)
+            .parseFaults(root),
+        parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration));
+  }
+
+  private static long parseSeed(YamlValue value) {
+    try {
+      return Long.parseLong(value.asText());
+    } catch (NumberFormatException _) {
+      throw value.createError("expected a 64-bit integer, not '" + value.asText() + "'.");
+    }
+  }
+
+  private static ConsistencyModel parseModel(YamlValue value) {
+    try {
+      return ConsistencyModel.parseName(value.asText());
+    } catch (IllegalArgumentException _) {
+      return value.asConstant(List.of(ConsistencyModel.values())); // Throws, with a suggestion.
+    }
+  }
+
+  private static WorkloadSection parseWorkload(YamlMapping section) {
+    int workerCount = section.getInteger("workers", 1, 400_000, DEFAULT_WORKER_COUNT);
+    WorkloadOptions standard = WorkloadOptions.createStandard(workerCount);
+    int minOperationCount =
+        section.getInteger("min-operations", 1, 1_000, standard.minOperationCount());
+    KeyDistribution distribution =
+        section.getConstant("key-distribution", standard.keyDistribution());
+    return new WorkloadSection(
+        workerCount,
+        Math.min(
+            workerCount,
+            section.getInteger(
+                "processes",
+                1,
+                10_000,
+                Math.min(
+                    MAX_DEFAULT_PROCESS_COUNT,
+                    Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS)))),
+        section.getNumber("rate", 0, 100_000_000, 0),
+        new WorkloadOptions(
+            minOperationCount,
+            section.getInteger(
+                "max-operations",
+                minOperationCount,
+                1_000,
+                Math.max(minOperationCount, standard.maxOperationCount())),
+            section.getNumber("read-fraction", 0, 1, standard.readFraction()),
+            section.getInteger("live-keys", 1, 10_000_000, standard.liveKeyCount()),
+            distribution,
+            section.getNumber(
+                "key-skew",
+                distribution == KeyDistribution.EXPONENTIAL ? 1 : 0,
+                100,
+                distribution.getDefaultSkew()),
+            section.getInteger("appends-per-key", 1, 10_000, standard.appendsPerKey()),
+            section.getInteger("lookahead", 0, 16, standard.lookahead()),
+            parseTransactionTimeout(section, Duration.ofMillis(standard.timeoutMillis()))
+                .toMillis()));
+  }
+
+  private static Duration parseTransactionTimeout(YamlMapping section, Duration defaultTimeout) {
+    Duration timeout = section.getDuration("timeout", defaultTimeout);
+    if (timeout.compareTo(Duration.ofHours(1)) > 0) {
+      throw section.createError("timeout", "expected at most 1h.");
+    }
+    return timeout;
+  }
+
+  private static RecordingSection parseRecording(
+      YamlMapping section, boolean usesFleet, int workerProcessCount) {
+    int recorderCount =
+        section.getInteger("recorders", 1, RecorderGroup.MAX_RECORDER_COUNT, usesFleet ? 5 : 3);
+    List<String> processNames =
+        new ArrayList<>(
+            TestConfiguration.createNames(TestConfiguration.RECORDER_PREFIX, recorderCount));
+    processNames.addAll(
+        TestConfiguration.createNames(TestConfiguration.WORKER_PREFIX, workerProcessCount));
+    return new RecordingSection(
+        recorderCount,
+        section
+            .parseValue("max-size", Quantities::parseSize)
+            .orElse(RecorderConfiguration.UNLIMITED_BYTES),
+        section.getInteger("keep-runs", 1, 1_000_000, 0),
+        ClockFaultsParser.parseClockFaults(section.getMapping("clock-faults", processNames)));
+  }
+
+  private static Timeouts parseTimeouts(YamlMapping section, Duration runDuration) {
+    return new Timeouts(
+        section.getDuration("startup", Duration.ofMinutes(3)),
+        section.getDuration("recorder-majority", Duration.ofMinutes(3)),
+        section.getDuration("agent", Duration.ofSeconds(15)),
+        section.getDuration("heal", Duration.ofMinutes(1)),
+        section.getDuration("recovery", Duration.ofMinutes(3)),
+        section.getDuration("settle", Duration.ofSeconds(2)),
+        section.getDuration("sweep", runDuration.plusMinutes(3)),
+        section.getDuration("reread", Timeouts.DEFAULT_REREAD),
+        section.getDuration("check", runDuration.plusMinutes(10)));
+  }
+
+  private static FleetSection parseFleet(YamlMapping section, Path baseDirectory) {
+    List<String> coordinators =
+        section.getList("coordinators").stream().map(TestFileParser::parseAddress).toList();
+    if (coordinators.isEmpty()) {
+      throw section.createError(
+          "coordinators", "list the host:port that agents connect to under 'coordinators'.");
+    }
+    return new FleetSection(
+        coordinators,
+        section
+            .findValue("credentials")
+            .map(value -> resolveExistingPath(value, baseDirectory).toString())
+            .orElse(null),
+        section.requireValue("agents").asInteger(1, 100_000),
+        section.getDuration("join-timeout", Duration.ofMinutes(1)));
+  }
+
+  /** Checks the {@code host:port} form without resolving the host. */
+  static String parseAddress(YamlValue value) {
+    Matcher address =
+        Pattern.compile("(?:[\\w.-]+|\\[[\\p{XDigit}:.]+\\]):(\\d{1,5})").matcher(value.asText());
+    if (!address.matches() || Integer.parseInt(address.group(1)) > 65_535) {
+      // The text is not quoted, because a connection string may contain a password.
+      throw value.createError("expected an address in host:port form, such as db1:5432.");
+    }
+    return value.asText();
+  }
+
+  static Path resolveExistingPath(YamlValue value, Path baseDirectory) {
+    Path path = value.parseText(baseDirectory::resolve).normalize();
+    if (!Files.exists(path)) {
+      throw value.createError(path + " does not exist. Paths are relative to the test file.");
+    }
+    return path;
+  }
+}

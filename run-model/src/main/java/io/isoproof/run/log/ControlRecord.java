@@ -1,0 +1,112 @@
+package io.isoproof.run.log;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record of a coordinator's control stream, stored as JSON. Each {@code timeMillis} is the
+ * coordinator's wall clock in milliseconds since 1970, and orders nothing.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(ControlRecord.CoordinatorStarted.class),
+  @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
+  @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
+  @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
+  @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
+  @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
+  @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
+  @JsonSubTypes.Type(FaultRecord.class),
+  @JsonSubTypes.Type(MetricsSample.class)
+})
+public sealed interface ControlRecord
+    permits ControlRecord.CoordinatorStarted,
+        ControlRecord.PhaseStarted,
+        ControlRecord.WorkerAssigned,
+        ControlRecord.ProcessExited,
+        ControlRecord.SweepEnded,
+        ControlRecord.IntentWithdrawn,
+        ControlRecord.RereadsEnded,
+        FaultRecord,
+        MetricsSample {
+
+  /**
+   * The first record of each control stream.
+   *
+   * @param faults every fault that this coordinator read after fencing its predecessors. The list
+   *     replaces their records, whose unacknowledged tails may or may not reach the sealed history.
+   */
+  record CoordinatorStarted(
+      long timeMillis,
+      int epoch,
+      String runId,
+      TestConfiguration configuration,
+      Placement placement,
+      List<FaultRecord> faults)
+      implements ControlRecord {}
+
+  /**
+   * A phase transition.
+   *
+   * @param reason why the previous phase ended early, or null if it ran to its end
+   */
+  record PhaseStarted(long timeMillis, RunPhase phase, @Nullable String reason)
+      implements ControlRecord {}
+
+  /**
+   * Reserves a stream for a new incarnation of a worker process, before that process starts.
+   *
+   * @param previousRecordedCount the acknowledged completions that the previous incarnation
+   *     reported
+   */
+  record WorkerAssigned(
+      long timeMillis, int processIndex, int streamId, String agent, long previousRecordedCount)
+      implements ControlRecord {}
+
+  /** A process exited, or its agent became unreachable, and no fault of the schedule caused it. */
+  record ProcessExited(long timeMillis, TargetRole role, String name, String agent, String reason)
+      implements ControlRecord {}
+
+  /**
+   * The end of the final sweep.
+   *
+   * @param failure why the sweep is incomplete, or null if it read every key
+   */
+  record SweepEnded(long timeMillis, long durationMillis, @Nullable String failure)
+      implements ControlRecord {}
+
+  /** Cancels the intent of a fault that was logged ahead of its start, and never started. */
+  record IntentWithdrawn(long timeMillis, int faultId) implements ControlRecord {}
+
+  /**
+   * The end of the rereads that follow a complete sweep.
+   *
+   * @param failure why the rereads are incomplete, or null if what is still missing is lost
+   */
+  record RereadsEnded(long timeMillis, long durationMillis, @Nullable String failure)
+      implements ControlRecord {}
+
+  default String encodeJson() {
+    try {
+      return Json.MAPPER.writeValueAsString(this);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static ControlRecord decodeJson(String json) {
+    try {
+      return Json.MAPPER.readValue(json, ControlRecord.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Invalid control record: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.isoproof.run.log;
+
+import io.isoproof.run.schedule.TargetRole;
+import java.util.List;
+
+/**
+ * The measurements of about one second.
+ *
+ * @param timeMillis the end of the interval, on the coordinator's wall clock
+ * @param elapsedMillis the end of the interval, from the start of the workload
+ * @param okCount the commits in the interval; the other two counts also cover the interval only
+ * @param recordedTotal the completions that workers have seen a majority acknowledge, so far
+ * @param recordingLatency from sending a batch until a majority has acknowledged it
+ */
+public record MetricsSample(
+    long timeMillis,
+    long elapsedMillis,
+    long intervalMillis,
+    long okCount,
+    long failCount,
+    long indeterminateCount,
+    long recordedTotal,
+    Latency transactionLatency,
+    Latency recordingLatency,
+    List<RecorderHealth> recorders,
+    List<RoleUsage> roles)
+    implements ControlRecord {
+
+  /** Latency quantiles, {@link #UNMEASURED} for an interval without measurements. */
+  public record Latency(long p50Micros, long p95Micros, long p99Micros, long maxMicros) {
+    public static final Latency UNMEASURED = new Latency(0, 0, 0, 0);
+  }
+
+  /**
+   * One recorder's state.
+   *
+   * @param active whether it has caught up and acknowledges batches
+   */
+  public record RecorderHealth(
+      String name, boolean reachable, boolean active, long storedBytes, long freeBytes) {}
+
+  /**
+   * The resources that the processes of one role use.
+   *
+   * @param cpuCores the sum over the processes; {@code maxCpuCores} is the busiest one's share
+   * @param residentBytes the sum over the processes; {@code maxResidentBytes} is the largest share
+   * @param maxMachineUtilization the busy fraction of the busiest machine that runs the role, with
+   *     all its processes and its kernel
+   */
+  public record RoleUsage(
+      TargetRole role,
+      int processCount,
+      double cpuCores,
+      double maxCpuCores,
+      long residentBytes,
+      long maxResidentBytes,
+      double maxMachineUtilization) {}
+
+  /** Returns the transactions a second, of every outcome. */
+  public double computeRate() {
+    return (okCount + failCount + indeterminateCount) * 1000.0 / Math.max(1, intervalMillis);
+  }
+}

@@ -1,0 +1,254 @@
+package io.isoproof.run.log;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.ControlRecord.PhaseStarted;
+import io.isoproof.run.log.ControlRecord.ProcessExited;
+import io.isoproof.run.log.ControlRecord.RereadsEnded;
+import io.isoproof.run.log.ControlRecord.SweepEnded;
+import io.isoproof.run.log.ControlRecord.WorkerAssigned;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the control streams say about a run. Immutable after construction. */
+public final class RunLog {
+  /** A workload with fewer commits than this, or than one in 100 attempts, tested nothing. */
+  static final long MIN_COMMIT_COUNT = 10;
+
+  private static final long MAX_TAKEOVER_MILLIS = 60_000;
+
+  private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
+  private final List<PhaseStarted> phases = new ArrayList<>();
+  private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
+  private final List<ProcessExited> processExits = new ArrayList<>();
+  private final List<MetricsSample> samples = new ArrayList<>();
+  private final List<MetricsSample> workloadSamples = new ArrayList<>();
+  private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
+  private @Nullable SweepEnded sweep;
+  private @Nullable RereadsEnded rereads;
+  private long workloadMillis;
+
+  /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
+  public RunLog(List<? extends ControlRecord> records) {
+    records.forEach(this::applyRecord);
+  }
+
+  /** Replays JSON-encoded records, which are ordered as for the constructor. */
+  public static RunLog decodeRecords(List<String> records) {
+    return new RunLog(records.stream().map(ControlRecord::decodeJson).toList());
+  }
+
+  /** Replays a history's control streams. The log of an imported history is empty. */
+  public static RunLog readFromHistory(HistorySource history) {
+    return new RunLog(readRecords(history));
+  }
+
+  /** Returns the records of a history's control streams, ordered as for the constructor. */
+  public static List<ControlRecord> readRecords(HistorySource history) {
+    Map<Integer, List<String>> streams = new HashMap<>();
+    history
+        .getControlRecords()
+        .forEach(
+            record ->
+                streams
+                    .computeIfAbsent(record.stream(), _ -> new ArrayList<>())
+                    .add(record.json()));
+    SortedMap<Integer, List<String>> streamsByEpoch = new TreeMap<>();
+    for (List<String> stream : streams.values()) {
+      if (stream.getFirst().contains(CoordinatorStarted.class.getSimpleName())
+          && ControlRecord.decodeJson(stream.getFirst()) instanceof CoordinatorStarted start) {
+        streamsByEpoch.put(start.epoch(), stream);
+      }
+    }
+    return streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
+        .map(ControlRecord::decodeJson)
+        .toList();
+  }
+
+  private void applyRecord(ControlRecord record) {
+    switch (record) {
+      case CoordinatorStarted start -> {
+        coordinatorStarts.add(start);
+        faultsById.clear();
+        start.faults().forEach(this::applyRecord);
+      }
+      case FaultRecord fault -> faultsById.put(fault.id(), fault);
+      case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
+      case PhaseStarted phase -> phases.add(phase);
+      case WorkerAssigned assignment -> workerAssignments.add(assignment);
+      case ProcessExited exit -> processExits.add(exit);
+      case MetricsSample sample -> {
+        samples.add(sample);
+        if (getLastPhase() == RunPhase.RUNNING) {
+          workloadMillis = sample.elapsedMillis();
+        }
+        if (getLastPhase().compareTo(RunPhase.SWEEPING) < 0) {
+          workloadSamples.add(sample);
+        }
+      }
+      case SweepEnded end -> sweep = end;
+      case RereadsEnded end -> rereads = end;
+    }
+  }
+
+  /** Returns the run's ID, configuration and placement; empty for an imported history. */
+  public Optional<CoordinatorStarted> findRunStart() {
+    return coordinatorStarts.stream().findFirst();
+  }
+
+  /** Returns one record for each coordinator incarnation. Each after the first is a takeover. */
+  public List<CoordinatorStarted> getCoordinatorStarts() {
+    return Collections.unmodifiableList(coordinatorStarts);
+  }
+
+  public List<PhaseStarted> getPhases() {
+    return Collections.unmodifiableList(phases);
+  }
+
+  public RunPhase getLastPhase() {
+    return phases.isEmpty() ? RunPhase.STARTING : phases.getLast().phase();
+  }
+
+  public List<WorkerAssigned> getWorkerAssignments() {
+    return Collections.unmodifiableList(workerAssignments);
+  }
+
+  public List<ProcessExited> getProcessExits() {
+    return Collections.unmodifiableList(processExits);
+  }
+
+  public List<MetricsSample> getSamples() {
+    return Collections.unmodifiableList(samples);
+  }
+
+  /**
+   * Returns how long the workload has run at {@code wallTimeMillis}. The time since the last sample
+   * is bounded, because it compares the wall clocks of two machines.
+   */
+  public long estimateElapsedMillis(long wallTimeMillis) {
+    return samples.isEmpty()
+        ? 0
+        : samples.getLast().elapsedMillis()
+            + Math.clamp(wallTimeMillis - samples.getLast().timeMillis(), 0, MAX_TAKEOVER_MILLIS);
+  }
+
+  public Optional<SweepEnded> findSweep() {
+    return Optional.ofNullable(sweep);
+  }
+
+  public Optional<RereadsEnded> findRereads() {
+    return Optional.ofNullable(rereads);
+  }
+
+  /**
+   * Returns why an append that the sweep lacks may be delayed instead of lost, with the next step.
+   * It is empty if the rereads finished, and for a history whose configuration has none.
+   */
+  public Optional<String> findRereadFailure() {
+    return findRunStart()
+        .map(start -> start.configuration().timeouts().reread())
+        .map(_ -> rereads == null ? "the run ended first" : rereads.failure())
+        .map(
+            failure ->
+                "The final sweep lacks a committed append, but its rereads did not finish ("
+                    + failure
+                    + "), so the database may only have lagged. Run 'isoproof heal' if the run's processes died, or repeat the run.");
+  }
+
+  /** Returns the last logged state of each fault, in schedule order. */
+  public List<FaultRecord> getLoggedFaults() {
+    return List.copyOf(faultsById.values());
+  }
+
+  /** Returns the faults of a run that has ended. Each is either healed or stuck. */
+  public List<FaultRecord> getFaults() {
+    return faultsById.values().stream()
+        .map(
+            fault ->
+                switch (fault.state()) {
+                  case HEALED, STUCK -> fault;
+                  case INTENDED, APPLIED ->
+                      fault.toStuck(
+                          "the log ends before a heal was confirmed",
+                          "isoproof heal RUN_DIRECTORY");
+                })
+        .toList();
+  }
+
+  public List<FaultRecord> getStuckFaults() {
+    return getFaults().stream().filter(fault -> fault.state() == FaultState.STUCK).toList();
+  }
+
+  /**
+   * Returns why a history without anomalies is still not a pass, each reason with the next step. If
+   * the list is not empty, a valid verdict becomes unknown. It is empty for an imported history.
+   */
+  public List<String> findUnknownReasons() {
+    List<String> reasons = new ArrayList<>();
+    findRunStart()
+        .ifPresent(
+            start -> {
+              findCommitShortage().ifPresent(reasons::add);
+              if (start.configuration().durability()) {
+                findSweepFailure().ifPresent(reasons::add);
+              }
+              findIneffectiveSchedule(start.configuration()).ifPresent(reasons::add);
+            });
+    if (!reasons.isEmpty()) {
+      phases.stream()
+          .map(PhaseStarted::reason)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(reason -> reasons.addFirst("The run ended early: " + reason + "."));
+    }
+    return reasons;
+  }
+
+  private Optional<String> findCommitShortage() {
+    long commitCount = 0;
+    long attemptCount = 0;
+    for (MetricsSample sample : workloadSamples) {
+      commitCount += sample.okCount();
+      attemptCount += sample.okCount() + sample.failCount() + sample.indeterminateCount();
+    }
+    return commitCount >= Math.max(MIN_COMMIT_COUNT, attemptCount / 100)
+        ? Optional.empty()
+        : Optional.of(
+            "Only %d of the workload's %d transactions committed. Look for errors in logs/ and nodes/."
+                .formatted(commitCount, attemptCount));
+  }
+
+  private Optional<String> findSweepFailure() {
+    return Optional.ofNullable(sweep == null ? "the run ended before it" : sweep.failure())
+        .map(
+            failure ->
+                "The final sweep did not finish ("
+                    + failure
+                    + "), so lost writes would go unnoticed. Look for errors in logs/ and nodes/, or raise the test file's timeouts.");
+  }
+
+  private Optional<String> findIneffectiveSchedule(TestConfiguration configuration) {
+    if (faultsById.values().stream().anyMatch(FaultRecord::effective)) {
+      return Optional.empty();
+    }
+
+    long dueCount =
+        configuration.generateSchedule().stream()
+            .filter(fault -> fault.startMillis() < workloadMillis)
+            .count();
+    return dueCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "None of the %d scheduled faults took effect. Read each fault's detail in results.json, and run 'isoproof doctor'."
+                .formatted(dueCount));
+  }
+}

@@ -1,0 +1,100 @@
+package io.isoproof.run.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/** Expands {@link ScheduleOptions} into a schedule that depends only on the arguments. */
+public final class ScheduleGenerator {
+  private final Map<TargetRole, List<String>> processNames;
+  private final Random random;
+
+  /** Whether the latest fault of each specification with an unspecified target hit primaries. */
+  private final Map<FaultSpecification, Boolean> targetedPrimaries = new HashMap<>();
+
+  private ScheduleGenerator(Map<TargetRole, List<String>> processNames, long seed) {
+    this.processNames = processNames;
+    // Random's first outputs are correlated for consecutive seeds, so the seed is mixed first.
+    this.random = new Random(new SplittableRandom(seed).nextLong());
+  }
+
+  /**
+   * Returns the faults that start within {@code runDuration}, in start order. Targets are resolved
+   * to names, except primaries and the processes of roles that {@code processNames} lacks.
+   */
+  public static List<ScheduledFault> generateSchedule(
+      ScheduleOptions options,
+      Map<TargetRole, List<String>> processNames,
+      Duration runDuration,
+      long seed) {
+    ScheduleGenerator generator = new ScheduleGenerator(processNames, seed);
+    List<ScheduledFault> schedule = new ArrayList<>();
+    for (ScheduledFault fault : options.fixedFaults()) {
+      FaultSpecification specification = generator.resolveTargets(fault.specification());
+      if (fault.startMillis() < runDuration.toMillis()) {
+        schedule.add(
+            new ScheduledFault(fault.startMillis(), fault.durationMillis(), specification));
+      }
+    }
+    schedule.addAll(generator.generateRandomFaults(options, runDuration.toMillis()));
+    schedule.sort(Comparator.comparingLong(ScheduledFault::startMillis));
+    return schedule;
+  }
+
+  private List<ScheduledFault> generateRandomFaults(ScheduleOptions options, long runMillis) {
+    List<ScheduledFault> faults = new ArrayList<>();
+    List<FaultSpecification> round = new ArrayList<>(options.randomFaults());
+    long endMillis = 0;
+    while (!round.isEmpty()) {
+      int indexInRound = faults.size() % round.size();
+      if (indexInRound == 0) {
+        Collections.shuffle(round, random);
+      }
+      long startMillis = endMillis + drawMillis(options.interval());
+      endMillis = startMillis + drawMillis(options.duration());
+      if (endMillis > runMillis) {
+        break;
+      }
+      faults.add(
+          new ScheduledFault(
+              startMillis, endMillis - startMillis, resolveTargets(round.get(indexInRound))));
+    }
+    return faults;
+  }
+
+  private long drawMillis(Duration mean) {
+    return Math.round(
+        mean.toMillis()
+            * random.nextDouble(1 - ScheduleOptions.JITTER, 1 + ScheduleOptions.JITTER));
+  }
+
+  private FaultSpecification resolveTargets(FaultSpecification specification) {
+    TargetSelector selector = specification.selector();
+    if (selector == TargetSelector.NAMED) {
+      return specification;
+    }
+    if (selector == TargetSelector.ANY) {
+      selector = drawSelector(specification);
+    }
+    List<String> candidates = processNames.get(specification.role());
+    return selector == TargetSelector.PRIMARIES || candidates == null
+        ? specification.withTargets(selector, List.of())
+        : specification.withTargets(
+            TargetSelector.NAMED, selector.selectTargets(candidates, random));
+  }
+
+  private TargetSelector drawSelector(FaultSpecification specification) {
+    if (specification.role() == TargetRole.DATABASE
+        && targetedPrimaries.merge(
+            specification, targetedPrimaries.size() % 2 == 0, (previous, _) -> !previous)) {
+      return TargetSelector.PRIMARIES;
+    }
+    return random.nextBoolean() ? TargetSelector.ONE : TargetSelector.MINORITY;
+  }
+}

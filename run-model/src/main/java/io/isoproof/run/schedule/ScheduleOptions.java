@@ -1,0 +1,35 @@
+package io.isoproof.run.schedule;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The {@code faults} section of a test file.
+ *
+ * @param randomFaults applied one at a time, in rounds that each contain every entry once
+ * @param interval the mean time between the end of a random fault and the start of the next
+ * @param duration the mean duration of a random fault
+ * @param fixedFaults applied at their own times, whatever else is active
+ */
+public record ScheduleOptions(
+    List<FaultSpecification> randomFaults,
+    Duration interval,
+    Duration duration,
+    List<ScheduledFault> fixedFaults) {
+  /** With {@link #JITTER}, one round of these four faults takes at most 30 s. */
+  public static final ScheduleOptions DEFAULT =
+      new ScheduleOptions(
+          Stream.of(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION)
+              .map(kind -> new FaultSpecification(kind, TargetRole.DATABASE, TargetSelector.ANY))
+              .toList(),
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(3),
+          List.of());
+
+  public static final ScheduleOptions NONE =
+      new ScheduleOptions(List.of(), DEFAULT.interval(), DEFAULT.duration(), List.of());
+
+  /** The largest relative deviation of a random interval or duration from its mean. */
+  static final double JITTER = 0.2;
+}

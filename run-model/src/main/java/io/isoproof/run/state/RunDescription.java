@@ -1,0 +1,45 @@
+package io.isoproof.run.state;
+
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The part of a {@link RunManifest} that all coordinators of a run share. */
+public record RunDescription(String runId, TestConfiguration configuration, Placement placement) {
+  /** Returns what agents need to open the run, with the given plugin options. */
+  public RunAssignment createAssignment(Map<String, String> options) {
+    boolean offsetsClocks =
+        configuration.generateSchedule().stream()
+            .anyMatch(fault -> fault.specification().kind() == FaultKind.CLOCK_OFFSET);
+    return new RunAssignment(
+        configuration.database().plugin(),
+        new Cluster(runId, listNodes(), options),
+        placement.listRecorderAddresses(),
+        offsetsClocks);
+  }
+
+  private List<Node> listNodes() {
+    List<String> names = configuration.listProcessNames(TargetRole.DATABASE);
+    List<Node> nodes = new ArrayList<>();
+    for (Placement.Location node : placement.nodes()) {
+      nodes.add(new Node(nodes.size(), node.name(), node.host(), node.port()));
+    }
+    for (String address : configuration.database().attachedAddresses()) {
+      int separatorIndex = address.lastIndexOf(':');
+      nodes.add(
+          new Node(
+              nodes.size(),
+              names.get(nodes.size()),
+              address.substring(0, separatorIndex),
+              Integer.parseInt(address.substring(separatorIndex + 1))));
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,171 @@
+package io.isoproof.run.state;
+
+import io.isoproof.agent.RunDirectory;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.ScheduleFormatter;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.transport.Json;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's files in a run directory. A local run has a network namespace of its own, so
+ * other shells reach it through these files.
+ */
+public record RunFiles(Path directory) {
+  public static final Path DEFAULT_PARENT = Path.of("runs");
+  private static final String MANIFEST_FILE = "run.json";
+  private static final String STATUS_FILE = "status.json";
+  private static final String STOP_FILE = "stop-requested";
+  private static final String LOCK_FILE = "run.lock";
+
+  public RunFiles {
+    directory = directory.toAbsolutePath().normalize();
+  }
+
+  /**
+   * Returns the run in {@code directory}. If that is null, returns the latest active run under
+   * {@code runs}, or else the latest.
+   */
+  public static RunFiles openRun(@Nullable Path directory) throws IOException {
+    if (directory == null) {
+      return selectRun(DEFAULT_PARENT, false);
+    }
+    RunFiles files = new RunFiles(directory);
+    if (!files.hasManifest()) {
+      throw new ConfigurationException(
+          directory + " is not a run directory: it has no " + MANIFEST_FILE + ".");
+    }
+    return files;
+  }
+
+  /** As {@link #openRun}, but by default skips the runs that were refused before they started. */
+  public static RunFiles openStartedRun(@Nullable Path directory) throws IOException {
+    return directory == null ? selectRun(DEFAULT_PARENT, true) : openRun(directory);
+  }
+
+  static RunFiles selectRun(Path parent, boolean preferStarted) throws IOException {
+    List<RunFiles> runs = listRuns(parent).reversed();
+    if (runs.isEmpty()) {
+      throw new ConfigurationException(
+          "there is no run in " + parent.toAbsolutePath() + ". Name the run directory.");
+    }
+    for (RunFiles run : runs) {
+      if (run.isActive()) {
+        return run;
+      }
+    }
+    for (RunFiles run : runs) {
+      if (preferStarted && run.readManifest().placement() != null) {
+        return run;
+      }
+    }
+    return runs.getFirst();
+  }
+
+  /** Returns the runs in {@code parent} in name order, which for default names is time order. */
+  public static List<RunFiles> listRuns(Path parent) throws IOException {
+    if (!Files.isDirectory(parent)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(parent)) {
+      return children.sorted().map(RunFiles::new).filter(RunFiles::hasManifest).toList();
+    }
+  }
+
+  public boolean hasManifest() {
+    return Files.exists(directory.resolve(MANIFEST_FILE));
+  }
+
+  public RunManifest readManifest() throws IOException {
+    return Json.MAPPER.readValue(directory.resolve(MANIFEST_FILE).toFile(), RunManifest.class);
+  }
+
+  public void writeManifest(RunManifest manifest) throws IOException {
+    replaceFile(MANIFEST_FILE, manifest, StandardOpenOption.SYNC);
+    Files.writeString(
+        resolveScheduleFile(), ScheduleFormatter.formatSchedule(manifest.configuration()));
+  }
+
+  /** Returns the latest status. It is not synced to disk, so a power loss can leave it empty. */
+  public Optional<RunStatus> readStatus() throws IOException {
+    File file = directory.resolve(STATUS_FILE).toFile();
+    return file.length() == 0
+        ? Optional.empty()
+        : Optional.of(Json.MAPPER.readValue(file, RunStatus.class));
+  }
+
+  public Optional<RunOutcome> readOutcome() throws IOException {
+    return readStatus().map(RunStatus::outcome);
+  }
+
+  public void writeStatus(RunStatus status) throws IOException {
+    replaceFile(STATUS_FILE, status, StandardOpenOption.WRITE);
+  }
+
+  public Path resolveLog(String processName) {
+    return new RunDirectory(directory).resolveLog(processName);
+  }
+
+  public Path resolveScheduleFile() {
+    return directory.resolve("schedule.yaml");
+  }
+
+  public void requestStop() throws IOException {
+    Files.write(directory.resolve(STOP_FILE), new byte[0]);
+  }
+
+  public boolean isStopRequested() {
+    return Files.exists(directory.resolve(STOP_FILE));
+  }
+
+  /** Marks the run as active until the channel is closed or this process exits. */
+  public FileChannel lockRun() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    var _ = channel.lock();
+    return channel;
+  }
+
+  /** Returns whether a process holds {@link #lockRun}. */
+  public boolean isActive() throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE))) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (OverlappingFileLockException _) {
+      return true;
+    }
+  }
+
+  public void requireInactive() throws IOException {
+    if (isActive()) {
+      throw new ConfigurationException(
+          "the run in " + directory + " is still active. End it with 'isoproof stop' first.");
+    }
+  }
+
+  private void replaceFile(String name, Object value, StandardOpenOption option)
+      throws IOException {
+    Path partialFile = directory.resolve(name + ".partial");
+    Files.write(
+        partialFile,
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        option);
+    Files.move(partialFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,59 @@
+package io.isoproof.run.state;
+
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator process needs in order to start or to resume a run.
+ *
+ * @param listenAddress this coordinator's entry in the fleet's list; null for a local run
+ * @param placement null until the run has been placed
+ * @param standby whether the run is to be learned from another coordinator first
+ */
+public record RunManifest(
+    String runId,
+    TestConfiguration configuration,
+    LocalSettings localSettings,
+    @Nullable String listenAddress,
+    @Nullable Placement placement,
+    boolean standby) {
+  public RunManifest withRun(RunDescription run) {
+    return new RunManifest(
+        run.runId(), run.configuration(), localSettings, listenAddress, run.placement(), false);
+  }
+
+  public boolean usesFleet() {
+    return localSettings.fleet() != null;
+  }
+
+  public Optional<String> findCredentialsDirectory() {
+    return Optional.ofNullable(localSettings.fleet())
+        .map(LocalSettings.FleetSection::credentialsDirectory);
+  }
+
+  public List<String> listOtherCoordinators() {
+    return Optional.ofNullable(localSettings.fleet()).stream()
+        .flatMap(fleet -> fleet.coordinators().stream())
+        .filter(address -> !address.equals(listenAddress))
+        .toList();
+  }
+
+  /** Opens a transport with the fleet's credentials. */
+  public Transport openTransport() {
+    try {
+      return new Transport(
+          Math.min(4, Runtime.getRuntime().availableProcessors()),
+          findCredentialsDirectory().map(Path::of).orElse(null));
+    } catch (IOException e) {
+      throw new ConfigurationException(String.valueOf(e.getMessage()), e);
+    }
+  }
+}

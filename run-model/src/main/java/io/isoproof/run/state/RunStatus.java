@@ -1,0 +1,124 @@
+package io.isoproof.run.state;
+
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run's current state.
+ *
+ * @param elapsedMillis the time since the workload started, of {@code durationMillis}
+ * @param faults the faults that are intended, applied or stuck
+ * @param anomalyTypes the types that the live checker has proven so far
+ * @param outcome null until the run has finished
+ */
+public record RunStatus(
+    String runId,
+    RunPhase phase,
+    int epoch,
+    long elapsedMillis,
+    long durationMillis,
+    int agentCount,
+    @Nullable MetricsSample sample,
+    List<FaultRecord> faults,
+    List<String> anomalyTypes,
+    @Nullable RunOutcome outcome) {
+
+  /** Returns the status of a run that is starting or, with an {@code outcome}, has finished. */
+  public static RunStatus createIdle(RunManifest manifest, @Nullable RunOutcome outcome) {
+    return new RunStatus(
+        manifest.runId(),
+        outcome == null ? RunPhase.STARTING : RunPhase.FINISHED,
+        0,
+        0,
+        manifest.configuration().duration().toMillis(),
+        0,
+        null,
+        List.of(),
+        List.of(),
+        outcome);
+  }
+
+  /** Returns the progress line, followed by a line for each recorder and each role. */
+  public String formatDetails() {
+    StringBuilder text =
+        new StringBuilder(
+            "%s: epoch %d, %d agents\n%s\n".formatted(runId, epoch, agentCount, formatProgress()));
+    if (sample != null) {
+      for (MetricsSample.RecorderHealth recorder : sample.recorders()) {
+        text.append("%-12s %s\n".formatted(recorder.name(), formatHealth(recorder)));
+      }
+      for (MetricsSample.RoleUsage usage : sample.roles()) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "%-12s %d running, %.2f cores, %s, busiest machine at %.0f%%\n",
+                usage.role(),
+                usage.processCount(),
+                usage.cpuCores(),
+                Quantities.formatSize(usage.residentBytes()),
+                100 * usage.maxMachineUtilization()));
+      }
+    }
+    return text.toString();
+  }
+
+  private static String formatHealth(MetricsSample.RecorderHealth recorder) {
+    if (!recorder.reachable()) {
+      return "unreachable";
+    }
+    return "%s, %s stored, %s free"
+        .formatted(
+            recorder.active() ? "active" : "catching up",
+            Quantities.formatSize(recorder.storedBytes()),
+            Quantities.formatSize(recorder.freeBytes()));
+  }
+
+  /** Returns the progress line: time, rate, latency, and whatever is abnormal. */
+  public String formatProgress() {
+    StringJoiner line = new StringJoiner(" | ");
+    line.add(
+        phase == RunPhase.RUNNING
+            ? "%d/%d s".formatted(elapsedMillis / 1000, durationMillis / 1000)
+            : phase.toString());
+    if (sample != null) {
+      long transactionCount = sample.okCount() + sample.failCount() + sample.indeterminateCount();
+      line.add(
+          String.format(Locale.ROOT, "%,.0f txn/s", sample.computeRate())
+              + (transactionCount == 0
+                  ? ""
+                  : ", " + (100 * sample.okCount() / transactionCount) + "% ok"));
+      MetricsSample.Latency latency = sample.transactionLatency();
+      if (!latency.equals(MetricsSample.Latency.UNMEASURED)) {
+        line.add(
+            String.format(
+                Locale.ROOT,
+                "p50 %.1f ms, p99 %.1f ms",
+                latency.p50Micros() / 1e3,
+                latency.p99Micros() / 1e3));
+      }
+      line.add(String.format(Locale.ROOT, "%,d recorded", sample.recordedTotal()));
+      long activeCount =
+          sample.recorders().stream().filter(MetricsSample.RecorderHealth::active).count();
+      if (activeCount < sample.recorders().size()) {
+        line.add("%d of %d recorders active".formatted(activeCount, sample.recorders().size()));
+      }
+    }
+    for (FaultRecord fault : faults) {
+      line.add(
+          (fault.state() == FaultState.STUCK ? "STUCK " : "")
+              + fault.specification().formatDescription());
+    }
+    if (!anomalyTypes.isEmpty()) {
+      line.add("anomalies: " + String.join(", ", anomalyTypes));
+    }
+    return line.toString();
+  }
+}

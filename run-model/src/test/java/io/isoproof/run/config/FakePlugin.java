@@ -1,0 +1,41 @@
+package io.isoproof.run.config;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.PluginOption;
+import java.io.IOException;
+import java.util.List;
+
+/** Stands in for the default plugin, with one option of each scope. */
+public final class FakePlugin implements DatabasePlugin {
+  @Override
+  public String getName() {
+    return "reference";
+  }
+
+  @Override
+  public List<PluginOption> getOptions() {
+    return List.of(
+        PluginOption.ofChoice("bug", "", "none", "lost-update"),
+        PluginOption.ofSecret("password", ""),
+        PluginOption.ofLocal("program", "", null));
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    return (_, _) -> {
+      throw new IOException("there is no database");
+    };
+  }
+
+  /** Returns the default configuration with {@code KEY=VALUE} overrides. */
+  public static TestConfiguration createConfiguration(String... overrides) {
+    TestFileParser parser = new TestFileParser();
+    for (String override : overrides) {
+      String[] keyAndValue = override.split("=", 2);
+      parser.addOverride("--set", keyAndValue[0], keyAndValue[1]);
+    }
+    return parser.parseTestFile(null).configuration();
+  }
+}

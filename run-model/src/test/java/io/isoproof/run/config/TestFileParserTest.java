@@ -1,0 +1,174 @@
+package io.isoproof.run.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.recorder.ClockFault;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.transport.Json;
+import io.isoproof.workload.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TestFileParserTest {
+  @TempDir Path directory;
+  private final TestFileParser parser = new TestFileParser();
+
+  private TestFile parseText(String text) throws IOException {
+    return parser.parseTestFile(Files.writeString(directory.resolve("test.yaml"), text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "# a comment\n", "---\n", "database:\nfaults:\n"})
+  void emptyFileGivesTheDefaults(String text) throws IOException {
+    TestFile test = parseText(text);
+    assertThat(test.configuration().duration()).hasSeconds(60);
+    assertThat(test.configuration().faults()).isEqualTo(ScheduleOptions.DEFAULT);
+    assertThat(test.configuration().database().options()).isEqualTo(Map.of("bug", "none"));
+    assertThat(test.localSettings().fleet()).isNull();
+  }
+
+  @Test
+  void lineEndsByteOrderMarkAndLetterCaseChangeNothing() throws IOException {
+    assertThat(
+            parseText(
+                "\uFEFFseed: 1\r\n\r\nduration: 1H30M\r\nfail-fast: True\r\nworkload:\r\n  key-distribution: Uniform\r\n  rate: 50_000\r\n"))
+        .isEqualTo(
+            parseText(
+                "seed: 1\nduration: 90m\nfail-fast: true\nworkload: {key-distribution: uniform, rate: 50000}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      seed: 1;duraton: 5s                     | 2: unknown key 'duraton'. Did you mean 'duration'?
+      seed: 1;seed: 2                         | 2: duplicate key 'seed'
+      duration: 60                            | 1: duration: '60' is not a duration
+      duration: 0s                            | 1: duration: expected a duration of at least 1ms
+      duration: [1s]                          | 1: duration: expected a single value
+      seed: x                                 | 1: seed: expected a 64-bit integer
+      workload:;  workers: 0                  | 2: workload.workers: expected a number from 1 to
+      workload:;  workers: 1.5                | 2: workload.workers: expected an integer
+      workload: 5                             | 1: workload: expected 'key: value' lines
+      seed: 1;  rate: 5                       | 2: invalid YAML
+      consistency-models: [serialisable]      | 1: consistency-models: unknown value 'serialisable'. Did you mean 'serializable'?
+      database:;  plugin: refrence            | 2: database.plugin: unknown value 'refrence'. Did you mean 'reference'?
+      database:;  options:;    bug: zzz       | 3: database.options.bug: unknown value 'zzz'. Expected one of: none, lost-update.
+      database: {attach: ['a:1'], nodes: 2}   | 1: database.nodes: 'attach' already lists the nodes
+      database: {attach: [a]}                 | 1: database.attach: expected an address in host:port form
+      fleet: {agents: 3}                      | 1: fleet: list the host:port
+      faults: [crash]                         | 1: faults: expected 'none' or a mapping
+      faults:;  random:;  - crash;  - paus    | 4: faults.random: unknown value 'paus'. Did you mean 'pause'?
+      faults: {schedule: [{kind: crash}]}     | 1: faults.schedule: the key 'at' is missing
+      faults: {random: {kind: crash, target: [n1, n4]}}     | 1: faults.random.target: unknown value 'n4'
+      faults: {random: {kind: crash, shape: ring}}          | 1: faults.random.shape: only kind partition
+      faults: {random: {kind: partition, shape: ring}}      | 1: faults.random.shape: shape ring needs at least 4 nodes
+      faults: {random: {kind: pause, role: agent}}          | 1: faults.random.kind: role agent supports only [crash]
+      database: {attach: 'a:1'};faults: {random: crash}     | 2: faults.random: faults need nodes that agents start
+      duration: 9d;faults: {interval: 1ms, duration: 1ms}   | 2: faults.interval: the run would have more than
+      """)
+  void mistakeIsReportedWithItsLine(String lines, String expectedMessage) {
+    assertThatThrownBy(() -> parseText(lines.replace(';', '\n')))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("test.yaml:" + expectedMessage);
+  }
+
+  @Test
+  void clockFaultsAreAssignedByProcessName() throws IOException {
+    var recording =
+        parseText(
+                "recording: {clock-faults: {r2: {offset: -1ms, drift-ppm: 2, period: 3s, step: -4ms, freeze: 5ms, send-delay: 6ms, receive-delay: 7ms}}}")
+            .configuration()
+            .recording();
+    assertThat(recording.getClockFault("r2")).isEqualTo(new ClockFault(-1, 2, 3_000, -4, 5, 6, 7));
+    assertThat(recording.getClockFault("w1")).isEqualTo(ClockFault.NONE);
+    assertThatThrownBy(() -> parseText("recording: {clock-faults: {w1: {step: 1s}}}"))
+        .hasMessageContaining("need a 'period'");
+  }
+
+  @Test
+  void deeplyNestedFileIsRefused() {
+    assertThatThrownBy(() -> parseText("- ".repeat(200_000)))
+        .isInstanceOf(ConfigurationException.class);
+  }
+
+  @Test
+  void optionOverridesTheFileAndIsNamedInErrors() throws IOException {
+    parser.addOverride("--workers", "workload.workers", "8");
+    assertThat(parseText("workload: {workers: 400, rate: 7}").configuration().workload())
+        .isEqualTo(
+            new TestConfiguration.WorkloadSection(8, 1, 7, WorkloadOptions.createStandard(8)));
+    parser.addOverride("--set", "databse.nodes", "5");
+    assertThatThrownBy(() -> parseText(""))
+        .hasMessage("--set: unknown key 'databse'. Did you mean 'database'?");
+  }
+
+  @Test
+  void secretsAndCommandsStayOutOfTheConfiguration() throws IOException {
+    Files.writeString(directory.resolve("secret.txt"), "hunter2\r\n");
+    TestFile test =
+        parseText(
+            "database: {options: {password: {file: secret.txt}, program: '${TEST_DIRECTORY}/db'}}");
+    assertThat(test.localSettings().secrets().get("password").readSecret()).isEqualTo("hunter2");
+    assertThat(test.localSettings().pluginOptions()).containsEntry("program", directory + "/db");
+    assertThat(test.configuration().database().options()).containsOnlyKeys("bug");
+    assertThat(Json.MAPPER.writeValueAsString(test)).doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "hunter2 | must not be in the test file",
+        "[hunter2 | invalid YAML",
+        "{env: ISOPROOF_UNSET} | ISOPROOF_UNSET is not set"
+      })
+  void invalidSecretIsRefusedWithoutBeingQuoted(String value, String expectedMessage) {
+    assertThatThrownBy(() -> parseText("database:\n  options:\n    password: " + value))
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void printedScheduleReplaysExactly() throws IOException {
+    TestConfiguration original =
+        parseText(
+                """
+        duration: 10m
+        database: {nodes: 9}
+        faults:
+          random:
+            - crash
+            - {kind: partition, shape: ring}
+            - {kind: packet-loss, loss-percent: 35, target: majority}
+            - {kind: clock-offset, offset: -250ms, target: all}
+            - {kind: partition, role: worker}
+            - {kind: crash, role: agent}
+          schedule:
+            - {at: 0, kind: crash, role: coordinator}
+        """)
+            .configuration();
+    parser.addScheduleFile(
+        Files.writeString(
+            directory.resolve("schedule.yaml"), ScheduleFormatter.formatSchedule(original)));
+    TestConfiguration replay = parseText("database: {nodes: 9}").configuration();
+    assertThat(replay.generateSchedule())
+        .hasSizeGreaterThan(80)
+        .isEqualTo(original.generateSchedule());
+    assertThat(replay.seed()).isEqualTo(original.seed());
+    assertThat(
+            Json.MAPPER.readValue(
+                Json.MAPPER.writeValueAsString(original), TestConfiguration.class))
+        .isEqualTo(original);
+  }
+}

@@ -1,0 +1,83 @@
+package io.isoproof.run.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.PartitionShape;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Keeps the JSON Schema and the reference page in step with the parser. */
+class TestFileSchemaTest {
+  private static final Path DOCS = Path.of(System.getProperty("isoproof.home"), "docs");
+  private JsonNode schema;
+
+  @BeforeEach
+  void readSchema() throws IOException {
+    schema = Json.MAPPER.readTree(DOCS.resolve("test-file.schema.json").toFile());
+  }
+
+  @Test
+  void schemaAndPageListTheParsersKeys() throws IOException {
+    String page = Files.readString(DOCS.resolve("test-file.md"));
+    Map.of(
+            "", TestFileParser.ROOT_KEYS,
+            "/properties/database", DatabaseParser.KEYS,
+            "/properties/workload", TestFileParser.WORKLOAD_KEYS,
+            "/properties/recording", TestFileParser.RECORDING_KEYS,
+            "/properties/timeouts", TestFileParser.TIMEOUT_KEYS,
+            "/properties/fleet", TestFileParser.FLEET_KEYS,
+            "/properties/faults/anyOf/1", FaultsParser.KEYS,
+            "/$defs/fault", FaultsParser.FAULT_KEYS,
+            "/$defs/scheduledFault", FaultsParser.SCHEDULED_FAULT_KEYS,
+            "/$defs/secret", DatabaseParser.SECRET_KEYS)
+        .forEach(
+            (pointer, keys) -> {
+              assertThat(schema.at(pointer + "/properties").fieldNames())
+                  .toIterable()
+                  .containsExactlyElementsOf(keys);
+              assertThat(keys).allMatch(key -> page.contains("`" + key + "`"), "is on the page");
+            });
+  }
+
+  @Test
+  void schemaListsTheKeywords() {
+    assertThat(schema.at("/$defs/clockFault/properties").fieldNames())
+        .toIterable()
+        .containsExactlyElementsOf(ClockFaultsParser.KEYS);
+    assertThat(schema.at("/$defs/faultKind/enum"))
+        .isEqualTo(Json.MAPPER.valueToTree(FaultKind.values()));
+    assertThat(schema.at("/$defs/fault/properties/role/enum"))
+        .isEqualTo(Json.MAPPER.valueToTree(TargetRole.values()));
+    assertThat(schema.at("/$defs/fault/properties/shape/enum"))
+        .isEqualTo(Json.MAPPER.valueToTree(PartitionShape.values()));
+    assertThat(schema.at("/$defs/model/enum"))
+        .containsAll(Json.MAPPER.<JsonNode>valueToTree(ConsistencyModel.values()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"database", "workload", "timeouts"})
+  void schemaStatesTheParsersDefaults(String section) {
+    TestConfiguration defaults = FakePlugin.createConfiguration("seed=1");
+    assertThat(schema.at("/properties/" + section + "/properties").properties())
+        .filteredOn(key -> key.getValue().has("default"))
+        .isNotEmpty()
+        .allSatisfy(
+            key ->
+                assertThat(
+                        FakePlugin.createConfiguration(
+                            "seed=1",
+                            section + "." + key.getKey() + "=" + key.getValue().get("default")))
+                    .isEqualTo(defaults));
+  }
+}

@@ -1,0 +1,35 @@
+package io.isoproof.run.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.config.FakePlugin;
+import io.isoproof.run.placement.Placement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunFilesTest {
+  @TempDir Path parent;
+
+  private RunFiles createRun(String name, Placement placement) throws IOException {
+    RunFiles files = new RunFiles(Files.createDirectory(parent.resolve(name)));
+    files.writeManifest(
+        new RunManifest(name, FakePlugin.createConfiguration(), null, null, placement, false));
+    return files;
+  }
+
+  @Test
+  void refusedRunHidesNeitherAnActiveRunNorOneToHeal() throws IOException {
+    RunFiles started = createRun("1", new Placement(List.of(), List.of()));
+    RunFiles refused = createRun("2", null);
+
+    try (var _ = started.lockRun()) {
+      assertThat(RunFiles.selectRun(parent, false)).isEqualTo(started);
+    }
+    assertThat(RunFiles.selectRun(parent, true)).isEqualTo(started);
+    assertThat(RunFiles.selectRun(parent, false)).isEqualTo(refused);
+  }
+}

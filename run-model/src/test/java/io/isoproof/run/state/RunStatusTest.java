@@ -1,0 +1,45 @@
+package io.isoproof.run.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.MetricsSample.Latency;
+import io.isoproof.run.log.MetricsSample.RecorderHealth;
+import io.isoproof.run.log.RunPhase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RunStatusTest {
+  private static RunStatus createStatus(
+      long okCount, Latency latency, RecorderHealth... recorders) {
+    MetricsSample sample =
+        new MetricsSample(
+            0, 5_000, 1_000, okCount, 0, 0, 900, latency, latency, List.of(recorders), List.of());
+    return new RunStatus(
+        "run", RunPhase.RUNNING, 1, 5_000, 30_000, 1, sample, List.of(), List.of(), null);
+  }
+
+  @Test
+  void progressShowsRateAndLatency() {
+    assertThat(createStatus(200, new Latency(1_500, 2_000, 8_000, 9_000)).formatProgress())
+        .isEqualTo("5/30 s | 200 txn/s, 100% ok | p50 1.5 ms, p99 8.0 ms | 900 recorded");
+  }
+
+  @Test
+  void progressOmitsWhatAnIntervalWithoutTransactionsCannotMeasure() {
+    assertThat(createStatus(0, Latency.UNMEASURED).formatProgress())
+        .isEqualTo("5/30 s | 0 txn/s | 900 recorded");
+  }
+
+  @Test
+  void detailsShowNoSizesForAnUnreachableRecorder() {
+    RunStatus status =
+        createStatus(
+            0,
+            Latency.UNMEASURED,
+            new RecorderHealth("r1", true, true, 1 << 20, 2 << 20),
+            new RecorderHealth("r2", false, false, 0, 0));
+    assertThat(status.formatDetails().lines())
+        .endsWith("r1           active, 1.0 MiB stored, 2.0 MiB free", "r2           unreachable");
+  }
+}
