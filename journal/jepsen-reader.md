@@ -80,3 +80,23 @@ We made 200 damaged copies of two valid histories. All 100 with dropped completi
 with a deleted range of lines. None was valid or had a lost write. In the other 6, the range held only whole transactions,
 and the result was `garbage-read`. Only the indexes show such a deletion, and they cannot mark a gap, because users filter
 their files. They do count as evidence when a completion also differs from its invocation.
+
+## Input that was not understood
+
+The reader was lenient wherever Elle is: it skipped a client's operation with another `:f`, took a missing `:value` for an empty
+transaction, and believed a completion over its invocation. Each gave `valid` for a file of which nothing had been checked, such as
+a register history or JSON with `"Value"`.
+
+| Option | Assessment |
+|---|---|
+| Refuse only a file without any transaction | Misses a file in which only the appends, or only the reads, have another form |
+| Count skipped operations as gaps, so `unknown` | Hides the cause behind a verdict, although the line can be named |
+| Refuse every client's operation that is no transaction, as elle-cli does | Also breaks `{:f :init}`, which the manual permitted and which cannot hide anything |
+| Refuse those that have a value or an unknown field | Chosen. All 834 verdicts of the public histories stayed the same |
+
+The parallel inflater is deleted. Like the JDK's `GZIPInputStream`, on which it fell back, it took a later member with a damaged
+header for the end of the input, so half a history was checked as a whole one. Commons Compress reports that damage. The read-ahead
+thread for zstd went with it: 550 lines in all.
+
+Numbers that are not plain integers go through `BigDecimal`. That cannot undo a rounding, so a floating-point spelling from 2^53 on
+is refused: `1.2345678901234568e18` would otherwise be a `garbage-read` of the integer that it stands for.

@@ -101,7 +101,14 @@ final class BlockEncoder {
 
   private void writeText(byte[] text, int start, int end) {
     int length = Math.min(end - start, MAX_DISPLAY_BYTES);
+    while (length > 0 && isContinuationByte(text[start + length])) {
+      length--;
+    }
     writer.writeUnsigned(length);
     writer.writeBytes(text, start, length);
+  }
+
+  private static boolean isContinuationByte(byte value) {
+    return (value & 0xc0) == 0x80;
   }
 }

@@ -1,5 +1,7 @@
 package io.isoproof.history.jepsen;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
@@ -87,7 +89,10 @@ final class DecodedTransactions extends AbstractList<RecordedTransaction> {
 
   /** Returns a string's content, the source text of any other value, or null for no value. */
   private static @Nullable String readDisplayText(ByteReader reader) {
-    String text = reader.readString();
+    int length = reader.readCount("text length");
+    // The text decides nothing, so bytes of another encoding become replacement characters.
+    String text = new String(reader.getBytes(), reader.getPosition(), length, UTF_8);
+    reader.skipBytes(length);
     if (text.length() >= 2 && text.startsWith("\"") && text.endsWith("\"")) {
       return StringLiterals.unescapeText(text.substring(1, text.length() - 1));
     }

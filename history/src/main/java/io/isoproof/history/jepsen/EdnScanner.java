@@ -91,7 +91,7 @@ final class EdnScanner extends Scanner {
       return token;
     }
     String taggedValue = scanValue(depth + 1, keepText);
-    return keepText ? token + " " + taggedValue : "";
+    return keepText ? CanonicalLiterals.normalizeTaggedValue(token, taggedValue) : "";
   }
 
   /** Also consumes a value that {@code #_} discards. */

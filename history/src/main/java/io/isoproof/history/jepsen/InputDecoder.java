@@ -2,30 +2,23 @@ package io.isoproof.history.jepsen;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.isoproof.history.HistoryFormatException;
-import io.isoproof.history.compression.ParallelGzipInputStream;
-import io.isoproof.history.compression.ReadAheadInputStream;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.HexFormat;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Removes compression and a byte-order mark, both recognized by their magic numbers. */
 final class InputDecoder {
   private static final int MAGIC_BYTES = 4;
   private static final int GZIP_BUFFER_BYTES = 256 << 10;
 
-  /**
-   * With fewer threads, parsing is the bottleneck, and extra work to decompress only costs time.
-   */
-  private static final int MIN_PARALLEL_THREAD_COUNT = 8;
-
   private InputDecoder() {}
 
   /** Returns the UTF-8 text of {@code source}. Closing the result closes {@code source}. */
-  static InputStream openText(InputStream source, int threadCount) throws IOException {
-    PushbackInputStream text =
-        new PushbackInputStream(decompress(source, threadCount), MAGIC_BYTES);
+  static InputStream openText(InputStream source) throws IOException {
+    PushbackInputStream text = new PushbackInputStream(decompress(source), MAGIC_BYTES);
     String magic = peekMagic(text);
     if (magic.startsWith("efbbbf")) {
       text.skipNBytes(3);
@@ -36,20 +29,18 @@ final class InputDecoder {
     return text;
   }
 
-  private static InputStream decompress(InputStream source, int threadCount) throws IOException {
+  private static InputStream decompress(InputStream source) throws IOException {
     PushbackInputStream input = new PushbackInputStream(source, MAGIC_BYTES);
     String magic = peekMagic(input);
     if (magic.startsWith("1f8b")) {
-      return threadCount < MIN_PARALLEL_THREAD_COUNT
-          ? new GZIPInputStream(input, GZIP_BUFFER_BYTES)
-          : new ParallelGzipInputStream(input, threadCount);
+      // The JDK's GZIPInputStream takes a member with a damaged header for the end of the input.
+      return GzipCompressorInputStream.builder().setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES)).setDecompressConcatenated(true).get();
     }
     boolean isSkippableFrame = magic.startsWith("5") && magic.endsWith("2a4d18");
     if (!magic.equals("28b52ffd") && !isSkippableFrame) {
       return input;
     }
-    InputStream text = new ZstdInputStreamNoFinalizer(input);
-    return threadCount < MIN_PARALLEL_THREAD_COUNT ? text : new ReadAheadInputStream(text);
+    return new ZstdInputStreamNoFinalizer(input);
   }
 
   private static String peekMagic(PushbackInputStream input) throws IOException {

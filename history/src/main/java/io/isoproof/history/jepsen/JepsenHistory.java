@@ -63,7 +63,7 @@ public final class JepsenHistory implements HistorySource {
       throws IOException {
     JepsenOptions limited = options.limitMemory(Runtime.getRuntime().maxMemory());
     try (input;
-        InputStream text = InputDecoder.openText(input, limited.threadCount())) {
+        InputStream text = InputDecoder.openText(input)) {
       BlockStore store = new BlockStore(new ScratchSpace(options.scratchDirectory()));
       try {
         return new HistoryLoader(text, limited, chunkBytes, store).loadHistory();

@@ -78,7 +78,7 @@ final class JsonScanner extends Scanner {
     if (tryReadInteger()) {
       return keepText ? Long.toString(integer) : "";
     }
-    return tryReadNull() ? "null" : scanLiteral();
+    return tryReadNull() ? "null" : scanLiteral(keepText);
   }
 
   /** JSON has one number type, and some libraries write 7 as 7.0. */
@@ -87,14 +87,14 @@ final class JsonScanner extends Scanner {
     return bytes[offset] == '.' && bytes[offset + 1] == '0' ? offset + 2 : offset;
   }
 
-  private String scanLiteral() {
+  private String scanLiteral(boolean keepText) {
     int end = findTokenEnd(position);
     String literal = decodeText(position, end);
     if (!LITERAL.matcher(literal).matches()) {
       throw createMismatch("a JSON value");
     }
     position = end;
-    return literal;
+    return keepText ? CanonicalLiterals.normalizeNumber(literal, lineOffset) : "";
   }
 
   private int skipWhitespace() {

@@ -88,9 +88,13 @@ final class Operation {
     return word + 2 + (int) Math.abs(words.getLong(word + 1));
   }
 
-  /** Returns whether both have the same micro-operations, apart from the results of reads. */
-  boolean hasSameRequests(Operation other) {
-    if (microOperationCount != other.microOperationCount) {
+  /**
+   * Returns whether this completion has the micro-operations of the invocation {@code other}, apart
+   * from the results of reads. Unless it is ok, it may have only the first of them.
+   */
+  boolean matchesInvocation(Operation other) {
+    if (microOperationCount > other.microOperationCount
+        || (microOperationCount < other.microOperationCount && outcome == Outcome.OK)) {
       return false;
     }
     int otherWord = other.wordStart;

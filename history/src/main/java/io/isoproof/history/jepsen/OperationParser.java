@@ -56,6 +56,7 @@ final class OperationParser {
   private final ValueParser valueParser;
   private final EnumSet<Field> seenFields = EnumSet.noneOf(Field.class);
   private long processName;
+  private boolean hasUnknownField;
 
   OperationParser(Scanner scanner, Chunk chunk) {
     this.scanner = scanner;
@@ -68,6 +69,7 @@ final class OperationParser {
     Operation operation = chunk.getOperation(chunk.operationCount);
     operation.reset(chunk.ordinalCount, scanner.lineOffset);
     seenFields.clear();
+    hasUnknownField = false;
     processName = Scanner.OTHER_NAME;
     if (!scanner.enterMap()) {
       throw scanner.createMismatch("an operation map");
@@ -91,6 +93,7 @@ final class OperationParser {
     Field field = Field.findByName(scanner.readName());
     scanner.skipKeySeparator();
     if (field == null) {
+      hasUnknownField = true;
       scanner.skipValue();
     } else if (seenFields.add(field)) {
       parseField(field, operation);
@@ -173,12 +176,17 @@ final class OperationParser {
     if (!seenFields.contains(Field.TYPE)) {
       throw new SyntaxException(operation.line, "the operation lacks the field 'type'");
     }
+    // A failure may replace the value by an error. Its invocation has the micro-operations.
+    boolean mayHaveAnyValue =
+        operation.outcome == Outcome.FAIL || operation.outcome == Outcome.INDETERMINATE;
     if (seenFields.contains(Field.VALUE)) {
-      boolean mayHaveAnyValue =
-          !operation.hasTransactionFunction
-              || operation.outcome == Outcome.FAIL
-              || operation.outcome == Outcome.INDETERMINATE;
       valueParser.validateLastValue(mayHaveAnyValue);
+    }
+    boolean isSkipped = !operation.hasTransactionFunction && !operation.hasValue;
+    if (isSkipped && hasUnknownField && !mayHaveAnyValue) {
+      throw new SyntaxException(
+          operation.line,
+          "the operation has an unknown field, and no micro-operations in the field 'value'");
     }
   }
 }

@@ -88,7 +88,15 @@ final class Pairer {
           completion.line,
           completion.line,
           "The completion of " + location + " on line " + completion.line + " has no invocation.");
-    } else if (isMismatchedAcrossDeletion(invocation, completion)) {
+    } else if (invocation.hasValue
+        && completion.hasValue
+        && !completion.matchesInvocation(invocation)) {
+      if (!hasMissingIndexes(invocation, completion)) {
+        throw SyntaxException.createFormatError(
+            completion.line,
+            "the completion's micro-operations differ from those of its invocation on line "
+                + invocation.line);
+      }
       abandonInvocation(invocation, completion, "completes a different transaction", chunk);
       invocation = null;
     } else {
@@ -98,13 +106,10 @@ final class Pairer {
   }
 
   /** A deletion of a completion and of the next invocation leaves a pair that is not one. */
-  private static boolean isMismatchedAcrossDeletion(Operation invocation, Operation completion) {
+  private static boolean hasMissingIndexes(Operation invocation, Operation completion) {
     return invocation.index != Operation.ABSENT
         && completion.index != Operation.ABSENT
-        && completion.index - invocation.index > completion.ordinal - invocation.ordinal
-        && invocation.hasValue
-        && completion.hasValue
-        && !invocation.hasSameRequests(completion);
+        && completion.index - invocation.index > completion.ordinal - invocation.ordinal;
   }
 
   private void abandonInvocation(Operation invocation, Operation next, String event, Chunk chunk) {
@@ -119,16 +124,19 @@ final class Pairer {
     addTransaction(invocation, invocation, chunk);
   }
 
-  /** Adds a transaction, unless the operations are of another kind, such as {@code :f :init}. */
+  /** Adds a transaction, unless the operations have no data, such as {@code {:f :init}}. */
   private static void addTransaction(@Nullable Operation invocation, Operation last, Chunk chunk) {
     last.invocation = invocation;
-    boolean hasRequests = invocation != null && invocation.microOperationCount > 0;
-    if (last.outcome == Outcome.OK && !last.hasValue && hasRequests) {
-      throw SyntaxException.createFormatError(
-          last.line, "the ok completion lacks its list of micro-operations");
-    }
-    if (last.hasTransactionFunction || last.microOperationCount > 0 || hasRequests) {
+    Operation first = invocation == null ? last : invocation;
+    if (last.hasValue || (first.hasValue && last.outcome != Outcome.OK)) {
       chunk.transactions.add(last);
+    } else if (last.outcome == Outcome.OK && (first.hasValue || first.hasTransactionFunction)) {
+      throw SyntaxException.createFormatError(
+          last.line, "the ok completion lacks its list of micro-operations in the field 'value'");
+    } else if (invocation != null && invocation.hasTransactionFunction) {
+      throw SyntaxException.createFormatError(
+          invocation.line,
+          "the invocation lacks its list of micro-operations in the field 'value'");
     }
   }
 

@@ -2,6 +2,9 @@ package io.isoproof.history.jepsen;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,6 +29,7 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
 
   private final boolean[] delimiters = new boolean[256];
   private final String nullLiteral;
+  private final CharsetDecoder decoder = UTF_8.newDecoder();
 
   byte[] bytes = new byte[1];
   int position;
@@ -228,7 +232,9 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
     if (position == start) {
       throw createMismatch("a value");
     }
-    return keepText ? decodeText(start, position) : "";
+    return keepText
+        ? CanonicalLiterals.normalizeNumber(decodeText(start, position), lineOffset)
+        : "";
   }
 
   final String scanString(boolean keepText) {
@@ -243,7 +249,8 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
     }
     position = end + 1;
     return keepText
-        ? StringLiterals.quoteText(StringLiterals.unescapeText(decodeText(start, end)))
+        ? CanonicalLiterals.normalizeString(
+            StringLiterals.quoteText(StringLiterals.unescapeText(decodeText(start, end))))
         : "";
   }
 
@@ -279,7 +286,12 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
     return elements;
   }
 
+  /** Refuses malformed text, because replacement characters would make distinct values equal. */
   final String decodeText(int start, int end) {
-    return new String(bytes, start, end - start, UTF_8);
+    try {
+      return decoder.decode(ByteBuffer.wrap(bytes, start, end - start)).toString();
+    } catch (CharacterCodingException _) {
+      throw new SyntaxException(lineOffset, "the input is not UTF-8; convert it to UTF-8");
+    }
   }
 }

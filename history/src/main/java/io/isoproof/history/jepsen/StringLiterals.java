@@ -1,12 +1,15 @@
 package io.isoproof.history.jepsen;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Converts between text and string literals, whose escapes EDN and JSON share. */
 final class StringLiterals {
   private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[btnfr\"/\\\\])");
+
+  private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
   private StringLiterals() {}
 
@@ -16,14 +19,21 @@ final class StringLiterals {
     return literal.append('"').toString();
   }
 
-  /** Decodes the text between a literal's quotes. An unknown escape stays as it is. */
+  /**
+   * Decodes the text between a literal's quotes. An unknown escape stays one, and so does an
+   * unpaired surrogate, which UTF-8 cannot encode.
+   */
   static String unescapeText(String content) {
     if (content.indexOf('\\') < 0) {
       return content;
     }
-    return ESCAPE
-        .matcher(content)
-        .replaceAll(match -> Matcher.quoteReplacement(decodeEscape(match.group(1))));
+    String text =
+        ESCAPE
+            .matcher(content)
+            .replaceAll(match -> Matcher.quoteReplacement(decodeEscape(match.group(1))));
+    return UNPAIRED_SURROGATE
+        .matcher(text)
+        .replaceAll(match -> "\\\\u" + HexFormat.of().toHexDigits(match.group().charAt(0)));
   }
 
   private static String decodeEscape(String escape) {

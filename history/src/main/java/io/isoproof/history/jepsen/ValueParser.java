@@ -1,16 +1,19 @@
 package io.isoproof.history.jepsen;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigInteger;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses an operation's {@code :value} as a list of micro-operations. A later field may show that
- * the operation is no transaction, so a value of another shape is an error only in {@link
+ * the operation may have any value, so a value of another shape is an error only in {@link
  * #validateLastValue}. The thread that owns the chunk owns the parser.
  */
 final class ValueParser {
   static final int MAX_NAME_BYTES = 64 << 10;
 
+  private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
   private static final long APPEND = Scanner.packName("append");
   private static final long READ = Scanner.packName("r");
 
@@ -60,10 +63,10 @@ final class ValueParser {
 
   /** Parses a key, an element or a process into its 64-bit code. */
   long parseCode() {
-    if (!scanner.tryReadInteger()) {
-      return parseName();
-    }
-    long value = scanner.integer;
+    return scanner.tryReadInteger() ? encodeInteger(scanner.integer) : parseName();
+  }
+
+  private long encodeInteger(long value) {
     return NameTable.isNameCode(value) ? names.internName(Long.toString(value)) : value;
   }
 
@@ -76,7 +79,10 @@ final class ValueParser {
           startLine, "a key or element exceeds the limit of " + MAX_NAME_BYTES + " bytes");
     }
     scanner.rewind(start, startLine);
-    return names.internName(scanner.readCanonicalText());
+    String text = scanner.readCanonicalText();
+    boolean isLong =
+        INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
+    return isLong ? encodeInteger(Long.parseLong(text)) : names.internName(text);
   }
 
   private boolean parseMicroOperations(Operation operation) {

@@ -18,16 +18,18 @@ import io.isoproof.history.TransactionBlock;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JepsenPairingTest {
   private static final String TIMED =
       """
-      {:type :invoke, :process 0, :time 1000, :index 10}
-      {:type :ok, :process 0, :time 3000, :index 20, :node "n\\"1", :error [:slow 3]}
-      {:type :invoke, :process 1, :time 3050, :index 30}
-      {:type :ok, :process 1, :time 9000, :index 40, :error nil}
-      {:type :invoke, :process 2, :time 8000, :index 50}
-      {:type :ok, :process 2, :time 3051, :index 60}
+      {:type :invoke, :process 0, :time 1000, :index 10, :value []}
+      {:type :ok, :process 0, :time 3000, :index 20, :value [], :node "n\\"1", :error [:slow 3]}
+      {:type :invoke, :process 1, :time 3050, :index 30, :value []}
+      {:type :ok, :process 1, :time 9000, :index 40, :value [], :error nil}
+      {:type :invoke, :process 2, :time 8000, :index 50, :value []}
+      {:type :ok, :process 2, :time 3051, :index 60, :value []}
       """;
 
   @Test
@@ -82,7 +84,7 @@ class JepsenPairingTest {
         {:type :info, :value [[:append 1 2]]}
         {:type :invoke, :value [[:append 1 4]]}
         {:type :info, :value :timeout}
-        {:type :invoke, :f :init, :value {:tables 3}}
+        {:type :invoke, :f :init, :value nil}
         {:type :ok, :f :init}
         {:type :invoke, :value [[:r 1 [9]] [:append 1 5]]}
         """;
@@ -133,12 +135,42 @@ class JepsenPairingTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          :value [[:append 1 1]]      | :ok, :value [[:append 1 2]]       | line 2: the completion's micro-operations differ
+          :value [[:r 1] [:r 2]]      | :ok, :value [[:r 1 []]]           | line 2: the completion's micro-operations differ
+          :value [[:r 1]]             | :ok, :value [[:r 2 []]]           | line 2: the completion's micro-operations differ
+          :value [[:append 1 1]]      | :fail, :value [[:append 2 1]]     | line 2: the completion's micro-operations differ
+          :value []                   | :info, :value [[:append 1 1]]     | line 2: the completion's micro-operations differ
+          :txn [[:append 1 1]]        | :ok, :txn [[:append 1 1]]         | line 2: the ok completion lacks its list
+          :value nil                  | :info                             | line 1: the invocation lacks its list
+          :f :write, :value [[:w 1 1]] | :ok, :f :write, :value [[:w 1 1]] | line 1: expected a list-append micro-operation
+          :f :read, :value nil        | :ok, :f :read, :value [1 2]       | line 2: expected a list-append micro-operation
+          :f :append, :key 1          | :ok, :f :append, :key 1           | line 1: the operation has an unknown field
+          """)
+  void refusesAPairThatItDoesNotUnderstand(
+      String invocation, String completion, String expectedMessage) {
+    String text = "{:type :invoke, %s}%n{:type %s}%n%s".formatted(invocation, completion, TIMED);
+    assertThatThrownBy(() -> readText(text)).hasMessageStartingWith(expectedMessage);
+  }
+
+  @Test
+  void truncatesAnErrorBetweenCharacters() throws IOException {
+    String text = "{:type :fail, :value [], :error :%s}".formatted("\ud83d\udca5".repeat(100));
+    try (JepsenHistory history = readText(text)) {
+      assertThat(history.getTransaction(0).error()).isEqualTo(":" + "\ud83d\udca5".repeat(63));
+    }
+  }
+
   @Test
   void pairsProcessesThatHaveNames() throws IOException {
     String text =
         """
-        {:type :invoke, :process :a} {:type :invoke, :process "b"}
-        {:type :ok, :process "b"} {:type :ok, :process :a}
+        {:type :invoke, :process :a, :value []} {:type :invoke, :process "b", :value []}
+        {:type :ok, :process "b", :value []} {:type :ok, :process :a, :value []}
         """;
     try (JepsenHistory history = readBytes(text.getBytes(UTF_8), 70, null, null)) {
       assertThat(listTransactions(history))
@@ -158,7 +190,8 @@ class JepsenPairingTest {
 
   @Test
   void summarizesGapsBeyondTheLimit() throws IOException {
-    try (JepsenHistory history = readText("{:type :ok}\n".repeat(Pairer.MAX_LISTED_GAPS + 5))) {
+    try (JepsenHistory history =
+        readText("{:type :ok, :value []}\n".repeat(Pairer.MAX_LISTED_GAPS + 5))) {
       assertThat(history.getGaps()).hasSize(Pairer.MAX_LISTED_GAPS + 1);
       assertThat(history.getGaps().getLast().description())
           .isEqualTo("Lines 1001 to 1005 have 5 more gaps.");

@@ -5,6 +5,7 @@ import static io.isoproof.history.jepsen.JepsenFixtures.describeFully;
 import static io.isoproof.history.jepsen.JepsenFixtures.describeText;
 import static io.isoproof.history.jepsen.JepsenFixtures.readBytes;
 import static io.isoproof.history.jepsen.JepsenFixtures.readText;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.MicroOperation;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -98,6 +101,37 @@ class JepsenSyntaxTest {
   }
 
   @Test
+  void rejectsALaterGzipMemberWithADamagedHeader() throws IOException {
+    byte[] member = compressGzip("{:type :ok, :value []}\n");
+    for (int offset = 0; offset < 4; offset++) {
+      byte[] input = Arrays.copyOf(member, 2 * member.length);
+      System.arraycopy(member, 0, input, member.length, member.length);
+      input[member.length + offset] ^= 0x40;
+      assertThat(describeFully(input, LARGE_CHUNK_BYTES, null)).containsExactly("malformed");
+    }
+  }
+
+  @Test
+  void readsEachJsonSpellingOfAnIntegerAsThatInteger() throws IOException {
+    try (JepsenHistory history =
+        readText("{\"type\":\"ok\",\"value\":[[\"r\",1E1,[20.00,2e+01,200e-1,20.0]]]}")) {
+      assertThat(history.getTransaction(0).microOperations())
+          .containsExactly(new MicroOperation.Read(10, LongList.of(20, 20, 20, 20)));
+    }
+  }
+
+  @Test
+  void rejectsAnotherEncodingOnlyInKeysAndElements() throws IOException {
+    byte[] key = "{:type :ok, :value [[:r \"\u00e9\"]]}".getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> readBytes(key, 1000, null, null))
+        .hasMessageStartingWith("line 1: the input is not UTF-8");
+    byte[] error = "{:type :fail, :value [], :error \"\u00e9chec\"}".getBytes(ISO_8859_1);
+    try (JepsenHistory history = readBytes(error, 1000, null, null)) {
+      assertThat(history.getTransaction(0).error()).endsWith("chec");
+    }
+  }
+
+  @Test
   void rejectsTruncatedCompressedInput() throws IOException {
     for (byte[] compressed : List.of(compressGzip(EDN), Zstd.compress(EDN.getBytes(UTF_8)))) {
       for (int length = 1; length < compressed.length; length++) {
@@ -123,6 +157,15 @@ class JepsenSyntaxTest {
           {:b 2 :a 1}          | {:a 1, :b 2}
           [#{2 1N}]            | [#{1, 2}]
           "\\u0041\\n"         | "A\\n"
+          1e+06                | 1000000
+          [100.00 -0.0 7M 0x1F] | [100 0 7 31]
+          [1/2 0.50 2/6 4/2]   | [0.5 0.5 1/3 2]
+          +18446744073709551617N | 18446744073709551617
+          [#uuid "ABCDEF01-0000-4000-8000-00000000000A"] | ["abcdef01-0000-4000-8000-00000000000a"]
+          "ABCDEF01-0000-4000-8000-00000000000A" | "abcdef01-0000-4000-8000-00000000000a"
+          "ABCDEF01"           | "ABCDEF01"
+          [#inst "2026-01-01T01:00:00.000+01:00"] | [#inst "2026-01-01T00:00:00Z"]
+          "\\uD800"          | "\\\\ud800"
           9223372036854775807  | 9223372036854775807
           9223372036854775808  | 9223372036854775808
           18446744073709551617 | 18446744073709551617
@@ -149,18 +192,19 @@ class JepsenSyntaxTest {
           {:type :info :value [[:append 1]]}        | line 1: expected a list-append micro-operation
           {:type :invoke :value 7}                  | line 1: expected a list of micro-operations
           {:type :ok}~{:type :ok~{:type :ok}        | line 2: the operation lacks its closing '}'
-          {:type :ok}~{:type :ok :value [[:r 1 [1   | line 2: the input ends within the operation
+          {:type :fail}~{:type :ok :value [[:r 1 [1 | line 2: the input ends within the operation
           {:type :ok :error "open~}                 | line 1: the input ends within the operation
           {:type :ok :type :fail}                   | line 1: the operation has the field 'type' twice
           {:type :ok :extra}                        | line 1: expected a value, but found '}'
           {:type :ok :extra [1)}                    | line 1: expected a value, but found ')}'
           {:type :ok}~INFO jepsen.core              | line 2: expected an operation map, but found 'INFO jepsen.core'
-          [{:type :ok}~{:type :ok}                  | line 2: the input ends before the history's closing bracket
+          [{:type :fail}~{:type :fail}              | line 2: the input ends before the history's closing bracket
           {:type :ok}~]                             | line 2: a closing bracket has no opening bracket
           [{:type :ok}]~{:type :ok}                 | line 2: expected the end of the input
           {:type :invoke :value [[:r 1]]}~{:type :ok} | line 2: the ok completion lacks its list
           {"type":"ok"}~{"type":"ok" "time":1}      | line 2: expected ',' or '}'
           {"type":"ok","value":[["r",1,[1,,2]]]}    | line 1: expected a JSON value
+          {"type":"ok","value":[["r",1,[1.2e18]]]}  | line 1: the floating-point number 1.2e18 is at least 2^53
           {"type" "ok"}                             | line 1: expected ':' after a field name
           {"type":"ok","extra":nil}                 | line 1: expected a JSON value, but found 'nil}'
           """)
@@ -172,7 +216,8 @@ class JepsenSyntaxTest {
 
   @Test
   void reportsTheFirstErrorWithItsLineInTheWholeFile() {
-    String text = ("{:type :invoke}\n{:type :ok}\n".repeat(500) + "{:type 1}\n").repeat(3);
+    String text =
+        ("{:type :invoke}\n{:type :ok :value []}\n".repeat(500) + "{:type 1}\n").repeat(3);
     assertThatThrownBy(() -> readBytes(text.getBytes(UTF_8), 100, null, null))
         .hasMessageStartingWith("line 1001: ");
   }

@@ -1,5 +1,7 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.history.Texts;
+
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
@@ -158,7 +160,7 @@ final class Session implements AutoCloseable {
   /** Reports {@code text} in the status, and returns it in the form that may be stored. */
   private String reportError(String text) {
     String redacted = context.redactor.redactSecrets(text);
-    String error = redacted.substring(0, Math.min(redacted.length(), MAX_ERROR_LENGTH));
+    String error = Texts.truncateText(redacted, MAX_ERROR_LENGTH);
     context.metrics.reportError(error);
     return error;
   }
