@@ -57,7 +57,7 @@
   @for(OrderScope scope : OrderScope.values())
     <div>
       <h3>${ReportPage.describeScope(scope)}</h3>
-      @for(ConsistencyModel model : ReportPage.listModels(scope))
+      @for(ConsistencyModel model : page.listModels(scope))
         <p id="model-${model.toString()}">
           <span class="badge ${page.formatModelVerdict(model)}">${page.formatModelVerdict(model)}</span>
           @if(result.models().contains(model))<strong>${model.toString()}</strong> <span class="note">claimed</span>@else${model.toString()}@endif

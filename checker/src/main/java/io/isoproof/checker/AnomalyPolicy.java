@@ -2,7 +2,9 @@ package io.isoproof.checker;
 
 import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.OrderScope;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.Set;
@@ -12,8 +14,12 @@ import java.util.Set;
  *
  * @param forbiddenTypes the types that make the history invalid
  * @param searchedTypes those, and the types that only the verdicts for other models need
+ * @param models the requested models
  */
-record AnomalyPolicy(Set<AnomalyType> forbiddenTypes, Set<AnomalyType> searchedTypes) {
+record AnomalyPolicy(
+    Set<AnomalyType> forbiddenTypes,
+    Set<AnomalyType> searchedTypes,
+    Collection<ConsistencyModel> models) {
   private static final int FORBIDDEN_EXAMPLE_COUNT = 8;
   private static final int PERMITTED_EXAMPLE_COUNT = 2;
 
@@ -25,7 +31,9 @@ record AnomalyPolicy(Set<AnomalyType> forbiddenTypes, Set<AnomalyType> searchedT
         .extraAnomalyTypes()
         .forEach(type -> forbidden.addAll(CycleTypes.listIncludedTypes(type)));
     return new AnomalyPolicy(
-        forbidden, options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden);
+        forbidden,
+        options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden,
+        options.models());
   }
 
   OrderScope findWidestScope() {
@@ -40,11 +48,16 @@ record AnomalyPolicy(Set<AnomalyType> forbiddenTypes, Set<AnomalyType> searchedT
   }
 
   /**
-   * Returns whether the verdict can depend on {@code type} alone, as no wider type is forbidden.
+   * Returns whether the verdict, or that of a requested model, can depend on {@code type} alone.
    */
   boolean isWidestForbiddenType(AnomalyType type) {
-    return forbiddenTypes.contains(type)
-        && forbiddenTypes.stream()
+    return isWidestType(type, forbiddenTypes)
+        || models.stream().anyMatch(model -> isWidestType(type, model.getForbiddenAnomalies()));
+  }
+
+  private static boolean isWidestType(AnomalyType type, Set<AnomalyType> types) {
+    return types.contains(type)
+        && types.stream()
             .noneMatch(
                 wider -> wider != type && CycleTypes.listIncludedTypes(wider).contains(type));
   }

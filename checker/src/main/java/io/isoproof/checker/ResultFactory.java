@@ -32,7 +32,9 @@ final class ResultFactory {
     boolean isUnknown = !gaps.isEmpty() || statistics.okCount() == 0;
     Map<ConsistencyModel, Verdict> modelVerdicts = new EnumMap<>(ConsistencyModel.class);
     for (ConsistencyModel model :
-        options.allModels() ? List.of(ConsistencyModel.values()) : options.models()) {
+        options.allModels()
+            ? ConsistencyModel.listReportedModels(options.models())
+            : options.models()) {
       modelVerdicts.put(
           model, decideVerdict(isUnknown, allProofs.keySet().stream().anyMatch(model::forbids)));
     }
@@ -42,7 +44,7 @@ final class ResultFactory {
         options.models(),
         Collections.unmodifiableMap(forbidden),
         Collections.unmodifiableMap(permitted),
-        ViolatedModels.of(allProofs.keySet()),
+        ViolatedModels.of(allProofs.keySet(), options.models()),
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
         statistics);

@@ -2,6 +2,7 @@ package io.isoproof.checker;
 
 import static io.isoproof.checker.Histories.parseHistory;
 import static io.isoproof.checker.Histories.parseTransactions;
+import static io.isoproof.proof.ConsistencyModel.CONSISTENT_VIEW;
 import static io.isoproof.proof.ConsistencyModel.READ_COMMITTED;
 import static io.isoproof.proof.ConsistencyModel.REPEATABLE_READ;
 import static io.isoproof.proof.ConsistencyModel.SERIALIZABLE;
@@ -104,6 +105,16 @@ class CheckerTest {
 
     assertThat(Histories.checkWithTuning(readSkew, options, Histories.MINIMAL_TUNING).verdict())
         .isEqualTo(Verdict.INVALID);
+    assertThat(Checker.check(parseHistory("ax1", "ay1", "rx1 ry", "rx ry1"), options).verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void consistentViewForbidsReadSkewAndPermitsALongFork() {
+    CheckOptions options = CheckOptions.forModels(CONSISTENT_VIEW);
+
+    assertThat(Checker.check(parseHistory("ax1 ay1", "rx1 ry"), options).modelVerdicts())
+        .containsEntry(CONSISTENT_VIEW, Verdict.INVALID);
     assertThat(Checker.check(parseHistory("ax1", "ay1", "rx1 ry", "rx ry1"), options).verdict())
         .isEqualTo(Verdict.VALID);
   }

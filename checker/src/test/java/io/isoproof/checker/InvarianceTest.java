@@ -100,7 +100,7 @@ class InvarianceTest {
     for (long seed = 0; seed < SEED_COUNT / 4; seed++) {
       HistorySource history = new InMemoryHistory(FaultyDatabase.generateHistory(seed, 60));
       Map<ConsistencyModel, Verdict> verdicts = Checker.check(history, ALL_MODELS).modelVerdicts();
-      for (ConsistencyModel model : ConsistencyModel.values()) {
+      for (ConsistencyModel model : ConsistencyModel.listReportedModels(List.of())) {
         assertThat(Checker.check(history, CheckOptions.forModels(model)).modelVerdicts())
             .as("seed %d", seed)
             .containsExactly(Map.entry(model, verdicts.get(model)));

@@ -107,6 +107,10 @@ final class CheckCommand implements Callable<Integer> {
     outputFormat = verbose ? OutputFormat.JSON : outputFormat;
   }
 
+  /** Accepts elle-cli's flag. An unknown verdict never has the exit code 0 here. */
+  @Option(names = "--strict", hidden = true)
+  boolean ignoredStrictFlag;
+
   /** Accepts elle-cli's limits on searches and plots. No timeout decides a verdict here. */
   @Option(
       names = {

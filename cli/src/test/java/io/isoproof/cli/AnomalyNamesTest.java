@@ -14,13 +14,20 @@ class AnomalyNamesTest {
     "internal, internal",
     "g1, G0 G1a G1b G1c dirty-update future-read incompatible-order",
     "G-single, G-single-item",
-    "G2, G-single-item G-nonadjacent-item G2-item",
+    "G2, G-single-item G-nonadjacent-item G2-item lost-update",
+    "PL-2-cycle-exists, G0 G1c",
     "G-single-item-process, G-single-item G-single-item-process"
   })
   void nameCoversItsSpecialCases(String name, String expectedNames) {
     assertThat(AnomalyNames.expandName(name))
         .map(Object::toString)
         .containsExactlyInAnyOrder(expectedNames.split(" ", -1));
+  }
+
+  @Test
+  void refusesAnUndecidedAnomalyByName() {
+    assertThatThrownBy(() -> AnomalyNames.expandName("G-cursor"))
+        .hasMessageContaining("'G-cursor' is not supported");
   }
 
   @Test

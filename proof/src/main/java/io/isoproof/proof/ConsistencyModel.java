@@ -7,6 +7,7 @@ import static io.isoproof.proof.OrderScope.REALTIME;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,10 +24,12 @@ public enum ConsistencyModel {
   READ_UNCOMMITTED(CycleClass.G0, NONE),
   /** Adya's PL-2. */
   READ_COMMITTED(CycleClass.G1C, NONE, READ_UNCOMMITTED),
+  /** Adya's PL-2+. */
+  CONSISTENT_VIEW(CycleClass.G_SINGLE, NONE, READ_COMMITTED),
   /** Adya's PL-2.99. */
   REPEATABLE_READ(CycleClass.G2, NONE, READ_COMMITTED),
   /** Adya's PL-SI, as characterized by Cerone and Gotsman. */
-  SNAPSHOT_ISOLATION(CycleClass.G_NONADJACENT, NONE, READ_COMMITTED),
+  SNAPSHOT_ISOLATION(CycleClass.G_NONADJACENT, NONE, CONSISTENT_VIEW),
   /** Adya's PL-3. */
   SERIALIZABLE(CycleClass.G2, NONE, REPEATABLE_READ, SNAPSHOT_ISOLATION),
 
@@ -63,24 +66,24 @@ public enum ConsistencyModel {
   }
 
   /**
-   * Returns the model whose external name is {@code name}, ignoring case and surrounding
+   * Returns the model whose external name or synonym is {@code name}, ignoring case and surrounding
    * whitespace.
    *
    * @throws IllegalArgumentException if there is none; the message lists the valid names
    */
   @JsonCreator
   public static ConsistencyModel parseName(String name) {
-    String normalizedName = name.strip().toLowerCase(Locale.ROOT);
-    if (normalizedName.equals("strong-serializable")) {
-      return STRICT_SERIALIZABLE;
-    }
-    for (ConsistencyModel model : values()) {
-      if (model.toString().equals(normalizedName)) {
-        return model;
-      }
-    }
-    throw new IllegalArgumentException(
-        "unknown consistency model '" + name + "'; expected one of " + Arrays.toString(values()));
+    return ModelNames.parseName(name);
+  }
+
+  /**
+   * Returns the models that a result reports on: {@code requested}, and all that one search for a
+   * cycle decides. Ruling out G-single among wider cycles can take quadratic time.
+   */
+  public static List<ConsistencyModel> listReportedModels(Collection<ConsistencyModel> requested) {
+    return Arrays.stream(values())
+        .filter(model -> model.cycleClass != CycleClass.G_SINGLE || requested.contains(model))
+        .toList();
   }
 
   /** Returns the widest cycle class that this model forbids. */
@@ -105,7 +108,7 @@ public enum ConsistencyModel {
     return switch (type) {
       case GARBAGE_READ, DUPLICATE_ELEMENTS -> true;
       case G1A, G1B, DIRTY_UPDATE, FUTURE_READ, INCOMPATIBLE_ORDER -> implies(READ_COMMITTED);
-      case LOST_UPDATE -> implies(REPEATABLE_READ) || implies(SNAPSHOT_ISOLATION);
+      case LOST_UPDATE -> implies(REPEATABLE_READ) || implies(CONSISTENT_VIEW);
       case INTERNAL -> implies(SNAPSHOT_ISOLATION);
       case LOST_WRITE -> implies(STRONG_SNAPSHOT_ISOLATION);
       default ->

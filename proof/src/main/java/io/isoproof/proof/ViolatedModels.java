@@ -1,6 +1,5 @@
 package io.isoproof.proof;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -14,8 +13,14 @@ import java.util.function.Predicate;
  */
 public record ViolatedModels(List<ConsistencyModel> not, List<ConsistencyModel> alsoNot) {
   public static ViolatedModels of(Collection<AnomalyType> anomalyTypes) {
+    return of(anomalyTypes, List.of());
+  }
+
+  /** Returns the violated ones of {@link ConsistencyModel#listReportedModels}. */
+  public static ViolatedModels of(
+      Collection<AnomalyType> anomalyTypes, Collection<ConsistencyModel> requested) {
     List<ConsistencyModel> violated =
-        Arrays.stream(ConsistencyModel.values())
+        ConsistencyModel.listReportedModels(requested).stream()
             .filter(model -> anomalyTypes.stream().anyMatch(model::forbids))
             .sorted(Comparator.comparing(ConsistencyModel::toString))
             .toList();

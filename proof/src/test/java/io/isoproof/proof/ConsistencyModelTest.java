@@ -61,6 +61,32 @@ class ConsistencyModelTest {
         .isEqualTo(ConsistencyModel.STRICT_SERIALIZABLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PL-2, read-committed",
+    "PL-2+, consistent-view",
+    "strong-PL-1, strong-read-uncommitted"
+  })
+  void parsesAdyasNames(String name, String expectedModel) {
+    assertThat(ConsistencyModel.parseName(name)).hasToString(expectedModel);
+  }
+
+  @Test
+  void refusesAnUndecidedModelByName() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ConsistencyModel.parseName("PL-CS"))
+        .withMessageContaining("'PL-CS' is not supported");
+  }
+
+  @Test
+  void reportsConsistentViewOnlyOnRequest() {
+    List<ConsistencyModel> requested = List.of(ConsistencyModel.CONSISTENT_VIEW);
+    assertThat(ViolatedModels.of(List.of(AnomalyType.G_SINGLE_ITEM), requested).not())
+        .hasToString("[consistent-view, repeatable-read]");
+    assertThat(ViolatedModels.of(List.of(AnomalyType.G_NONADJACENT_ITEM), requested).not())
+        .hasToString("[repeatable-read, snapshot-isolation]");
+  }
+
   @Test
   void listsValidNamesForAnUnknownName() {
     assertThatIllegalArgumentException()

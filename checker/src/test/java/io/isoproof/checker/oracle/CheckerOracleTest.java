@@ -36,7 +36,7 @@ class CheckerOracleTest {
 
     assertThat(counterexamples).isEmpty();
     comparison.getCounts().forEach((name, count) -> System.out.printf("%,10d %s%n", count, name));
-    for (ConsistencyModel model : ConsistencyModel.values()) {
+    for (ConsistencyModel model : ConsistencyModel.listReportedModels(List.of())) {
       assertThat(comparison.getCounts()).containsKeys(model + " valid", model + " invalid");
     }
   }

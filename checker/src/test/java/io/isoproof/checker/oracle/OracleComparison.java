@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 /** Asserts the properties of a checker on one history, and counts what it saw. Thread-safe. */
 final class OracleComparison {
   private static final int VARIANT_ODDS = 8;
-  private static final List<ConsistencyModel> MODELS = List.of(ConsistencyModel.values());
+  private static final List<ConsistencyModel> MODELS =
+      ConsistencyModel.listReportedModels(List.of());
 
   private final SeededChecker checker;
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();

@@ -34,7 +34,10 @@ final class InputDecoder {
     String magic = peekMagic(input);
     if (magic.startsWith("1f8b")) {
       // The JDK's GZIPInputStream takes a member with a damaged header for the end of the input.
-      return GzipCompressorInputStream.builder().setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES)).setDecompressConcatenated(true).get();
+      return GzipCompressorInputStream.builder()
+          .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
+          .setDecompressConcatenated(true)
+          .get();
     }
     boolean isSkippableFrame = magic.startsWith("5") && magic.endsWith("2a4d18");
     if (!magic.equals("28b52ffd") && !isSkippableFrame) {

@@ -1,7 +1,6 @@
 package io.isoproof.report.html;
 
 import io.isoproof.history.Texts;
-
 import java.util.List;
 
 /** The bounds that keep the report under 5 MB. results.json has everything that they omit. */
@@ -17,7 +16,9 @@ public final class Limits {
   private Limits() {}
 
   public static String truncateText(String text) {
-    return text.length() <= MAX_TEXT_LENGTH ? text : Texts.truncateText(text, MAX_TEXT_LENGTH) + "…";
+    return text.length() <= MAX_TEXT_LENGTH
+        ? text
+        : Texts.truncateText(text, MAX_TEXT_LENGTH) + "…";
   }
 
   public static <T> List<T> truncateRows(List<T> rows) {

@@ -12,7 +12,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The model of report.jte. */
@@ -53,8 +52,8 @@ public record ReportPage(
     };
   }
 
-  public static List<ConsistencyModel> listModels(OrderScope scope) {
-    return Arrays.stream(ConsistencyModel.values())
+  public List<ConsistencyModel> listModels(OrderScope scope) {
+    return ConsistencyModel.listReportedModels(report.result().models()).stream()
         .filter(model -> model.getOrderScope() == scope)
         .toList();
   }

@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.ModelNames;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.LocalSettings.FleetSection;
@@ -167,7 +168,10 @@ public final class TestFileParser {
   private static ConsistencyModel parseModel(YamlValue value) {
     try {
       return ConsistencyModel.parseName(value.asText());
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException e) {
+      if (ModelNames.isUnsupported(value.asText())) {
+        throw value.createError(e.getMessage() + ".");
+      }
       return value.asConstant(List.of(ConsistencyModel.values())); // Throws, with a suggestion.
     }
   }

@@ -1,13 +1,12 @@
 package io.isoproof.workload.worker;
 
-import io.isoproof.history.Texts;
-
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.Texts;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Completion;
 import java.util.List;
