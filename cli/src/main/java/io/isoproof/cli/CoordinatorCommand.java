@@ -1,6 +1,6 @@
 package io.isoproof.cli;
 
-import io.isoproof.coordinator.run.Coordinator;
+import io.isoproof.coordinator.host.MachineHost;
 import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ final class CoordinatorCommand implements Callable<Integer> {
       }
     }
     try (var _ = new ParentWatcher(() -> Runtime.getRuntime().halt(ExitCode.INTERNAL_ERROR))) {
-      Coordinator.coordinateRun(files, listenAddress);
+      MachineHost.coordinateRun(files, listenAddress);
     }
     return 0;
   }

@@ -8,7 +8,7 @@ import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;
 import io.isoproof.transport.Request;
@@ -117,7 +117,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
         1,
         0,
         null,
-        EventLoop.getClockMillis() / 100,
+        SystemScheduler.readClockMillis() / 100,
         0);
   }
 

@@ -5,7 +5,6 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.transport.Connection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -35,9 +34,9 @@ public final class AgentSession {
   private final Map<String, ProcessStatus> processes = new HashMap<>();
   private final Map<String, Long> startMillisByProcess = new HashMap<>();
   private final Set<String> startingProcesses = new HashSet<>();
-  private final Throttle openThrottle = new Throttle(Duration.ofSeconds(2));
+  private final Throttle openThrottle;
   private AgentDescription description;
-  private Connection connection;
+  private AgentConnection connection;
   private RunState runState = RunState.CLOSED;
 
   /** Increases when the connection or the epoch changes, which makes pending replies obsolete. */
@@ -46,14 +45,15 @@ public final class AgentSession {
   private long lastContactMillis;
   private int staleEpochCount;
 
-  AgentSession(EventLoop loop, AgentDescription description, Connection connection) {
+  AgentSession(EventLoop loop, AgentDescription description, AgentConnection connection) {
     this.loop = loop;
     this.description = description;
     this.connection = connection;
-    lastContactMillis = EventLoop.getClockMillis();
+    openThrottle = loop.createThrottle(Duration.ofSeconds(2));
+    lastContactMillis = loop.getClockMillis();
   }
 
-  void replaceConnection(AgentDescription newDescription, Connection newConnection) {
+  void replaceConnection(AgentDescription newDescription, AgentConnection newConnection) {
     connection.close();
     description = newDescription;
     connection = newConnection;
@@ -162,7 +162,7 @@ public final class AgentSession {
         process -> {
           startingProcesses.remove(request.name());
           processes.put(process.name(), process);
-          startMillisByProcess.put(process.name(), EventLoop.getClockMillis());
+          startMillisByProcess.put(process.name(), loop.getClockMillis());
         },
         error -> {
           startingProcesses.remove(request.name());
@@ -171,7 +171,7 @@ public final class AgentSession {
   }
 
   public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
-    return connection.sendRequest(request, REQUEST_TIMEOUT);
+    return connection.sendRequest(request);
   }
 
   /** Sends a request that the caller repeats until a report shows its effect. */
@@ -181,12 +181,11 @@ public final class AgentSession {
 
   /** Copies a run's file or directory {@code remotePath}, and returns the number of bytes. */
   public CompletableFuture<Long> fetchFiles(String runId, String remotePath, Path localPath) {
-    return EventLoop.startBlockingCall(
-        new FileFetcher(connection, runId, remotePath, localPath)::fetchFiles);
+    return connection.fetchFiles(runId, remotePath, localPath);
   }
 
   void updateStatus(AgentStatus status) {
-    lastContactMillis = EventLoop.getClockMillis();
+    lastContactMillis = loop.getClockMillis();
     startMillisByProcess
         .values()
         .removeIf(startMillis -> startMillis < lastContactMillis - STALE_REPORT_MILLIS);

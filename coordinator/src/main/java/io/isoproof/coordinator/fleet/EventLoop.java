@@ -5,15 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import io.isoproof.run.config.Quantities;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,21 +21,33 @@ import java.util.function.Consumer;
 public final class EventLoop implements Executor {
   private static final long TICK_MILLIS = 20;
 
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Scheduler scheduler;
   private final List<Runnable> periodicTasks = new CopyOnWriteArrayList<>();
 
+  public EventLoop(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
   /** Returns a monotonic clock's reading. */
-  public static long getClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  public long getClockMillis() {
+    return scheduler.getClockMillis();
+  }
+
+  public long getWallTimeMillis() {
+    return scheduler.getWallTimeMillis();
+  }
+
+  public Throttle createThrottle(Duration interval) {
+    return new Throttle(scheduler::getClockMillis, interval);
   }
 
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
+    scheduler.execute(task);
   }
 
   public void addPeriodicTask(Duration period, Runnable task) {
-    Throttle throttle = new Throttle(period);
+    Throttle throttle = createThrottle(period);
     periodicTasks.add(
         () -> {
           if (throttle.tryAcquire()) {
@@ -58,7 +65,7 @@ public final class EventLoop implements Executor {
       if (getClockMillis() >= deadlineMillis) {
         return false;
       }
-      runQueuedTasks(getClockMillis() + TICK_MILLIS);
+      scheduler.runTasks(TICK_MILLIS);
       periodicTasks.forEach(Runnable::run);
     }
     return true;
@@ -93,39 +100,10 @@ public final class EventLoop implements Executor {
                         : () -> onFailure.accept(future.exceptionNow())));
   }
 
-  /** Starts {@code call} on a virtual thread, so that it cannot block the loop. */
-  public static <T> CompletableFuture<T> startBlockingCall(Callable<T> call) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return call.call();
-          } catch (Exception e) {
-            throw new CompletionException(e);
-          }
-        },
-        Thread::startVirtualThread);
-  }
-
   /** Returns the message of {@code error}, or of its cause if it only wraps one. */
   public static String describeError(Throwable error) {
     Throwable cause =
         error instanceof ExecutionException ? requireNonNullElse(error.getCause(), error) : error;
     return requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
-  }
-
-  private void runQueuedTasks(long endMillis) {
-    try {
-      for (long remainingMillis = TICK_MILLIS;
-          remainingMillis > 0;
-          remainingMillis = endMillis - getClockMillis()) {
-        Runnable task = tasks.poll(remainingMillis, TimeUnit.MILLISECONDS);
-        if (task != null) {
-          task.run();
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("The event loop was interrupted", e);
-    }
   }
 }

@@ -7,9 +7,6 @@ import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.transport.Connection;
-import io.isoproof.transport.ConnectionHandler;
-import io.isoproof.transport.Request;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The agents that have connected. Once a run is set, it is opened on every agent that joins or
- * reconnects. Owned by the event loop, to which the {@link ConnectionHandler} methods delegate.
+ * reconnects. Owned by the event loop, except where a method says otherwise.
  */
-public final class Fleet implements ConnectionHandler {
+public final class Fleet {
   /** Keeps a coordinator on one core from being saturated by packets (journal/fleet-scale.md). */
   private static final int TARGET_REPORTS_PER_SECOND = 350;
 
@@ -38,9 +35,9 @@ public final class Fleet implements ConnectionHandler {
 
   private final EventLoop loop;
   private final Consumer<String> messageSink;
-  private final long creationMillis = EventLoop.getClockMillis();
+  private final long creationMillis;
   private final Map<String, AgentSession> agentsByName = new HashMap<>();
-  private final Map<Connection, AgentSession> agentsByConnection = new HashMap<>();
+  private final Map<AgentConnection, AgentSession> agentsByConnection = new HashMap<>();
   private final Set<String> printedRefusals = new HashSet<>();
   private final List<BiConsumer<AgentSession, CoordinatorRequest.Report>> reportListeners =
       new ArrayList<>();
@@ -50,12 +47,13 @@ public final class Fleet implements ConnectionHandler {
   public Fleet(EventLoop loop, Consumer<String> messageSink) {
     this.loop = loop;
     this.messageSink = messageSink;
+    creationMillis = loop.getClockMillis();
     loop.addPeriodicTask(Duration.ofMillis(100), this::openRunOnAgents);
   }
 
-  @Override
-  public @Nullable Object onRequest(Connection connection, Request<?> request) {
-    switch ((CoordinatorRequest) request) {
+  /** Queues an agent's request for the event loop. Thread-safe. */
+  public void receiveRequest(AgentConnection connection, CoordinatorRequest request) {
+    switch (request) {
       case CoordinatorRequest.Register register -> {
         RunDirectory.checkName("agent name", register.description().name());
         loop.execute(() -> registerAgent(connection, register.description()));
@@ -63,11 +61,10 @@ public final class Fleet implements ConnectionHandler {
       case CoordinatorRequest.Report report ->
           loop.execute(() -> processReport(connection, report));
     }
-    return null;
   }
 
-  @Override
-  public void onClose(Connection connection) {
+  /** Notes that {@code connection} has closed. Thread-safe. */
+  public void removeConnection(AgentConnection connection) {
     loop.execute(
         () -> {
           AgentSession agent = agentsByConnection.remove(connection);
@@ -77,7 +74,7 @@ public final class Fleet implements ConnectionHandler {
         });
   }
 
-  private void registerAgent(Connection connection, AgentDescription description) {
+  private void registerAgent(AgentConnection connection, AgentDescription description) {
     if (!connection.isOpen()) {
       return;
     }
@@ -92,7 +89,7 @@ public final class Fleet implements ConnectionHandler {
     agentsByConnection.put(connection, agent);
   }
 
-  private void processReport(Connection connection, CoordinatorRequest.Report report) {
+  private void processReport(AgentConnection connection, CoordinatorRequest.Report report) {
     AgentSession agent = agentsByConnection.get(connection);
     if (agent != null) {
       agent.updateStatus(report.status());
@@ -216,6 +213,6 @@ public final class Fleet implements ConnectionHandler {
     AgentSession agent = agentsByName.get(name);
     long lastContactMillis = agent == null ? creationMillis : agent.getLastContactMillis();
     return findReadyAgent(name).isEmpty()
-        && EventLoop.getClockMillis() - lastContactMillis > timeout.toMillis();
+        && loop.getClockMillis() - lastContactMillis > timeout.toMillis();
   }
 }

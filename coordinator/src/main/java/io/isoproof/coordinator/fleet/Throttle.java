@@ -1,18 +1,21 @@
 package io.isoproof.coordinator.fleet;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Permits an action at once, and then at most once in each interval. Owned by the event loop. */
 public final class Throttle {
+  private final LongSupplier clockMillis;
   private final long intervalMillis;
   private long nextPermitMillis = Long.MIN_VALUE;
 
-  public Throttle(Duration interval) {
+  public Throttle(LongSupplier clockMillis, Duration interval) {
+    this.clockMillis = clockMillis;
     intervalMillis = interval.toMillis();
   }
 
   public boolean tryAcquire() {
-    long nowMillis = EventLoop.getClockMillis();
+    long nowMillis = clockMillis.getAsLong();
     if (nowMillis < nextPermitMillis) {
       return false;
     }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
-import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.coordinator.status.CoordinatorOutput;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
@@ -36,7 +36,7 @@ final class CoordinatorProcess implements AutoCloseable {
   private final AtomicBoolean statusWriteFailed = new AtomicBoolean();
   private final Process process;
   private final Thread reader;
-  private volatile long lastOutputMillis = EventLoop.getClockMillis();
+  private volatile long lastOutputMillis = SystemScheduler.readClockMillis();
   private volatile @Nullable RunOutcome outcome;
 
   /** Starts the process in a session of its own. It exits when this process does. */
@@ -77,7 +77,7 @@ final class CoordinatorProcess implements AutoCloseable {
       messageSink.accept(output.message());
     }
     if (output.status() != null) {
-      lastOutputMillis = EventLoop.getClockMillis();
+      lastOutputMillis = SystemScheduler.readClockMillis();
       outcome = output.status().outcome();
       tryWriteStatus(output.status());
     }
@@ -97,7 +97,7 @@ final class CoordinatorProcess implements AutoCloseable {
 
   /** Returns whether the process has exited, after waiting for at most {@code timeout}. */
   boolean awaitExit(Duration timeout) throws InterruptedException {
-    if (EventLoop.getClockMillis() - lastOutputMillis > SILENCE_TIMEOUT_MILLIS) {
+    if (SystemScheduler.readClockMillis() - lastOutputMillis > SILENCE_TIMEOUT_MILLIS) {
       close();
     }
     return process.waitFor(timeout) && reader.join(timeout);

@@ -7,6 +7,8 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.host.FleetEndpoint;
+import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.ConfigurationException;
@@ -44,7 +46,7 @@ public final class FleetMaintenance implements AutoCloseable {
   private final RunManifest manifest;
   private final LocalSettings.FleetSection section;
   private final Consumer<String> messageSink = System.err::println;
-  private final EventLoop loop = new EventLoop();
+  private final EventLoop loop = new EventLoop(new SystemScheduler());
   private final Fleet fleet;
   private final Transport transport;
 
@@ -59,7 +61,7 @@ public final class FleetMaintenance implements AutoCloseable {
       transport.listen(
           Addresses.parse(requireNonNull(manifest.listenAddress())),
           AgentProtocols.COORDINATOR,
-          fleet);
+          new FleetEndpoint(fleet));
     } catch (IOException e) {
       transport.close();
       throw new ConfigurationException(

@@ -1,13 +1,10 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.api.DatabasePlugin;
-import io.isoproof.api.Plugins;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Throttle;
-import io.isoproof.coordinator.status.StatusServer;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.ConfigurationException;
@@ -18,12 +15,9 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.state.RunDescription;
-import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
-import io.isoproof.transport.Transport;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -39,21 +33,25 @@ final class ActiveCoordinator {
   private static final Duration STATUS_PERIOD = Duration.ofMillis(500);
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
 
-  private final RunFiles files;
+  private final CoordinatorHost host;
   private final RunManifest manifest;
   private final Consumer<String> messageSink;
-  private final EventLoop loop = new EventLoop();
+  private final EventLoop loop;
   private final Fleet fleet;
-  private final StatusServer server;
-  private final Throttle progressThrottle = new Throttle(PROGRESS_PERIOD);
+  private final CoordinatorHost.Server server;
+  private final Throttle progressThrottle;
   private @Nullable RunPhases phases;
+  private boolean outcomePublished;
 
-  ActiveCoordinator(RunFiles files, RunManifest manifest, Consumer<String> messageSink) {
-    this.files = files;
-    this.manifest = manifest;
-    this.messageSink = messageSink;
+  /** Starts to accept agents, until {@link #finishRun} returns. */
+  ActiveCoordinator(CoordinatorHost host) {
+    this.host = host;
+    manifest = host.getManifest();
+    messageSink = host::printMessage;
+    loop = new EventLoop(host.createScheduler());
+    progressThrottle = loop.createThrottle(PROGRESS_PERIOD);
     fleet = new Fleet(loop, messageSink);
-    server = new StatusServer(files, fleet, RunStatus.createIdle(manifest, null));
+    server = host.startServer(fleet, RunStatus.createIdle(manifest, null));
     loop.addPeriodicTask(STATUS_PERIOD, () -> publishStatus(null));
   }
 
@@ -63,9 +61,9 @@ final class ActiveCoordinator {
    * @param wasStandby whether another coordinator may have finished the run unnoticed
    * @throws FencedException if another coordinator takes over
    */
-  void finishRun(Transport transport, String listenAddress, boolean wasStandby) throws IOException {
+  void finishRun(boolean wasStandby) throws IOException {
 
-    try (var _ = server.openListener(transport, listenAddress)) {
+    try (server) {
       if (wasStandby
           && !loop.runUntil(
               this::isRunOpenOnAgents, manifest.configuration().timeouts().startup())) {
@@ -88,28 +86,24 @@ final class ActiveCoordinator {
   }
 
   private RunOutcome executeRun() throws IOException {
-    DatabasePlugin plugin =
-        Plugins.loadPlugin(
-            manifest.configuration().database().plugin(),
-            manifest.localSettings().pluginJars().stream().map(Path::of).toList());
     Placement placement = manifest.placement();
     RunDescription run =
         placement == null
-            ? new RunPlanner(loop, fleet, files, manifest, messageSink).planRun(plugin)
+            ? new RunPlanner(loop, fleet, host, manifest, messageSink).planRun(host.getPortCount())
             : new RunDescription(manifest.runId(), manifest.configuration(), placement);
-    DatabaseAccess database = new DatabaseAccess(plugin, run, manifest.localSettings());
+    DatabaseAccess database = host.openDatabase(run);
     if (placement == null) {
-      files.writeManifest(manifest.withRun(run));
+      host.writeManifest(manifest.withRun(run));
     }
     server.publishDescription(run);
     try (ControlClient client =
-        ControlClient.open(
+        host.openControlClient(
             new RecorderGroup(
                 run.runId(),
                 run.placement().listRecorderAddresses(),
                 manifest.findCredentialsDirectory().orElse(null)))) {
       RunContext context =
-          new RunContext(loop, fleet, new ControlLog(loop, client), run, database, messageSink);
+          new RunContext(loop, fleet, new ControlLog(loop, client), run, database, host);
       RunOutcome outcome = runOnAgents(context, client);
       if (manifest.usesFleet() && outcome.kind() != RunOutcome.Kind.BAD_INPUT) {
         messageSink.accept(
@@ -117,8 +111,7 @@ final class ActiveCoordinator {
                 + Keywords.formatKeyword(outcome.kind())
                 + "; releasing the agents and collecting logs");
       }
-      new RunCleanup(context, files)
-          .endRun(outcome.kind() != RunOutcome.Kind.VALID, manifest.usesFleet());
+      new RunCleanup(context).endRun(outcome.kind() != RunOutcome.Kind.VALID, manifest.usesFleet());
       return outcome;
     }
   }
@@ -135,7 +128,7 @@ final class ActiveCoordinator {
             "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
       }
       RunLog predecessorLog = fencePredecessors(context, exitMonitor);
-      phases = new RunPhases(context, files, predecessorLog, exitMonitor, recorders);
+      phases = new RunPhases(context, predecessorLog, exitMonitor, recorders);
       return phases.runPhases(manifest.usesFleet());
     } catch (ConfigurationException e) {
       return new RunOutcome(
@@ -155,7 +148,7 @@ final class ActiveCoordinator {
     loop.runUntil(
         () -> {
           exitMonitor.rejectRepeatedFailure();
-          return recorders.areAllActive() || files.isStopRequested();
+          return recorders.areAllActive() || host.isStopRequested();
         },
         context.getTimeouts().startup());
     return recorders.areAllActive();
@@ -178,7 +171,7 @@ final class ActiveCoordinator {
         .log()
         .appendRecord(
             new ControlRecord.CoordinatorStarted(
-                System.currentTimeMillis(),
+                context.getWallTimeMillis(),
                 epoch,
                 manifest.runId(),
                 context.getConfiguration(),
@@ -201,12 +194,14 @@ final class ActiveCoordinator {
   }
 
   private void publishStatus(@Nullable RunOutcome outcome) {
-    if (server.getStatus().outcome() != null) {
+    if (outcomePublished) {
       return;
     }
+    outcomePublished = outcome != null;
     RunStatus status =
         phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
     server.publishStatus(status);
+    host.printStatus(status);
     if (status.sample() != null
         && status.phase().compareTo(RunPhase.SEALING) < 0
         && progressThrottle.tryAcquire()) {

@@ -45,7 +45,7 @@ final class CheckerSupervisor {
   private final RunContext context;
   private final RecorderSupervisor recorders;
   private final ExitMonitor exitMonitor;
-  private final Throttle restartThrottle = new Throttle(RunContext.RESTART_INTERVAL);
+  private final Throttle restartThrottle;
   private final Map<String, Integer> startCountByAgent = new HashMap<>();
   private final Set<String> anomalyTypes = new LinkedHashSet<>();
   private Supplier<List<Placement.Location>> eligibleRecorders;
@@ -57,6 +57,7 @@ final class CheckerSupervisor {
 
   CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
     this.context = context;
+    restartThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
     this.recorders = recorders;
     this.exitMonitor = exitMonitor;
     eligibleRecorders = () -> recorders.listRecorders(RecorderSupervisor::isActive);
@@ -161,7 +162,7 @@ final class CheckerSupervisor {
    */
   Optional<CheckerMessage.CheckFinished> finishCheck(
       boolean sealed, @Nullable Path resultDirectory) {
-    long startMillis = EventLoop.getClockMillis();
+    long startMillis = context.getClockMillis();
     int maxStartCount = startCount + MAX_FINAL_ATTEMPT_COUNT;
     Set<String> untriedAgents =
         context.getPlacement().recorders().stream()
@@ -179,7 +180,7 @@ final class CheckerSupervisor {
     while (!untriedAgents.isEmpty()
         && latest.filter(check -> !sealed || check.gapCount() == 0).isEmpty()) {
       Duration timeout =
-          context.getTimeouts().check().minusMillis(EventLoop.getClockMillis() - startMillis);
+          context.getTimeouts().check().minusMillis(context.getClockMillis() - startMillis);
       Optional<CheckerMessage.CheckFinished> check = awaitResult(sealed, timeout, maxStartCount);
       if (check.isEmpty()) {
         break;
@@ -216,8 +217,8 @@ final class CheckerSupervisor {
       boolean awaitsRecorders,
       Duration timeout,
       int maxStartCount) {
-    Throttle resendThrottle = new Throttle(Duration.ofSeconds(1));
-    long catchUpDeadlineMillis = EventLoop.getClockMillis() + CATCH_UP_TIMEOUT.toMillis();
+    Throttle resendThrottle = context.createThrottle(Duration.ofSeconds(1));
+    long catchUpDeadlineMillis = context.getClockMillis() + CATCH_UP_TIMEOUT.toMillis();
     context
         .loop()
         .runUntil(
@@ -229,7 +230,7 @@ final class CheckerSupervisor {
                   && resendThrottle.tryAcquire()) {
                 sendRequest.run();
               }
-              return EventLoop.getClockMillis() > catchUpDeadlineMillis
+              return context.getClockMillis() > catchUpDeadlineMillis
                   && !retainEligibleAgent()
                   && !awaitsRecorders;
             },

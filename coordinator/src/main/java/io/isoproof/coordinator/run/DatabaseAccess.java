@@ -1,84 +1,24 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.api.Cluster;
-import io.isoproof.api.Database;
-import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
-import io.isoproof.coordinator.fleet.EventLoop;
-import io.isoproof.run.config.ConfigurationException;
-import io.isoproof.run.config.LocalSettings;
-import io.isoproof.run.state.RunDescription;
-import io.isoproof.workload.SecretRedactor;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
-final class DatabaseAccess {
-  private final RunAssignment assignment;
-  private final Database database;
-  private final SecretRedactor redactor;
+/** The coordinator's calls into the database plugin. A future may never complete. */
+public interface DatabaseAccess {
+  /** Returns what agents need to open the run, secret options included. */
+  RunAssignment getAssignment();
 
-  DatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
-    Map<String, String> options = new HashMap<>(run.configuration().database().options());
+  String redactSecrets(String text);
 
-    settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
-    assignment = run.createAssignment(options);
-    redactor = new SecretRedactor(plugin, assignment.cluster());
-    redactor.redactStandardStreams();
-    // Local options are added only now, so that they are not part of the assignment.
-    options.putAll(settings.pluginOptions());
-    plugin
-        .getOptions()
-        .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
-    try {
-      database =
-          plugin.openDatabase(new Cluster(run.runId(), assignment.cluster().nodes(), options));
-    } catch (IllegalArgumentException e) {
-      throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
-    }
-  }
+  CompletableFuture<Boolean> checkReadiness(Node node);
 
-  RunAssignment getAssignment() {
-    return assignment;
-  }
+  CompletableFuture<Boolean> setUpDatabase();
 
-  String redactSecrets(String text) {
-    return redactor.redactSecrets(text);
-  }
+  CompletableFuture<Boolean> tearDownDatabase();
 
-  CompletableFuture<Boolean> checkReadiness(Node node) {
-    return EventLoop.startBlockingCall(() -> database.isReady(node));
-  }
+  CompletableFuture<List<String>> findPrimaries();
 
-  CompletableFuture<Boolean> setUpDatabase() {
-    return EventLoop.startBlockingCall(
-        () -> {
-          database.setUp();
-          return true;
-        });
-  }
-
-  CompletableFuture<Boolean> tearDownDatabase() {
-    return EventLoop.startBlockingCall(
-        () -> {
-          database.tearDown();
-          return true;
-        });
-  }
-
-  CompletableFuture<List<String>> findPrimaries() {
-    return EventLoop.startBlockingCall(
-        () -> database.findPrimaries().stream().map(Node::name).toList());
-  }
-
-  CompletableFuture<Boolean> closeDatabase() {
-    return EventLoop.startBlockingCall(
-        () -> {
-          database.close();
-          return true;
-        });
-  }
+  CompletableFuture<Boolean> closeDatabase();
 }

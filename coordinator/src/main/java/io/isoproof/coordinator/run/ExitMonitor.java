@@ -98,7 +98,7 @@ final class ExitMonitor {
         .log()
         .appendRecord(
             new ProcessExited(
-                System.currentTimeMillis(),
+                context.getWallTimeMillis(),
                 role,
                 name,
                 agent,

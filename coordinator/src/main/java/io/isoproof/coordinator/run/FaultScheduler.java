@@ -5,7 +5,6 @@ import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fault.FaultTranslator;
 import io.isoproof.coordinator.fleet.AgentSession;
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -45,7 +44,7 @@ final class FaultScheduler {
   private final List<ScheduledFault> schedule;
   private final Map<TargetRole, List<String>> processNames;
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
-  private final Throttle planningThrottle = new Throttle(PLANNING_INTERVAL);
+  private final Throttle planningThrottle;
   private int nextIndex;
 
   /**
@@ -58,6 +57,7 @@ final class FaultScheduler {
       List<FaultRecord> loggedFaults,
       Supplier<Map<String, String>> movableProcessAgents) {
     this.context = context;
+    planningThrottle = context.createThrottle(PLANNING_INTERVAL);
     this.movableProcessAgents = movableProcessAgents;
     effects = new FleetFaultEffects(context);
     faultLog = new FaultLog(effects, context.getTimeouts().heal(), loggedFaults);
@@ -73,7 +73,7 @@ final class FaultScheduler {
 
   /** Starts the faults that are due. One that ended while no coordinator was active is skipped. */
   void startDueFaults(long elapsedMillis) {
-    long nowMillis = EventLoop.getClockMillis();
+    long nowMillis = context.getClockMillis();
     for (; nextIndex < schedule.size(); nextIndex++) {
       ScheduledFault fault = schedule.get(nextIndex);
       long latenessMillis = elapsedMillis - fault.startMillis();
@@ -130,7 +130,10 @@ final class FaultScheduler {
         ? primarySearchByIndex
             .computeIfAbsent(
                 index,
-                _ -> new PrimarySearch(context.database()::findPrimaries, PRIMARY_SEARCH_INTERVAL))
+                _ ->
+                    new PrimarySearch(
+                        context.database()::findPrimaries,
+                        context.createThrottle(PRIMARY_SEARCH_INTERVAL)))
             .pollPrimaries()
         : Optional.of(List.of());
   }
@@ -148,7 +151,7 @@ final class FaultScheduler {
     Map<String, Fault> parts = splitFault(specification);
     return new ResolvedFault(
         FaultRecord.createIntent(
-            faultId, specification, List.copyOf(parts.keySet()), System.currentTimeMillis()),
+            faultId, specification, List.copyOf(parts.keySet()), context.getWallTimeMillis()),
         parts);
   }
 

@@ -20,8 +20,6 @@ import java.util.function.Consumer;
 
 /** Connects the fault log to the control stream and the agents. Owned by the event loop. */
 final class FleetFaultEffects implements FaultEffects {
-  /** The exit code of a process that SIGKILL ended. */
-  private static final int CRASH_EXIT_CODE = 137;
 
   private final RunContext context;
   private final Map<Integer, Map<String, Fault>> partsByFaultId = new HashMap<>();
@@ -47,12 +45,12 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public long getClockMillis() {
-    return EventLoop.getClockMillis();
+    return context.getClockMillis();
   }
 
   @Override
   public long getWallTimeMillis() {
-    return System.currentTimeMillis();
+    return context.getWallTimeMillis();
   }
 
   @Override
@@ -84,7 +82,7 @@ final class FleetFaultEffects implements FaultEffects {
       String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
     TargetRole role = fault.specification().role();
     if (role == TargetRole.COORDINATOR) {
-      Runtime.getRuntime().halt(CRASH_EXIT_CODE);
+      context.host().crashProcess();
     }
     Fault part = requireNonNull(requireNonNull(partsByFaultId.get(fault.id())).get(agent));
     boolean crashesAgent =

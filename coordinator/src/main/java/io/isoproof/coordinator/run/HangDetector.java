@@ -5,7 +5,6 @@ import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.AgentSession;
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ControlRecord;
 import java.time.Duration;
@@ -44,7 +43,7 @@ final class HangDetector {
     Map<String, Activity> activities =
         activitiesByAgent.computeIfAbsent(agent, _ -> new HashMap<>());
     Duration timeout = context.getTimeouts().agent().multipliedBy(AGENT_TIMEOUT_MULTIPLE);
-    long nowMillis = EventLoop.getClockMillis();
+    long nowMillis = context.getClockMillis();
     for (ProcessStatus process : report.status().processes()) {
       Activity last = activities.get(process.name());
       if (!WATCHED_ROLES.contains(process.role())
@@ -60,7 +59,7 @@ final class HangDetector {
             .log()
             .appendRecord(
                 new ControlRecord.ProcessExited(
-                    System.currentTimeMillis(),
+                    context.getWallTimeMillis(),
                     ExitMonitor.convertRole(process.role()),
                     process.name(),
                     agent.getName(),

@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.run;
 
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.log.MetricsSample;
 import java.time.Duration;
@@ -11,8 +10,8 @@ final class MetricsSampler {
   private final RunContext context;
   private final WorkloadMetrics workload;
   private final RecorderSupervisor recorders;
-  private final ResourceUsage resourceUsage = new ResourceUsage();
-  private final Throttle errorThrottle = new Throttle(Duration.ofSeconds(10));
+  private final ResourceUsage resourceUsage;
+  private final Throttle errorThrottle;
   private long workloadStartMillis;
   private long lastSampleMillis;
   private long millisWithoutCommit;
@@ -21,8 +20,10 @@ final class MetricsSampler {
 
   MetricsSampler(RunContext context, WorkloadMetrics workload, RecorderSupervisor recorders) {
     this.context = context;
+    errorThrottle = context.createThrottle(Duration.ofSeconds(10));
     this.workload = workload;
     this.recorders = recorders;
+    resourceUsage = new ResourceUsage(context);
     context.fleet().addReportListener(resourceUsage::addReport);
     context
         .loop()
@@ -30,9 +31,9 @@ final class MetricsSampler {
             Duration.ZERO,
             () -> {
               if (sampling
-                  && EventLoop.getClockMillis() - lastSampleMillis
+                  && context.getClockMillis() - lastSampleMillis
                       >= WorkloadMetrics.STATUS_PERIOD_MILLIS) {
-                logSample(EventLoop.getClockMillis());
+                logSample(context.getClockMillis());
               }
             });
   }
@@ -40,21 +41,21 @@ final class MetricsSampler {
   /** Starts sampling a workload that has already run for {@code elapsedMillis}. */
   void startSampling(long elapsedMillis) {
     sampling = true;
-    lastSampleMillis = EventLoop.getClockMillis();
+    lastSampleMillis = context.getClockMillis();
     workloadStartMillis = lastSampleMillis - elapsedMillis;
   }
 
   /** Logs the counts that no sample has yet, and stops sampling. */
   void stopSampling() {
     if (sampling) {
-      logSample(EventLoop.getClockMillis() + WorkloadMetrics.STATUS_PERIOD_MILLIS);
+      logSample(context.getClockMillis() + WorkloadMetrics.STATUS_PERIOD_MILLIS);
       sampling = false;
     }
   }
 
   /** Returns the time since the workload started, up to the end of sampling. */
   long getElapsedMillis() {
-    return (sampling ? EventLoop.getClockMillis() : lastSampleMillis) - workloadStartMillis;
+    return (sampling ? context.getClockMillis() : lastSampleMillis) - workloadStartMillis;
   }
 
   @Nullable MetricsSample getLastSample() {
@@ -65,7 +66,7 @@ final class MetricsSampler {
     WorkloadMetrics.Counts counts = workload.takeCounts(endMillis);
     MetricsSample sample =
         new MetricsSample(
-            System.currentTimeMillis() + endMillis - EventLoop.getClockMillis(),
+            context.getWallTimeMillis() + endMillis - context.getClockMillis(),
             endMillis - workloadStartMillis,
             endMillis - lastSampleMillis,
             counts.okCount(),

@@ -32,7 +32,9 @@ final class NodeSupervisor {
     context
         .getPlacement()
         .nodes()
-        .forEach(node -> restartThrottles.put(node, new Throttle(RunContext.RESTART_INTERVAL)));
+        .forEach(
+            node ->
+                restartThrottles.put(node, context.createThrottle(RunContext.RESTART_INTERVAL)));
     context
         .loop()
         .addPeriodicTask(
@@ -80,7 +82,9 @@ final class NodeSupervisor {
     LinkedHashMap<Node, RepeatedAttempt> pending = new LinkedHashMap<>();
     for (Node node : context.database().getAssignment().cluster().nodes()) {
       pending.put(
-          node, new RepeatedAttempt(() -> context.database().checkReadiness(node), !databaseSetUp));
+          node,
+          new RepeatedAttempt(
+              context, () -> context.database().checkReadiness(node), !databaseSetUp));
     }
     context
         .loop()
@@ -105,7 +109,7 @@ final class NodeSupervisor {
 
   /** Forms the cluster and creates the run's tables. Returns the failure, if any. */
   Optional<String> setUpDatabase(Duration timeout, BooleanSupplier abortCondition) {
-    RepeatedAttempt setUp = new RepeatedAttempt(context.database()::setUpDatabase, true);
+    RepeatedAttempt setUp = new RepeatedAttempt(context, context.database()::setUpDatabase, true);
     context
         .loop()
         .runUntil(

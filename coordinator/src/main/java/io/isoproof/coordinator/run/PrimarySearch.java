@@ -1,7 +1,6 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.coordinator.fleet.Throttle;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,9 +17,9 @@ final class PrimarySearch {
   private final Throttle throttle;
   private final Deque<CompletableFuture<List<String>>> callsNewestFirst = new ArrayDeque<>();
 
-  PrimarySearch(Supplier<CompletableFuture<List<String>>> call, Duration interval) {
+  PrimarySearch(Supplier<CompletableFuture<List<String>>> call, Throttle throttle) {
     this.call = call;
-    throttle = new Throttle(interval);
+    this.throttle = throttle;
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
@@ -29,13 +28,14 @@ final class RecorderSupervisor {
   private final ExitMonitor exitMonitor;
   private final List<Placement.Location> locations;
   private List<RecorderStatus> statuses;
-  private long lastMajorityMillis = EventLoop.getClockMillis();
+  private long lastMajorityMillis;
   private boolean polling;
   private long pollCount;
 
   RecorderSupervisor(RunContext context, ControlClient client, ExitMonitor exitMonitor) {
     this.context = context;
     this.client = client;
+    lastMajorityMillis = context.getClockMillis();
     this.exitMonitor = exitMonitor;
     locations = context.getPlacement().recorders();
     statuses =
@@ -43,7 +43,7 @@ final class RecorderSupervisor {
     IntStream.range(0, locations.size())
         .forEach(
             index -> {
-              Throttle throttle = new Throttle(RunContext.RESTART_INTERVAL);
+              Throttle throttle = context.createThrottle(RunContext.RESTART_INTERVAL);
               context
                   .loop()
                   .addPeriodicTask(
@@ -85,7 +85,7 @@ final class RecorderSupervisor {
               statuses = newStatuses;
               pollCount++;
               if (hasMajority()) {
-                lastMajorityMillis = EventLoop.getClockMillis();
+                lastMajorityMillis = context.getClockMillis();
               }
             },
             _ -> polling = false);
@@ -123,7 +123,7 @@ final class RecorderSupervisor {
   boolean isMajorityLost() {
     return holdsForMajority(status -> status.state() == RecorderStatus.State.MAJORITY_LOST)
         || (!hasMajority()
-            && EventLoop.getClockMillis() - lastMajorityMillis
+            && context.getClockMillis() - lastMajorityMillis
                 > context.getTimeouts().recorderMajority().toMillis());
   }
 

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 /** An asynchronous call that is repeated until it returns true. Owned by the event loop. */
 final class RepeatedAttempt {
   private final Supplier<CompletableFuture<Boolean>> call;
-  private final Throttle throttle = new Throttle(Duration.ofMillis(250));
+  private final Throttle throttle;
   private CompletableFuture<Boolean> attempt = CompletableFuture.completedFuture(false);
   private final boolean startingUp;
   private String lastError = "none";
@@ -22,9 +22,11 @@ final class RepeatedAttempt {
    * @param startingUp whether an {@link IllegalArgumentException}, such as a plugin's for a wrong
    *     password, becomes a {@link ConfigurationException}
    */
-  RepeatedAttempt(Supplier<CompletableFuture<Boolean>> call, boolean startingUp) {
+  RepeatedAttempt(
+      RunContext context, Supplier<CompletableFuture<Boolean>> call, boolean startingUp) {
     this.startingUp = startingUp;
     this.call = call;
+    throttle = context.createThrottle(Duration.ofMillis(250));
   }
 
   /** Returns whether an attempt has succeeded. Otherwise starts the next one, if it is due. */

@@ -22,7 +22,7 @@ final class Rereads {
   private final RunContext context;
   private final WorkerTasks tasks;
   private final CheckerSupervisor checker;
-  private final Throttle messageThrottle = new Throttle(Duration.ofSeconds(5));
+  private final Throttle messageThrottle;
 
   /** A pass could not list or reread its keys. */
   private static final class PassFailedException extends Exception {
@@ -33,6 +33,7 @@ final class Rereads {
 
   Rereads(RunContext context, WorkerTasks tasks, CheckerSupervisor checker) {
     this.context = context;
+    messageThrottle = context.createThrottle(Duration.ofSeconds(5));
     this.tasks = tasks;
     this.checker = checker;
   }
@@ -54,9 +55,9 @@ final class Rereads {
 
   private Progress runPasses(RereadSchedule schedule) throws PassFailedException {
     for (int passIndex = 0; ; passIndex++) {
-      long startMillis = EventLoop.getClockMillis();
+      long startMillis = context.getClockMillis();
       KeyDigest keys = runPass(passIndex);
-      Progress progress = schedule.recordPass(keys, startMillis, EventLoop.getClockMillis());
+      Progress progress = schedule.recordPass(keys, startMillis, context.getClockMillis());
       if (progress != Progress.PENDING) {
         return progress;
       }
@@ -67,7 +68,7 @@ final class Rereads {
                     keys.keyCount(),
                     Quantities.formatDuration(context.getTimeouts().resolveReread())));
       }
-      context.loop().runUntil(() -> false, schedule.computeDelay(EventLoop.getClockMillis()));
+      context.loop().runUntil(() -> false, schedule.computeDelay(context.getClockMillis()));
     }
   }
 

@@ -4,20 +4,13 @@ import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.schedule.TargetRole;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Derives each role's CPU and memory use from agents' reports. Owned by the event loop. */
 final class ResourceUsage {
@@ -41,8 +34,13 @@ final class ResourceUsage {
       double cpuCores,
       long residentBytes) {}
 
+  private final RunContext context;
   private final Map<ProcessKey, Reading> readings = new HashMap<>();
   private final Map<String, MachineReading> machineReadingByAgent = new HashMap<>();
+
+  ResourceUsage(RunContext context) {
+    this.context = context;
+  }
 
   void addReport(AgentSession agent, CoordinatorRequest.Report report) {
     CpuTimes machineTimes = report.status().machineCpuTimes();
@@ -65,14 +63,14 @@ final class ResourceUsage {
   }
 
   List<MetricsSample.RoleUsage> summarizeRoles() {
-    ProcessHandle coordinator = ProcessHandle.current();
-    addMachineReading(COORDINATOR_MACHINE, CpuTimes.readMachineTimes());
+    CoordinatorHost.Usage coordinator = context.host().measureUsage();
+    addMachineReading(COORDINATOR_MACHINE, coordinator.machineCpuTimes());
     addReading(
         new ProcessKey(COORDINATOR_MACHINE, coordinator.pid()),
         TargetRole.COORDINATOR,
-        coordinator.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
-        readOwnResidentBytes());
-    long nowMillis = EventLoop.getClockMillis();
+        coordinator.cpuMillis(),
+        coordinator.residentBytes());
+    long nowMillis = context.getClockMillis();
     readings.values().removeIf(reading -> nowMillis - reading.clockMillis() > EXPIRY_MILLIS);
     return readings.values().stream()
         .collect(Collectors.groupingBy(Reading::role, TreeMap::new, Collectors.toList()))
@@ -83,7 +81,7 @@ final class ResourceUsage {
   }
 
   private void addReading(ProcessKey key, TargetRole role, long cpuMillis, long residentBytes) {
-    long nowMillis = EventLoop.getClockMillis();
+    long nowMillis = context.getClockMillis();
     Reading previous =
         readings.putIfAbsent(
             key, new Reading(key.agent(), role, nowMillis, cpuMillis, 0, residentBytes));
@@ -97,7 +95,7 @@ final class ResourceUsage {
   }
 
   private void addMachineReading(String agent, CpuTimes times) {
-    long nowMillis = EventLoop.getClockMillis();
+    long nowMillis = context.getClockMillis();
     MachineReading previous =
         machineReadingByAgent.putIfAbsent(agent, new MachineReading(nowMillis, times, 0));
     if (previous != null && nowMillis - previous.clockMillis() >= MIN_INTERVAL_MILLIS) {
@@ -127,16 +125,5 @@ final class ResourceUsage {
 
   private static double roundToThousandths(double value) {
     return Math.rint(value * 1000) / 1000;
-  }
-
-  private static long readOwnResidentBytes() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-      return lines
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-          .sum();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -4,13 +4,12 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.state.RunFiles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** Releases the database and the agents after a run, and collects logs. Owned by the event loop. */
-record RunCleanup(RunContext context, RunFiles files) {
+record RunCleanup(RunContext context) {
   private static final Duration DATABASE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration LOG_COLLECTION_TIMEOUT = Duration.ofMinutes(10);
 
@@ -41,7 +40,7 @@ record RunCleanup(RunContext context, RunFiles files) {
                       agent.fetchFiles(
                           context.run().runId(),
                           "logs",
-                          files.directory().resolve("logs", agent.getName())))
+                          context.host().getRunDirectory().resolve("logs", agent.getName())))
               .toArray(CompletableFuture<?>[]::new);
       awaitStep("collect all logs", CompletableFuture.allOf(transfers), LOG_COLLECTION_TIMEOUT);
     }

@@ -2,29 +2,38 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunDescription;
 import java.time.Duration;
-import java.util.function.Consumer;
 
-/**
- * What the parts of an active coordinator share. All of it is owned by {@code loop}.
- *
- * @param messageSink receives progress messages
- */
+/** What the parts of an active coordinator share. All of it is owned by {@code loop}. */
 record RunContext(
     EventLoop loop,
     Fleet fleet,
     ControlLog log,
     RunDescription run,
     DatabaseAccess database,
-    Consumer<String> messageSink) {
+    CoordinatorHost host) {
   /** The period at which supervisors compare the actual state with the desired one. */
   static final Duration RECONCILE_PERIOD = Duration.ofMillis(100);
 
   /** The shortest interval between two attempts to start one process. */
   static final Duration RESTART_INTERVAL = Duration.ofSeconds(2);
+
+  /** Returns a monotonic clock's reading. */
+  long getClockMillis() {
+    return loop.getClockMillis();
+  }
+
+  long getWallTimeMillis() {
+    return loop.getWallTimeMillis();
+  }
+
+  Throttle createThrottle(Duration interval) {
+    return loop.createThrottle(interval);
+  }
 
   TestConfiguration getConfiguration() {
     return run.configuration();
@@ -43,6 +52,6 @@ record RunContext(
   }
 
   void printMessage(String message) {
-    messageSink.accept(database.redactSecrets(message));
+    host.printMessage(database.redactSecrets(message));
   }
 }

@@ -8,7 +8,6 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
@@ -31,7 +30,6 @@ final class RunPhases {
   private static final double STARTING_WORKER_FRACTION = 0.95;
 
   private final RunContext context;
-  private final RunFiles files;
   private final RunLog predecessorLog;
   private final ExitMonitor exitMonitor;
   private final RecorderSupervisor recorders;
@@ -44,12 +42,10 @@ final class RunPhases {
 
   RunPhases(
       RunContext context,
-      RunFiles files,
       RunLog predecessorLog,
       ExitMonitor exitMonitor,
       RecorderSupervisor recorders) {
     this.context = context;
-    this.files = files;
     this.predecessorLog = predecessorLog;
     this.exitMonitor = exitMonitor;
     this.recorders = recorders;
@@ -88,27 +84,30 @@ final class RunPhases {
     if (hasEpoch) {
       recordHistory();
     }
-    long sealStartMillis = EventLoop.getClockMillis();
+    long sealStartMillis = context.getClockMillis();
     boolean sealed = hasEpoch && sealHistory();
     phase = RunPhase.CHECKING;
 
     Optional<CheckerMessage.CheckFinished> check =
-        checker.finishCheck(sealed, remoteChecker ? files.directory() : null);
+        checker.finishCheck(sealed, remoteChecker ? context.host().getRunDirectory() : null);
     context.printMessage(
         "sealing and checking took "
-            + Quantities.formatMillis(EventLoop.getClockMillis() - sealStartMillis));
+            + Quantities.formatMillis(context.getClockMillis() - sealStartMillis));
     RunOutcome outcome =
         check
             .map(
                 result ->
                     new RunOutcome(
                         result.kind(),
-                        result.summary().replace(result.directory(), files.directory().toString())))
+                        result
+                            .summary()
+                            .replace(
+                                result.directory(), context.host().getRunDirectory().toString())))
             .orElseGet(
                 () ->
                     RunOutcome.createUnknown(
                         "No checker finished. Read its log, then run 'isoproof fetch' and 'isoproof check' on "
-                            + files.directory()
+                            + context.host().getRunDirectory()
                             + "."));
     return new RunOutcome(
         outcome.kind(),
@@ -128,7 +127,7 @@ final class RunPhases {
       workloadStarted = earlyEnd.isEmpty();
     }
     if (workloadStarted) {
-      sampler.startSampling(predecessorLog.estimateElapsedMillis(System.currentTimeMillis()));
+      sampler.startSampling(predecessorLog.estimateElapsedMillis(context.getWallTimeMillis()));
       if (phase == RunPhase.RUNNING) {
         earlyEnd = runWorkload();
       }
@@ -195,7 +194,7 @@ final class RunPhases {
   }
 
   private Optional<String> findEarlyEnd() {
-    if (files.isStopRequested()) {
+    if (context.host().isStopRequested()) {
       return Optional.of("a stop was requested");
     }
     if (context.getConfiguration().failFast() && !checker.listAnomalyTypes().isEmpty()) {
@@ -231,31 +230,31 @@ final class RunPhases {
         .ifPresent(context::printMessage);
     FinalSweep sweep = new FinalSweep(context, workers, recorders);
     Optional<String> failure = sweep.awaitRecovery();
-    long startMillis = EventLoop.getClockMillis();
+    long startMillis = context.getClockMillis();
     if (failure.isEmpty()) {
       enterPhase(RunPhase.SWEEPING, null);
       failure = sweep.sweepKeys();
     }
-    long durationMillis = EventLoop.getClockMillis() - startMillis;
+    long durationMillis = context.getClockMillis() - startMillis;
     var end =
         new ControlRecord.SweepEnded(
-            System.currentTimeMillis(), durationMillis, failure.orElse(null));
+            context.getWallTimeMillis(), durationMillis, failure.orElse(null));
     context.log().appendRecord(end);
     printOutcome("the final sweep", durationMillis, failure);
     return end;
   }
 
   private void rereadKeys() {
-    long startMillis = EventLoop.getClockMillis();
+    long startMillis = context.getClockMillis();
     Optional<String> failure =
         new Rereads(context, new WorkerTasks(context, workers, recorders), checker)
             .rereadIncompleteKeys();
-    long durationMillis = EventLoop.getClockMillis() - startMillis;
+    long durationMillis = context.getClockMillis() - startMillis;
     context
         .log()
         .appendRecord(
             new ControlRecord.RereadsEnded(
-                System.currentTimeMillis(), durationMillis, failure.orElse(null)));
+                context.getWallTimeMillis(), durationMillis, failure.orElse(null)));
     printOutcome("the search for missing appends", durationMillis, failure);
   }
 
@@ -294,7 +293,7 @@ final class RunPhases {
           .log()
           .appendRecord(
               new ControlRecord.PhaseStarted(
-                  System.currentTimeMillis(),
+                  context.getWallTimeMillis(),
                   next,
                   reason == null ? null : context.database().redactSecrets(reason)));
       context.printMessage(next + (reason == null ? "" : ", because " + reason));

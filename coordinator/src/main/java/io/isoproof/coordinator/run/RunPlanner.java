@@ -3,7 +3,6 @@ package io.isoproof.coordinator.run;
 import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.api.DatabasePlugin;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -13,7 +12,6 @@ import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.state.RunDescription;
-import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import java.time.Duration;
 import java.util.HashSet;
@@ -26,11 +24,11 @@ import java.util.stream.Collectors;
 record RunPlanner(
     EventLoop loop,
     Fleet fleet,
-    RunFiles files,
+    CoordinatorHost host,
     RunManifest manifest,
     Consumer<String> messageSink) {
 
-  RunDescription planRun(DatabasePlugin plugin) {
+  RunDescription planRun(int portsPerNode) {
     List<AgentDescription> agents = awaitAgents();
     rejectOtherRun(agents);
     agents.stream()
@@ -43,7 +41,7 @@ record RunPlanner(
                         .formatted(agent.name(), agent.version(), Machine.VERSION)));
     Placement placement =
         new PlacementPlanner(manifest.configuration(), agents)
-            .planPlacement(manifest.usesFleet(), plugin.getPortCount());
+            .planPlacement(manifest.usesFleet(), portsPerNode);
     warnOfMissingCapabilities(agents, placement);
     return new RunDescription(manifest.runId(), manifest.configuration(), placement);
   }
@@ -60,7 +58,7 @@ record RunPlanner(
     loop.runUntil(
         () ->
             fleet.listConnectedAgents().size() >= expectedCount
-                || (section != null && files.isStopRequested()),
+                || (section != null && host.isStopRequested()),
         timeout);
     List<AgentDescription> agents =
         fleet.listConnectedAgents().stream().map(AgentSession::getDescription).toList();

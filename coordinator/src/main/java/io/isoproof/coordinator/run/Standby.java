@@ -3,20 +3,16 @@ package io.isoproof.coordinator.run;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.fleet.EventLoop;
-import io.isoproof.coordinator.status.CoordinatorOutput;
-import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunDescription;
-import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
-import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the fleet's other coordinators until none of them answers. Owned by one thread. */
@@ -29,21 +25,19 @@ final class Standby {
   /** Separates the takeovers of several standbys. */
   private static final Duration DELAY_PER_POSITION = Duration.ofSeconds(2);
 
-  private final RunFiles files;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  private final CoordinatorHost host;
+  private final EventLoop loop;
   private final RunManifest manifest;
-  private final List<StatusClient> clients;
 
   private @Nullable String runId;
   private boolean sawCoordinator;
 
-  Standby(RunFiles files, RunManifest manifest, Transport transport) {
-    this.files = files;
-    this.manifest = manifest;
-
-    clients =
-        manifest.listOtherCoordinators().stream()
-            .map(address -> new StatusClient(transport, address))
-            .toList();
+  Standby(CoordinatorHost host) {
+    this.host = host;
+    loop = new EventLoop(host.createScheduler());
+    manifest = host.getManifest();
     runId = manifest.standby() ? null : manifest.runId();
   }
 
@@ -57,24 +51,24 @@ final class Standby {
    * @param fenced whether this process just lost the run. It then has to reach its successor before
    *     it may take over again, or two coordinators that cannot reach each other would alternate.
    */
-  boolean awaitTakeover(boolean fenced) throws IOException, InterruptedException {
+  boolean awaitTakeover(boolean fenced) throws IOException {
     boolean needsContact = fenced || manifest.standby();
     long deadlineMillis =
-        EventLoop.getClockMillis() + (needsContact ? computeContactTimeout().toMillis() : 0);
+        loop.getClockMillis() + (needsContact ? computeContactTimeout().toMillis() : 0);
     while (true) {
       Optional<RunStatus> status = pollCoordinators();
-      CoordinatorOutput.printStatus(status.orElse(RunStatus.createIdle(manifest, null)));
+      host.printStatus(status.orElse(RunStatus.createIdle(manifest, null)));
       if (status.map(RunStatus::outcome).isPresent()) {
         return false;
       }
-      if ((needsContact || sawCoordinator) && files.isStopRequested()) {
+      if ((needsContact || sawCoordinator) && host.isStopRequested()) {
         printUnknownOutcome("This standby was stopped.");
         return false;
       }
       if (status.isPresent()) {
         sawCoordinator = true;
-        deadlineMillis = EventLoop.getClockMillis() + computeTakeoverDelay().toMillis();
-      } else if (EventLoop.getClockMillis() >= deadlineMillis) {
+        deadlineMillis = loop.getClockMillis() + computeTakeoverDelay().toMillis();
+      } else if (loop.getClockMillis() >= deadlineMillis) {
         if (needsContact && !sawCoordinator) {
           printUnknownOutcome(
               "No coordinator answered at " + manifest.listOtherCoordinators() + ".");
@@ -82,12 +76,12 @@ final class Standby {
         }
         return true;
       }
-      Thread.sleep(POLL_INTERVAL);
+      loop.runUntil(() -> false, POLL_INTERVAL);
     }
   }
 
   private void printUnknownOutcome(String reason) {
-    CoordinatorOutput.printStatus(
+    host.printStatus(
         RunStatus.createIdle(
             manifest,
             RunOutcome.createUnknown(
@@ -109,23 +103,27 @@ final class Standby {
     return TAKEOVER_DELAY.plus(DELAY_PER_POSITION.multipliedBy(position));
   }
 
-  private Optional<RunStatus> pollCoordinators() throws InterruptedException {
-    for (StatusClient client : clients) {
+  private Optional<RunStatus> pollCoordinators() throws IOException {
+    for (String address : manifest.listOtherCoordinators()) {
       try {
         if (runId == null) {
-          RunDescription run = client.sendRequest(new StatusRequest.DescribeRun());
-          files.writeManifest(manifest.withRun(run));
+          RunDescription run = sendRequest(address, new StatusRequest.DescribeRun());
+          host.writeManifest(manifest.withRun(run));
           runId = run.runId();
-          CoordinatorOutput.printMessage("standing by for run " + runId);
+          host.printMessage("standing by for run " + runId);
         }
-        RunStatus status = client.sendRequest(new StatusRequest.GetRunStatus());
+        RunStatus status = sendRequest(address, new StatusRequest.GetRunStatus());
         if (status.runId().equals(runId)) {
           return Optional.of(status);
         }
-      } catch (IOException _) {
+      } catch (ExecutionException _) {
         // An address without an active coordinator is the normal case.
       }
     }
     return Optional.empty();
+  }
+
+  private <R> R sendRequest(String address, StatusRequest<R> request) throws ExecutionException {
+    return loop.awaitResult(host.sendStatusRequest(address, request), REQUEST_TIMEOUT);
   }
 }

@@ -2,7 +2,6 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.AgentSession;
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
@@ -24,8 +23,8 @@ final class WorkerSlot {
   private final int firstWorkerIndex;
   private final int workerCount;
   private final double targetRate;
-  private final Throttle restartThrottle = new Throttle(RunContext.RESTART_INTERVAL);
-  private final Throttle resendThrottle = new Throttle(Duration.ofSeconds(2));
+  private final Throttle restartThrottle;
+  private final Throttle resendThrottle;
   private @Nullable String agentName;
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
@@ -39,6 +38,8 @@ final class WorkerSlot {
 
   WorkerSlot(RunContext context, int index, String name) {
     this.context = context;
+    restartThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
+    resendThrottle = context.createThrottle(Duration.ofSeconds(2));
     this.index = index;
     this.name = name;
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
@@ -115,7 +116,7 @@ final class WorkerSlot {
   }
 
   void updateStatus(WorkerStatus newStatus) {
-    statusMillis = EventLoop.getClockMillis();
+    statusMillis = context.getClockMillis();
     if (status == null
         || newStatus.okCount() + newStatus.sweptKeyCount()
             > status.okCount() + status.sweptKeyCount()) {
@@ -130,12 +131,12 @@ final class WorkerSlot {
   }
 
   void resetLag() {
-    scheduleMillis = EventLoop.getClockMillis();
+    scheduleMillis = context.getClockMillis();
   }
 
   /** Starts the workload, including the transactions that earlier incarnations did not run. */
   void sendStart() {
-    sendRequest(new WorkerRequest.Start(EventLoop.getClockMillis() - (long) scheduleMillis));
+    sendRequest(new WorkerRequest.Start(context.getClockMillis() - (long) scheduleMillis));
   }
 
   /** Returns when the process last committed a transaction or swept a key. */
@@ -145,7 +146,7 @@ final class WorkerSlot {
 
   boolean isResponsive() {
     return status != null
-        && EventLoop.getClockMillis() - statusMillis < SILENCE_TIMEOUT_MILLIS
+        && context.getClockMillis() - statusMillis < SILENCE_TIMEOUT_MILLIS
         && findReadyAgent().filter(agent -> agent.isRunning(name)).isPresent();
   }
 

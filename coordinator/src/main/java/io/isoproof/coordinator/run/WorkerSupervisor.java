@@ -5,7 +5,6 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.AgentSession;
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.placement.PlacementPlanner;
 import io.isoproof.run.log.ControlRecord.WorkerAssigned;
 import io.isoproof.run.schedule.TargetRole;
@@ -139,7 +138,7 @@ final class WorkerSupervisor {
     }
     process.startIncarnation(
         new WorkerAssigned(
-            System.currentTimeMillis(),
+            context.getWallTimeMillis(),
             process.getIndex(),
             streamId,
             agent,
@@ -150,7 +149,7 @@ final class WorkerSupervisor {
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     for (WorkerStatus status : report.workerStatuses()) {
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
-      metrics.addStatus(status, EventLoop.getClockMillis());
+      metrics.addStatus(status, context.getClockMillis());
       WorkerSlot process = processesByStream.get(status.streamId());
       if (process == null || !agent.isReady()) {
         continue;

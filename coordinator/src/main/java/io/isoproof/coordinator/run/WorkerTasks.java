@@ -2,7 +2,6 @@ package io.isoproof.coordinator.run;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -89,7 +88,7 @@ final class WorkerTasks {
     Set<Long> unattendedTasks = new LinkedHashSet<>(pendingTasks.keySet());
     assignments.forEach(
         (process, assignment) -> {
-          if (EventLoop.getClockMillis()
+          if (context.getClockMillis()
                   - Math.max(assignment.startMillis(), process.getProgressMillis())
               < STALL_TIMEOUT.toMillis()) {
             unattendedTasks.remove(assignment.taskId());
@@ -98,7 +97,7 @@ final class WorkerTasks {
     Iterator<Long> taskIds = unattendedTasks.iterator();
     for (WorkerSlot process : workers.getProcesses()) {
       if (taskIds.hasNext() && !assignments.containsKey(process) && process.isResponsive()) {
-        assignments.put(process, new Assignment(taskIds.next(), EventLoop.getClockMillis()));
+        assignments.put(process, new Assignment(taskIds.next(), context.getClockMillis()));
       }
     }
     assignments.forEach(

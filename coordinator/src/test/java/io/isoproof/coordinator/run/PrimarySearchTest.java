@@ -2,6 +2,7 @@ package io.isoproof.coordinator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.coordinator.fleet.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class PrimarySearchTest {
   private final List<CompletableFuture<List<String>>> calls = new ArrayList<>();
-  private final PrimarySearch search = new PrimarySearch(this::startCall, Duration.ZERO);
+  private final PrimarySearch search =
+      new PrimarySearch(this::startCall, new Throttle(() -> 0, Duration.ZERO));
 
   private CompletableFuture<List<String>> startCall() {
     calls.add(new CompletableFuture<>());

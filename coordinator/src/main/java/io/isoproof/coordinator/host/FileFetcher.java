@@ -1,9 +1,10 @@
-package io.isoproof.coordinator.fleet;
+package io.isoproof.coordinator.host;
 
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.transport.Connection;
 import java.io.IOException;
 import java.io.OutputStream;

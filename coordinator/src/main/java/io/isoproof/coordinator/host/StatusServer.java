@@ -1,8 +1,9 @@
-package io.isoproof.coordinator.status;
+package io.isoproof.coordinator.host;
 
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.CoordinatorRequest;
-import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunFiles;
@@ -20,7 +21,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a run's status, and shares the listening socket with the fleet. Thread-safe. */
-public final class StatusServer implements ConnectionHandler {
+final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
   private static final Protocol PROTOCOL =
       new Protocol(
           AgentProtocols.SCOPE,
@@ -28,20 +29,23 @@ public final class StatusServer implements ConnectionHandler {
           AgentProtocols.IDLE_TIMEOUT);
 
   private final RunFiles files;
-  private final Fleet fleet;
+  private final FleetEndpoint fleet;
+  private final Listener listener;
   private volatile RunStatus status;
   private volatile @Nullable RunDescription description;
 
-  public StatusServer(RunFiles files, Fleet fleet, RunStatus initialStatus) {
+  /** Accepts agents and status clients on {@code address}. */
+  StatusServer(
+      RunFiles files,
+      FleetEndpoint fleet,
+      RunStatus initialStatus,
+      Transport transport,
+      String address) {
     this.files = files;
     this.fleet = fleet;
     this.status = initialStatus;
-  }
-
-  /** Accepts agents and status clients on {@code address}. */
-  public Listener openListener(Transport transport, String address) {
     try {
-      return transport.listen(Addresses.parse(address), PROTOCOL, this);
+      listener = transport.listen(Addresses.parse(address), PROTOCOL, this);
     } catch (IOException e) {
       throw new ConfigurationException(
           e.getMessage()
@@ -50,15 +54,17 @@ public final class StatusServer implements ConnectionHandler {
     }
   }
 
-  public RunStatus getStatus() {
-    return status;
+  @Override
+  public void close() {
+    listener.close();
   }
 
+  @Override
   public void publishStatus(RunStatus newStatus) {
     status = newStatus;
-    CoordinatorOutput.printStatus(newStatus);
   }
 
+  @Override
   public void publishDescription(RunDescription newDescription) {
     description = newDescription;
   }

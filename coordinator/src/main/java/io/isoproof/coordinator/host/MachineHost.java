@@ -1,0 +1,169 @@
+package io.isoproof.coordinator.host;
+
+import io.isoproof.agent.os.CpuTimes;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Plugins;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.fleet.Scheduler;
+import io.isoproof.coordinator.run.Coordinator;
+import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.coordinator.status.CoordinatorOutput;
+import io.isoproof.coordinator.status.StatusClient;
+import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
+import io.isoproof.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a coordinator on this machine. Owned by the coordinator's thread. */
+public final class MachineHost implements CoordinatorHost {
+  /** The exit code of a process that SIGKILL ended. */
+  private static final int CRASH_EXIT_CODE = 137;
+
+  private final RunFiles files;
+  private final String listenAddress;
+  private final Transport transport;
+  private final Map<String, StatusClient> statusClientsByAddress = new HashMap<>();
+  private RunManifest manifest;
+  private @Nullable DatabasePlugin plugin;
+
+  private MachineHost(
+      RunFiles files, RunManifest manifest, String listenAddress, Transport transport) {
+    this.files = files;
+    this.manifest = manifest;
+    this.listenAddress = listenAddress;
+    this.transport = transport;
+  }
+
+  /** Starts or resumes the run in {@code files}. The last status printed holds the outcome. */
+  public static void coordinateRun(RunFiles files, String listenAddress) throws IOException {
+    RunManifest manifest = files.readManifest();
+    try (Transport transport = manifest.openTransport()) {
+      Coordinator.coordinateRun(new MachineHost(files, manifest, listenAddress, transport));
+    } catch (ConfigurationException e) {
+      CoordinatorOutput.printStatus(
+          RunStatus.createIdle(files.readManifest(), RunOutcome.createBadInput(e)));
+    }
+  }
+
+  @Override
+  public Scheduler createScheduler() {
+    return new SystemScheduler();
+  }
+
+  @Override
+  public Path getRunDirectory() {
+    return files.directory();
+  }
+
+  @Override
+  public RunManifest getManifest() {
+    return manifest;
+  }
+
+  @Override
+  public void writeManifest(RunManifest newManifest) throws IOException {
+    files.writeManifest(newManifest);
+    manifest = newManifest;
+  }
+
+  @Override
+  public boolean isStopRequested() {
+    return files.isStopRequested();
+  }
+
+  @Override
+  public void printMessage(String message) {
+    CoordinatorOutput.printMessage(message);
+  }
+
+  @Override
+  public void printStatus(RunStatus status) {
+    CoordinatorOutput.printStatus(status);
+  }
+
+  @Override
+  public CoordinatorHost.Server startServer(Fleet fleet, RunStatus initialStatus) {
+    return new StatusServer(
+        files, new FleetEndpoint(fleet), initialStatus, transport, listenAddress);
+  }
+
+  @Override
+  public <R> CompletableFuture<R> sendStatusRequest(String address, StatusRequest<R> request) {
+    StatusClient client =
+        statusClientsByAddress.computeIfAbsent(address, _ -> new StatusClient(transport, address));
+    return SystemScheduler.startBlockingCall(
+        () -> {
+          synchronized (client) {
+            return client.sendRequest(request);
+          }
+        });
+  }
+
+  @Override
+  public ControlClient openControlClient(RecorderGroup recorders) {
+    return ControlClient.open(recorders);
+  }
+
+  @Override
+  public int getPortCount() throws IOException {
+    return loadPlugin().getPortCount();
+  }
+
+  @Override
+  public DatabaseAccess openDatabase(RunDescription run) throws IOException {
+    return new PluginDatabaseAccess(loadPlugin(), run, manifest.localSettings());
+  }
+
+  private DatabasePlugin loadPlugin() throws IOException {
+    if (plugin == null) {
+      plugin =
+          Plugins.loadPlugin(
+              manifest.configuration().database().plugin(),
+              manifest.localSettings().pluginJars().stream().map(Path::of).toList());
+    }
+    return plugin;
+  }
+
+  @Override
+  public CoordinatorHost.Usage measureUsage() {
+    ProcessHandle process = ProcessHandle.current();
+    return new CoordinatorHost.Usage(
+        process.pid(),
+        process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
+        readResidentBytes(),
+        CpuTimes.readMachineTimes());
+  }
+
+  private static long readResidentBytes() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void crashProcess() {
+    Runtime.getRuntime().halt(CRASH_EXIT_CODE);
+  }
+}

@@ -1,0 +1,91 @@
+package io.isoproof.coordinator.host;
+
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
+import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.workload.SecretRedactor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
+final class PluginDatabaseAccess implements DatabaseAccess {
+  private final RunAssignment assignment;
+  private final Database database;
+  private final SecretRedactor redactor;
+
+  PluginDatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
+    Map<String, String> options = new HashMap<>(run.configuration().database().options());
+
+    settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
+    assignment = run.createAssignment(options);
+    redactor = new SecretRedactor(plugin, assignment.cluster());
+    redactor.redactStandardStreams();
+    // Local options are added only now, so that they are not part of the assignment.
+    options.putAll(settings.pluginOptions());
+    plugin
+        .getOptions()
+        .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
+    try {
+      database =
+          plugin.openDatabase(new Cluster(run.runId(), assignment.cluster().nodes(), options));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
+    }
+  }
+
+  @Override
+  public RunAssignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public String redactSecrets(String text) {
+    return redactor.redactSecrets(text);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkReadiness(Node node) {
+    return SystemScheduler.startBlockingCall(() -> database.isReady(node));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> setUpDatabase() {
+    return SystemScheduler.startBlockingCall(
+        () -> {
+          database.setUp();
+          return true;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> tearDownDatabase() {
+    return SystemScheduler.startBlockingCall(
+        () -> {
+          database.tearDown();
+          return true;
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> findPrimaries() {
+    return SystemScheduler.startBlockingCall(
+        () -> database.findPrimaries().stream().map(Node::name).toList());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> closeDatabase() {
+    return SystemScheduler.startBlockingCall(
+        () -> {
+          database.close();
+          return true;
+        });
+  }
+}

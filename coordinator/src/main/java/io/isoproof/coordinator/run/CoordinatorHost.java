@@ -1,0 +1,68 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.agent.os.CpuTimes;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.fleet.Scheduler;
+import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * All I/O of a coordinator process. Its methods are called on the coordinator's one thread, and
+ * none waits for another machine.
+ */
+public interface CoordinatorHost {
+  /** The listening socket of an active coordinator. Closing it closes its connections. */
+  interface Server extends AutoCloseable {
+    /** Sets the status that standbys and operators read. */
+    void publishStatus(RunStatus status);
+
+    void publishDescription(RunDescription description);
+
+    @Override
+    void close();
+  }
+
+  /** The resources that the coordinator's process and its machine have used. */
+  record Usage(long pid, long cpuMillis, long residentBytes, CpuTimes machineCpuTimes) {}
+
+  /** Returns a scheduler with an empty task queue. */
+  Scheduler createScheduler();
+
+  Path getRunDirectory();
+
+  RunManifest getManifest();
+
+  void writeManifest(RunManifest manifest) throws IOException;
+
+  boolean isStopRequested();
+
+  void printMessage(String message);
+
+  /** Passes {@code status} to the coordinator's supervisor, which stores it. */
+  void printStatus(RunStatus status);
+
+  /** Accepts status clients, and agents for {@code fleet}. */
+  Server startServer(Fleet fleet, RunStatus initialStatus);
+
+  /** Sends {@code request} to the coordinator at {@code address}. */
+  <R> CompletableFuture<R> sendStatusRequest(String address, StatusRequest<R> request);
+
+  ControlClient openControlClient(RecorderGroup recorders);
+
+  /** Returns how many consecutive ports each node of the database needs. */
+  int getPortCount() throws IOException;
+
+  DatabaseAccess openDatabase(RunDescription run) throws IOException;
+
+  Usage measureUsage();
+
+  /** Ends the process as SIGKILL does, and does not return. */
+  void crashProcess();
+}
