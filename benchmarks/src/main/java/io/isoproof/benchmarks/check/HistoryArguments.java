@@ -59,6 +59,14 @@ final class HistoryArguments {
   private boolean sparse;
 
   @Option(
+      names = "--retirement-reads",
+      description = "Fraction of retired keys that are read before the final sweep.")
+  private double retirementReadFraction = 1;
+
+  @Option(names = "--omit-sweep", description = "End the history without the final sweep.")
+  private boolean omitsSweep;
+
+  @Option(
       names = "--isolation",
       description = "Of the simulated database: serializable, snapshot or broken.")
   private Isolation isolation = Isolation.SNAPSHOT;
@@ -130,6 +138,7 @@ final class HistoryArguments {
             STANDARD.timeoutMillis()),
         new GeneratorOptions.Keys(
             permanentKeyCount, permanentKeyCount == 0 ? 0 : permanentFraction, sparse),
+ new GeneratorOptions.FinalReads(retirementReadFraction, !omitsSweep),
         isolation,
         new GeneratorOptions.Delay(staleFraction, staleness),
         timeoutFraction,

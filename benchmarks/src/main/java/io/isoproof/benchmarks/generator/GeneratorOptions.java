@@ -17,6 +17,7 @@ public record GeneratorOptions(
     int streamCount,
     WorkloadOptions workload,
     Keys keys,
+    FinalReads finalReads,
     Isolation isolation,
     Delay staleSnapshots,
     double timeoutFraction,
@@ -35,6 +36,14 @@ public record GeneratorOptions(
    * @param sparse whether keys and elements are spread over all 64 bits
    */
   public record Keys(int permanentCount, double permanentFraction, boolean sparse) {}
+
+  /**
+   * The reads that follow a key's last append.
+   *
+   * @param retirementFraction the fraction of retired keys that get a retirement read
+   * @param sweep whether the history ends with the final sweep
+   */
+  public record FinalReads(double retirementFraction, boolean sweep) {}
 
   /**
    * Delays {@code fraction} of the snapshots, or of the timed-out requests, by {@code distance}.

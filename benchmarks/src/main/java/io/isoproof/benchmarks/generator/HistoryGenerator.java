@@ -34,7 +34,10 @@ public final class HistoryGenerator {
               archive.finishWriting();
             });
       }
-      sweepKeys(options.getProcessIds(), archives, pipeline);
+      long endMicros = pipeline.awaitProducers();
+      if (options.finalReads().sweep()) {
+        sweepKeys(options.getProcessIds(), archives, pipeline, endMicros + SETTLE_MICROS);
+      }
       pipeline.writeRemainingBlocks();
     } finally {
       for (KeyArchive archive : archives) {
@@ -59,8 +62,8 @@ public final class HistoryGenerator {
   }
 
   private static void sweepKeys(
-      ProcessIds processIds, List<KeyArchive> archives, BlockPipeline pipeline) throws IOException {
-    long nextMicros = pipeline.awaitProducers() + SETTLE_MICROS;
+      ProcessIds processIds, List<KeyArchive> archives, BlockPipeline pipeline, long sweepStartMicros) throws IOException {
+    long nextMicros = sweepStartMicros;
     for (KeyArchive archive : archives) {
       long startMicros = nextMicros;
       nextMicros += SimulatedSweep.computeDurationMicros(archive.getKeyCount());

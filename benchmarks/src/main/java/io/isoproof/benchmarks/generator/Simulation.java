@@ -148,9 +148,14 @@ final class Simulation {
   private void generateOperations(SimulatedTransaction transaction, int stream) {
     SimulatedKey retiredKey = keyTable.pollRetiredKey();
     if (retiredKey != null) {
-      transaction.addRead(retiredKey);
+      boolean isRead = !drawBoolean(1 - options.finalReads().retirementFraction());
+      if (isRead) {
+        transaction.addRead(retiredKey);
+      }
       keyTable.releaseKey(retiredKey);
-      return;
+      if (isRead) {
+        return;
+      }
     }
     WorkloadOptions workload = options.workload();
     int operationCount =
