@@ -49,13 +49,15 @@ final class CheckPipeline implements AutoCloseable {
         new WorkerPool(
             budget.limitThreadCount(Math.min(options.threadCount(), partitionCount)),
             storage.pageLimiter()::limitMappedPages);
-    DependencyGraph graph = new DependencyGraph(tuning.pageShift(), storage.pageLimiter());
+    DependencyGraph graph =
+        new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
     Timeline timeline = new Timeline(graph);
     InferenceSettings settings =
         new InferenceSettings(
             policy.findWidestScope(),
             partitionCount,
             budget.getInferenceHeapBytes(),
+            budget.getActiveKeyBytes(pool.getWorkerCount()),
             tuning.idleRanks(),
             tuning.buildLagRanks(),
             tuning.maxDirectFanOut(),

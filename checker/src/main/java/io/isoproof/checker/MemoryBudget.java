@@ -3,10 +3,12 @@ package io.isoproof.checker;
 import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MappedPageLimiter.Retention;
 import io.isoproof.checker.storage.MemoryPool;
+import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.checker.storage.Storage;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Divides a memory limit among the Java heap, the JVM itself, off-heap state and the mapped pages
@@ -45,9 +47,15 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     return Math.clamp(getHeapBytes() / HEAP_BYTES_PER_THREAD, 1, threadCount);
   }
 
-  /** Returns the heap for decoded blocks, active keys and queued edges. */
+  /** Returns the heap for decoded blocks and queued edges. */
   long getInferenceHeapBytes() {
     return getHeapBytes() / 100 * INFERENCE_HEAP_PERCENT;
+  }
+
+  /** Returns the heap for active keys, which includes the buffers of threads that are not used. */
+  long getActiveKeyBytes(int threadCount) {
+    return getInferenceHeapBytes() / 2
+        + Math.max(0, getHeapBytes() - threadCount * HEAP_BYTES_PER_THREAD) / 3;
   }
 
   /** {@code transactionCount} is what the history is known to have so far. */
@@ -70,16 +78,19 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     }
     MappedPageLimiter limiter = new MappedPageLimiter(mappedBytes);
     Retention summaryRetention = isHardLimit ? Retention.UNLOAD_LAST : Retention.KEEP;
-    Consumer<MemorySegment> summaryListener =
-        mapping -> limiter.addMapping(mapping, summaryRetention);
+    ReadAhead readAhead = new ReadAhead();
+    Function<Retention, Consumer<MemorySegment>> listeners =
+        retention ->
+            mapping -> {
+              limiter.addMapping(mapping, retention);
+              readAhead.enableRequests();
+            };
     return new Storage(
-        new MemoryPool(indexBytes, scratchDirectory, summaryListener),
-        new MemoryPool(summaryBytes, scratchDirectory, summaryListener),
-        new MemoryPool(
-            bulkBytes,
-            scratchDirectory,
-            mapping -> limiter.addMapping(mapping, Retention.UNLOAD_FIRST)),
-        limiter);
+        new MemoryPool(indexBytes, scratchDirectory, listeners.apply(summaryRetention)),
+        new MemoryPool(summaryBytes, scratchDirectory, listeners.apply(summaryRetention)),
+        new MemoryPool(bulkBytes, scratchDirectory, listeners.apply(Retention.UNLOAD_FIRST)),
+        limiter,
+        readAhead);
   }
 
   /** bin/memory-options.sh limits the heap to the same size. */

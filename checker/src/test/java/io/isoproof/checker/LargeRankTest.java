@@ -14,6 +14,7 @@ import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumnWriter;
+import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.proof.AnomalyType;
 import java.nio.file.Path;
 import java.util.Set;
@@ -28,7 +29,7 @@ class LargeRankTest {
     long high = (1L << 32) + low;
     try (MemoryPool memory = new MemoryPool(Long.MAX_VALUE, directory);
         WorkerPool pool = new WorkerPool(1, () -> {})) {
-      DependencyGraph graph = new DependencyGraph(16, new MappedPageLimiter(0));
+      DependencyGraph graph = new DependencyGraph(16, new MappedPageLimiter(0), new ReadAhead());
       graph.growTo(high + 1, 0);
       EdgeBuffer edges = new EdgeBuffer(graph);
       edges.addEdge(low, high, EdgeKind.WRITE_WRITE);

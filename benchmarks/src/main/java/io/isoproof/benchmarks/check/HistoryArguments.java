@@ -138,7 +138,7 @@ final class HistoryArguments {
             STANDARD.timeoutMillis()),
         new GeneratorOptions.Keys(
             permanentKeyCount, permanentKeyCount == 0 ? 0 : permanentFraction, sparse),
- new GeneratorOptions.FinalReads(retirementReadFraction, !omitsSweep),
+        new GeneratorOptions.FinalReads(retirementReadFraction, !omitsSweep),
         isolation,
         new GeneratorOptions.Delay(staleFraction, staleness),
         timeoutFraction,

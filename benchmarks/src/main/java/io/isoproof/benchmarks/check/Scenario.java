@@ -75,8 +75,18 @@ enum Scenario {
       case LONG_LISTS -> Map.of("--permanent-keys", 4, "--permanent-fraction", 0.004);
       case LARGE_TRANSACTIONS -> Map.of("--max-operations", 64, "--read-fraction", 0.9);
       case SPARSE_KEYS -> Map.of("--sparse", true);
-      case NIGHT -> Map.of("--workers", 800, "--live-keys", 20_000, "--retirement-reads", 0.8, "--timeout-fraction", 0.003);
-      case NO_FINAL_READS -> Map.of("--live-keys", 20_000, "--retirement-reads", 0, "--omit-sweep", true);
+      case NIGHT ->
+          Map.of(
+              "--workers",
+              800,
+              "--live-keys",
+              20_000,
+              "--retirement-reads",
+              0.8,
+              "--timeout-fraction",
+              0.003);
+      case NO_FINAL_READS ->
+          Map.of("--live-keys", 20_000, "--retirement-reads", 0, "--omit-sweep", true);
       case MANY_KEYS -> Map.of("--workers", 10_000, "--live-keys", 250_000);
     };
   }

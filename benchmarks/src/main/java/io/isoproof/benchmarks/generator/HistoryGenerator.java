@@ -62,7 +62,11 @@ public final class HistoryGenerator {
   }
 
   private static void sweepKeys(
-      ProcessIds processIds, List<KeyArchive> archives, BlockPipeline pipeline, long sweepStartMicros) throws IOException {
+      ProcessIds processIds,
+      List<KeyArchive> archives,
+      BlockPipeline pipeline,
+      long sweepStartMicros)
+      throws IOException {
     long nextMicros = sweepStartMicros;
     for (KeyArchive archive : archives) {
       long startMicros = nextMicros;

@@ -1,6 +1,7 @@
 package io.isoproof.checker.graph;
 
 import io.isoproof.checker.storage.PackedColumn;
+import io.isoproof.checker.storage.ReadAhead;
 
 /**
  * The predecessors of a page's vertices. The order of a vertex's edges is unspecified.
@@ -22,8 +23,10 @@ public record Adjacency(
   static final Adjacency EMPTY =
       new Adjacency(PackedColumn.EMPTY, PackedColumn.EMPTY, PackedColumn.EMPTY, 0, 0);
 
-  long getByteCount() {
-    return offsets.byteCount() + edges.byteCount() + roots.byteCount();
+  public void requestColumns(ReadAhead readAhead) {
+    readAhead.requestColumn(offsets);
+    readAhead.requestColumn(edges);
+    readAhead.requestColumn(roots);
   }
 
   public static long getSource(long edge, long target) {

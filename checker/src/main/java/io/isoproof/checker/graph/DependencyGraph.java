@@ -1,6 +1,7 @@
 package io.isoproof.checker.graph;
 
 import io.isoproof.checker.storage.MappedPageLimiter;
+import io.isoproof.checker.storage.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class DependencyGraph {
 
   private final int pageShift;
   private final MappedPageLimiter pageLimiter;
+  private final ReadAhead readAhead;
   private final List<GraphPage> pages = new ArrayList<>();
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
   private final LongAdder pendingEdgeCount = new LongAdder();
@@ -25,7 +27,8 @@ public final class DependencyGraph {
   private long transactionCount;
 
   /** Creates an empty graph with {@code 2^pageShift} vertices in a page, at most 65,536. */
-  public DependencyGraph(int pageShift, MappedPageLimiter pageLimiter) {
+  public DependencyGraph(int pageShift, MappedPageLimiter pageLimiter, ReadAhead readAhead) {
+    this.readAhead = readAhead;
     this.pageLimiter = pageLimiter;
     this.pageShift = pageShift;
   }
@@ -57,6 +60,10 @@ public final class DependencyGraph {
   /** A task that reads many pages calls this for each, as they may be in scratch files. */
   public void limitMappedPages() {
     pageLimiter.limitMappedPages();
+  }
+
+  public ReadAhead getReadAhead() {
+    return readAhead;
   }
 
   public long getTransactionCount() {

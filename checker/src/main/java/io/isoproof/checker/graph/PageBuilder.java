@@ -151,6 +151,7 @@ public final class PageBuilder {
   }
 
   private void unpackAndRelease(Adjacency old, long baseVertex) {
+    old.requestColumns(graph.getReadAhead());
     edges.ensureCapacity(edges.size() + old.edges().size());
     int index = 0;
     for (int row = 0; row < old.offsets().size(); row++) {

@@ -6,7 +6,8 @@ import io.isoproof.proof.OrderScope;
  * Parameters of inference. Only {@code orderScope} can change a verdict.
  *
  * @param orderScope the order edges that the search will need
- * @param heapBudgetBytes the heap for decoded blocks, active keys and queued edges
+ * @param heapBudgetBytes the heap for decoded blocks and queued edges
+ * @param activeKeyBytes the heap for active keys
  * @param idleRanks the initial number of ranks without an operation after which a key is archived
  * @param buildLagRanks how far page building stays behind inference, so that few edges come late
  * @param maxDirectFanOut the number of readers or of unread appenders of a key up to which they are
@@ -17,6 +18,7 @@ public record InferenceSettings(
     OrderScope orderScope,
     int partitionCount,
     long heapBudgetBytes,
+    long activeKeyBytes,
     long idleRanks,
     long buildLagRanks,
     int maxDirectFanOut,
@@ -32,7 +34,7 @@ public record InferenceSettings(
 
   /** Returns the budget of one partition's active and spare key states. */
   long getPartitionBudgetBytes() {
-    return heapBudgetBytes / 2 / partitionCount;
+    return activeKeyBytes / partitionCount;
   }
 
   /** Returns how many edges may be queued in the pages that have not been built yet. */

@@ -158,6 +158,7 @@ final class KeyArchive {
   }
 
   private void readHeader(long handle) {
+    context.graph().getReadAhead().recordAccess(ArchiveHandle.getAddress(handle));
     reader.setAddress(ArchiveHandle.getAddress(handle) + READER_SLOT_BYTES);
     int lengthAndFlag = reader.readCount();
     length = lengthAndFlag >>> 1;
@@ -206,6 +207,7 @@ final class KeyArchive {
 
   private void readDetails(long handle, KeyState state) {
     context.graph().limitMappedPages();
+    context.graph().getReadAhead().recordAccess(detailsAddress);
     reader.setAddress(detailsAddress);
     detailsCodec.readDetails(state);
     int sweepOffset = ArchiveHandle.getSweepOffset(handle);

@@ -101,12 +101,16 @@ final class DepthFirstSearch {
     return status;
   }
 
-  /** Without real-time order, a search reads too little of a page to gain from this. */
+  /** Loads a page from its scratch file, and then into the processor's cache. */
   void prefetchPage(int pageIndex) {
+    Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
+    adjacency.requestColumns(graph.getReadAhead());
     if (!timeline.isUsed()) {
+      // The search then reads too little of the page to gain from the processor's cache.
       return;
     }
-    Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
+    graph.getReadAhead().requestColumn(timeline.getPage(pageIndex).starts());
+    graph.getReadAhead().requestColumn(timeline.getPage(pageIndex).ends());
     prefetcher.prefetchColumn(adjacency.offsets());
     prefetcher.prefetchColumn(adjacency.edges());
   }

@@ -36,6 +36,7 @@ final class ScratchFile implements AutoCloseable {
             StandardOpenOption.DELETE_ON_CLOSE);
     mapping =
         channel.map(FileChannel.MapMode.READ_WRITE, 0, Math.max(minBytes, DEFAULT_BYTES), arena);
+    MemoryAdvice.disableReadAhead(mapping.address(), mapping.byteSize());
   }
 
   long getFreeBytes() {

@@ -11,7 +11,8 @@ public record Storage(
     MemoryPool indexPool,
     MemoryPool summaryPool,
     MemoryPool bulkPool,
-    MappedPageLimiter pageLimiter)
+    MappedPageLimiter pageLimiter,
+    ReadAhead readAhead)
     implements AutoCloseable {
 
   @Override

@@ -7,6 +7,7 @@ import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.checker.storage.PackedColumnWriter;
+import io.isoproof.checker.storage.ReadAhead;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +19,8 @@ class PageBuilderTest {
   private static final int DISTANT_EDGE_COUNT = 4;
 
   @AutoClose private final MemoryPool memory = new MemoryPool(1 << 20, Path.of("unused"));
-  private final DependencyGraph graph = new DependencyGraph(4, new MappedPageLimiter(0));
+  private final DependencyGraph graph =
+      new DependencyGraph(4, new MappedPageLimiter(0), new ReadAhead());
   private final EdgeBuffer edges = new EdgeBuffer(graph);
   private final PageBuilder builder =
       new PageBuilder(graph, new PackedColumnWriter(new BumpAllocator(memory)), DISTANT_EDGE_COUNT);

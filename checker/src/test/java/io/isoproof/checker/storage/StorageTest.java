@@ -2,6 +2,8 @@ package io.isoproof.checker.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,6 +98,21 @@ class StorageTest {
       assertThat(pool.allocateExtent(4_001, 4_001)).isEqualTo(new Extent(address, 12_000));
       assertThat(pool.allocateExtent(1, 1)).isEqualTo(new Extent(address + 16_000, 4_000));
       assertThat(pool.allocateExtent(1, 1).byteCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void scratchMappingsHaveNoKernelReadAhead() throws IOException {
+    try (MemoryPool pool = new MemoryPool(0, directory)) {
+      String mappingStart = Long.toHexString(pool.allocateExtent(4096, 4096).address()) + "-";
+
+      assertThat(
+              Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+                  .dropWhile(line -> !line.startsWith(mappingStart))
+                  .filter(line -> line.startsWith("VmFlags:"))
+                  .findFirst()
+                  .orElseThrow())
+          .contains(" rr");
     }
   }
 
