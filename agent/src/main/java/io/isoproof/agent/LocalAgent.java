@@ -3,6 +3,7 @@ package io.isoproof.agent;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.agent.os.JvmRole;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -19,8 +20,6 @@ import java.util.stream.IntStream;
 public final class LocalAgent {
   public static final String NAME = "agent";
 
-  private static final List<String> JAVA_OPTIONS =
-      List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   private static final int PORT_RANGE_LENGTH = 100;
 
   private LocalAgent() {}
@@ -57,7 +56,8 @@ public final class LocalAgent {
     Path log = new RunDirectory(runDirectory).resolveLog(NAME);
     Files.createDirectories(log.getParent());
     List<String> command =
-        JavaCommand.createCommand(JAVA_OPTIONS, List.of("agent", "--configuration=" + file));
+        JavaCommand.createCommand(
+            JvmRole.AGENT.listOptions(), List.of("agent", "--configuration=" + file));
     return new ProcessBuilder(Commands.concatenate(List.of("setsid"), command))
         .redirectErrorStream(true)
         .redirectOutput(Redirect.appendTo(log.toFile()));

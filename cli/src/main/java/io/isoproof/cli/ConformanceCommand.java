@@ -6,6 +6,7 @@ import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.conformance.ConformanceRun;
 import io.isoproof.conformance.checks.ConformanceResult.Status;
 import io.isoproof.run.config.TestFile;
@@ -113,11 +114,13 @@ final class ConformanceCommand implements Callable<Integer> {
     Process child =
         new ProcessBuilder(
                 Commands.concatenate(
-                    prefix, JavaCommand.createCommand(List.of("-Xmx1g"), arguments)))
+                    prefix,
+                    JavaCommand.createCommand(
+                        JvmRole.COMMAND.listOptions(ExitCode.OFFSET_OPTION), arguments)))
             .inheritIO()
             .start();
     Runtime.getRuntime().addShutdownHook(new Thread(child::destroy));
-    return child.waitFor();
+    return ExitCode.removeOffset(child.waitFor());
   }
 
   private static int runChecks(TestFile test, Path directory) throws InterruptedException {

@@ -58,11 +58,12 @@ public final class Main {
     // The JVM's own exit code for an uncaught error is 1, which would read as an invalid history.
     int exitCode = ExitCode.INTERNAL_ERROR;
     try {
+      LauncherWatcher.startWatching();
       exitCode = createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
     } catch (RuntimeException | Error e) {
       e.printStackTrace(System.err);
     } finally {
-      System.exit(exitCode);
+      System.exit(ExitCode.addOffset(exitCode));
     }
   }
 

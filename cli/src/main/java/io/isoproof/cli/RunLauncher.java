@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.coordinator.launch.RunSupervisor;
 import io.isoproof.coordinator.status.MetricsEndpoint;
 import io.isoproof.run.config.ConfigurationException;
@@ -56,7 +57,7 @@ final class RunLauncher {
                     System.err.println(
                         "Stopping: healing all faults, then checking the history so far");
                     requestStop(files);
-                    Runtime.getRuntime().halt(exitCode.join());
+                    Runtime.getRuntime().halt(ExitCode.addOffset(exitCode.join()));
                   }
                 }));
     // Metrics are served from here, because a private namespace's loopback is unreachable.
@@ -93,13 +94,14 @@ final class RunLauncher {
     command.addAll(prefix);
     command.addAll(
         JavaCommand.createCommand(
-            List.of("-Xmx128m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+            JvmRole.SUPERVISOR.listOptions(ExitCode.OFFSET_OPTION),
             List.of("coordinator", files.directory().toString())));
-    return new ProcessBuilder(command)
-        .inheritIO()
-        .redirectInput(ProcessBuilder.Redirect.PIPE)
-        .start()
-        .waitFor();
+    return ExitCode.removeOffset(
+        new ProcessBuilder(command)
+            .inheritIO()
+            .redirectInput(ProcessBuilder.Redirect.PIPE)
+            .start()
+            .waitFor());
   }
 
   static int superviseRun(RunFiles files) throws IOException, InterruptedException {

@@ -20,16 +20,6 @@ public record RecorderConfiguration(
   public static final int COMPACTION_PARALLELISM =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
-  /**
-   * JVM options for a recorder process. On one core the default collector pauses for up to 250 ms,
-   * and each compaction allocates about 100 MB (journal/recorder-latency.md).
-   */
-  public static final List<String> JAVA_OPTIONS =
-      List.of(
-          "-XX:+UseZGC",
-          "-Xmx1g",
-          "-XX:SoftMaxHeapSize=" + 192 * (1 + COMPACTION_PARALLELISM) + "m");
-
   public RecorderConfiguration {
     if (index < 0 || index >= group.addresses().size()) {
       throw new IllegalArgumentException(

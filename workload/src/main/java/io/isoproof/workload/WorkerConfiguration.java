@@ -15,16 +15,4 @@ public record WorkerConfiguration(
     List<String> pluginJars,
     Cluster cluster,
     RecorderGroup recorders,
-    WorkerParameters parameters) {
-  /**
-   * A worker JVM's default options. Waking an idle carrier thread costs more than a transaction, so
-   * there are few; four still leave a database driver room (journal/worker-threads.md).
-   */
-  public static final List<String> JAVA_OPTIONS =
-      List.of(
-          "-XX:+UseSerialGC",
-          "-Xms96m",
-          "-Xmn64m",
-          "-Djdk.virtualThreadScheduler.parallelism="
-              + Math.min(4, Runtime.getRuntime().availableProcessors()));
-}
+    WorkerParameters parameters) {}

@@ -22,8 +22,9 @@ public final class JavaCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     getJavaOptions().stream()
         .filter(option -> INHERITED_PREFIXES.stream().anyMatch(option::startsWith))
-        .filter(option -> !javaOptions.contains(option))
+        .distinct()
         .forEach(command::add);
+    command.add(JvmRole.formatFileOption("common"));
     command.addAll(javaOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
     command.addAll(arguments);

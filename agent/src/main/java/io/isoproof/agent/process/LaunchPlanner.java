@@ -5,6 +5,7 @@ import io.isoproof.agent.RunDirectory;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.agent.protocol.AgentRequest.StartChecker;
 import io.isoproof.agent.protocol.AgentRequest.StartNode;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
@@ -19,29 +20,11 @@ import io.isoproof.workload.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns typed start requests into commands, using only local configuration. Thread-safe. */
 final class LaunchPlanner {
-  /** JVM warnings go to standard error, because standard output may carry JSON lines. */
-  private static final List<String> COMMON_JAVA_OPTIONS =
-      List.of(
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:+DisplayVMOutputToStderr",
-          "-Xlog:disable",
-          "-Xlog:all=warning:stderr");
-
-  /** A recorder and the checker share a machine, so both heaps are bounded. */
-  private static final Map<Role, List<String>> DEFAULT_JAVA_OPTIONS =
-      Map.of(
-          Role.WORKER,
-          WorkerConfiguration.JAVA_OPTIONS,
-          Role.RECORDER,
-          RecorderConfiguration.JAVA_OPTIONS,
-          Role.CHECKER,
-          List.of("-XX:+UseParallelGC", "-XX:MaxRAMPercentage=50", "-XX:MaxNewSize=256m"));
 
   private final AgentConfiguration configuration;
   private final PluginSettings settings;
@@ -71,6 +54,7 @@ final class LaunchPlanner {
       case StartChecker checker ->
           planJvm(
               Role.CHECKER,
+              JvmRole.LIVE_CHECKER,
               List.of(),
               List.of(
                   "follow",
@@ -102,7 +86,7 @@ final class LaunchPlanner {
             runDirectory.resolveRecorder(request.name()),
             request.maxBytes(),
             request.clockFault());
-    return planJvm(Role.RECORDER, List.of(), recorder.toArguments(), null);
+    return planJvm(Role.RECORDER, JvmRole.RECORDER, List.of(), recorder.toArguments(), null);
   }
 
   private LaunchPlan planWorker(StartWorker request) throws IOException {
@@ -113,15 +97,24 @@ final class LaunchPlanner {
             settings.createCluster(),
             createRecorderGroup(),
             request.parameters());
-    return planJvm(Role.WORKER, network.prepareWorker(request.name()), List.of("worker"), worker);
+    return planJvm(
+        Role.WORKER,
+        JvmRole.WORKER,
+        network.prepareWorker(request.name()),
+        List.of("worker"),
+        worker);
   }
 
   private LaunchPlan planJvm(
-      Role role, List<String> prefix, List<String> arguments, @Nullable Object firstInput) {
-    List<String> defaults = DEFAULT_JAVA_OPTIONS.getOrDefault(role, List.of());
+      Role role,
+      JvmRole jvmRole,
+      List<String> prefix,
+      List<String> arguments,
+      @Nullable Object firstInput) {
     List<String> javaOptions =
         Commands.concatenate(
-            COMMON_JAVA_OPTIONS, configuration.javaOptions().getOrDefault(role, defaults));
+            List.of("-XX:+ExitOnOutOfMemoryError"),
+            configuration.javaOptions().getOrDefault(role, jvmRole.listOptions()));
     List<String> command =
         Commands.concatenate(prefix, JavaCommand.createCommand(javaOptions, arguments));
     return new LaunchPlan(

@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks.overhead;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.benchmarks.overhead.RateMeter.Measurement;
@@ -90,7 +91,7 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
                 recorderDirectory,
                 RECORDER_COUNT,
                 RecorderConfiguration.UNLIMITED_BYTES,
-                RecorderConfiguration.JAVA_OPTIONS)) {
+                JvmRole.RECORDER.listOptions())) {
       for (Node node : nodes.getCluster().nodes()) {
         nodes.startNode(node, List.of());
       }

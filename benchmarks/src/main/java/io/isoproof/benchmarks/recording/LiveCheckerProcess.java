@@ -2,6 +2,7 @@ package io.isoproof.benchmarks.recording;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
@@ -15,8 +16,7 @@ import java.util.List;
 /** A live checker that follows one recorder on that recorder's cores. Confined to one thread. */
 final class LiveCheckerProcess implements AutoCloseable {
   /** The heap that an agent gives the checker on a machine with 4 GiB. */
-  private static final List<String> JAVA_OPTIONS =
-      List.of("-XX:+UseParallelGC", "-Xmx2g", "-XX:MaxNewSize=256m");
+  private static final List<String> JAVA_OPTIONS = JvmRole.LIVE_CHECKER.listOptions("-Xmx2g");
 
   private final Process process;
 

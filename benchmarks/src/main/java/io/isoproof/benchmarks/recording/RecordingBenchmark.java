@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks.recording;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
@@ -51,7 +52,7 @@ public final class RecordingBenchmark implements Callable<Integer> {
   private int recorderCount = 5;
 
   @Option(names = "--java-options", split = " ", description = "JVM options of local recorders.")
-  private List<String> javaOptions = new ArrayList<>(RecorderConfiguration.JAVA_OPTIONS);
+  private List<String> javaOptions = new ArrayList<>(JvmRole.RECORDER.listOptions());
 
   @Option(
       names = "--initial-transactions",

@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks.sweep;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.benchmarks.check.CountConverter;
@@ -90,7 +91,7 @@ public final class SweepBenchmark implements Callable<Integer> {
   private void recordSweep(Path directory, StoreContents contents) throws Exception {
     LaunchOptions launch =
         new LaunchOptions(
-            RecorderConfiguration.JAVA_OPTIONS,
+            JvmRole.RECORDER.listOptions(),
             LaunchOptions.generateCredentials(directory),
             firstCore);
     try (ReferenceNodes nodes = new ReferenceNodes(directory, NODE_COUNT, firstPort);

@@ -3,6 +3,7 @@ package io.isoproof.benchmarks.sweep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.JavaCommand;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerRequest;
@@ -17,7 +18,7 @@ record SweepingProcess(Process process) {
     SweepingProcess worker =
         new SweepingProcess(
             new ProcessBuilder(
-                    JavaCommand.createCommand(WorkerConfiguration.JAVA_OPTIONS, List.of("worker")))
+                    JavaCommand.createCommand(JvmRole.WORKER.listOptions(), List.of("worker")))
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start());
     worker.writeLine(configuration);

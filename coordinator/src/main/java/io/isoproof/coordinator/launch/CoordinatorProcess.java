@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.coordinator.host.SystemScheduler;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.coordinator.status.CoordinatorOutput;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
@@ -20,13 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation of the coordinator, whose output a reader thread relays. Thread-safe. */
 final class CoordinatorProcess implements AutoCloseable {
-  private static final List<String> JAVA_OPTIONS =
-      List.of(
-          "-Xmx2g",
-          "-Xms32m",
-          "-XX:+UseSerialGC",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-Dstdout.encoding=UTF-8");
 
   /** A coordinator prints its status twice a second. One that is silent this long is replaced. */
   private static final long SILENCE_TIMEOUT_MILLIS = 45_000;
@@ -47,8 +41,8 @@ final class CoordinatorProcess implements AutoCloseable {
     // A fleet needs the optimizing compiler for TLS. A local run has better uses for its CPU time.
     List<String> javaOptions =
         files.readManifest().usesFleet()
-            ? JAVA_OPTIONS
-            : Commands.concatenate(JAVA_OPTIONS, List.of("-XX:TieredStopAtLevel=1"));
+            ? JvmRole.COORDINATOR.listOptions()
+            : JvmRole.COORDINATOR.listOptions("-XX:TieredStopAtLevel=1");
     List<String> command =
         JavaCommand.createCommand(
             javaOptions,

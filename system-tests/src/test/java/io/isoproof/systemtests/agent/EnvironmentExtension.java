@@ -29,7 +29,7 @@ public final class EnvironmentExtension implements InvocationInterceptor {
             System.getProperty("java.home") + "/bin/java",
             "-Xmx128m",
             "-XX:TieredStopAtLevel=1",
-            "--enable-native-access=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED", "-Disoproof.home=" + System.getProperty("isoproof.home"),
             "-Disoproof.agentKillRounds=" + AgentRecoveryTest.ROUND_COUNT,
             "-cp",
             System.getProperty("java.class.path"),

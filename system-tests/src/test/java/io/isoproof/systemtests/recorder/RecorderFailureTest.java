@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.JvmRole;
 import io.isoproof.benchmarks.recording.LoadOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
 import io.isoproof.benchmarks.recording.RecordingLoad;
@@ -174,8 +175,7 @@ final class RecorderFailureTest {
 
   private void startRecorders(int recorderCount, long maxBytes) throws Exception {
     recorders =
-        new RecorderProcesses(
-            directory, recorderCount, maxBytes, RecorderConfiguration.JAVA_OPTIONS);
+        new RecorderProcesses(directory, recorderCount, maxBytes, JvmRole.RECORDER.listOptions());
     control = ControlClient.open(recorders.getGroup());
     load = new RecordingLoad(recorders.getGroup(), FULL_LOAD);
     awaitStatuses(status -> status.state() == State.ACTIVE && status.batchCount() > 0);

@@ -11,24 +11,22 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Starts each node in a JVM of its own, with this process's Java runtime and class path. */
 public final class ReferenceLauncher implements NodeLauncher {
   private static final List<String> JVM_OPTIONS =
-      List.of(
-          "-Xms128m",
-          "-Xmx512m",
-          "-XX:+UseG1GC",
-          "-XX:ParallelGCThreads=2",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:CICompilerCount=2",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:-UsePerfData",
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-Dorg.slf4j.simpleLogger.showDateTime=true",
-          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-          "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn");
+      Stream.of("common", "collector-reset", "reference-node")
+          .map(
+              name ->
+                  "@"
+                      + Path.of(
+                              System.getProperty("isoproof.home", ""),
+                              "conf",
+                              "jvm",
+                              name + ".options")
+                          .toAbsolutePath())
+          .toList();
 
   private final Cluster cluster;
 

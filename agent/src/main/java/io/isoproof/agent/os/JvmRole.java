@@ -1,0 +1,51 @@
+package io.isoproof.agent.os;
+
+import io.isoproof.recorder.RecorderConfiguration;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** A kind of child JVM. Each has an options file in the installation's {@code conf/jvm}. */
+public enum JvmRole {
+  AGENT,
+  COMMAND,
+  COORDINATOR,
+  LIVE_CHECKER,
+  RECORDER,
+  SUPERVISOR,
+  WORKER;
+
+  /** Returns this role's options for the java command, followed by {@code extraOptions}. */
+  public List<String> listOptions(String... extraOptions) {
+    List<String> options = new ArrayList<>(listProcessorCountOptions());
+    options.add(formatFileOption("collector-reset"));
+    options.add(formatFileOption(name().toLowerCase(Locale.ROOT).replace('_', '-')));
+    options.addAll(List.of(extraOptions));
+    return options;
+  }
+
+  static String formatFileOption(String name) {
+    return "@"
+        + Path.of(System.getProperty("isoproof.home", ""), "conf", "jvm", name + ".options")
+            .toAbsolutePath();
+  }
+
+  /** Returns the defaults that depend on this machine. The role's file can override them. */
+  private List<String> listProcessorCountOptions() {
+    return switch (this) {
+      // Each compaction allocates about 100 MB (journal/recorder-latency.md).
+      case RECORDER ->
+          List.of(
+              "-XX:SoftMaxHeapSize="
+                  + 192 * (1 + RecorderConfiguration.COMPACTION_PARALLELISM)
+                  + "m");
+      // Waking an idle carrier thread costs more than a transaction (journal/worker-threads.md).
+      case WORKER ->
+          List.of(
+              "-Djdk.virtualThreadScheduler.parallelism="
+                  + Math.min(4, Runtime.getRuntime().availableProcessors()));
+      case AGENT, COMMAND, COORDINATOR, LIVE_CHECKER, SUPERVISOR -> List.of();
+    };
+  }
+}
