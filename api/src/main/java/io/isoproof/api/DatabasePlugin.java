@@ -28,6 +28,18 @@ public interface DatabasePlugin {
   }
 
   /**
+   * Returns whether a correct node may exit like this without being asked to, for example because
+   * it lost its quorum. Any other such exit fails a health check. The node is restarted either way.
+   *
+   * @param options the test file's options of scope {@code TEST}
+   * @param exitCode 128 plus the number for a signal, or -1 if the code is unknown
+   * @param description a text that ends with the last lines of the node's output
+   */
+  default boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
+    return false;
+  }
+
+  /**
    * Returns one process's handle on the cluster. The nodes may be down, so this must not connect.
    *
    * @throws IllegalArgumentException if the options or the node count are invalid

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
-import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.coordinator.status.CoordinatorOutput;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
