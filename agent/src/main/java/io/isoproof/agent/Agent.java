@@ -3,10 +3,14 @@ package io.isoproof.agent;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.CoordinatorRequest.Register;
+import io.isoproof.agent.service.AgentService;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
+import io.isoproof.transport.ConnectionHandler;
+import io.isoproof.transport.Request;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +37,16 @@ public final class Agent implements AutoCloseable {
 
   private final FileChannel lock;
   private final Transport transport;
-  private final RequestHandler handler;
+  private final AgentService service;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("agent-timer").factory());
+          3, Thread.ofPlatform().daemon().name("agent-timer").factory());
   private volatile boolean closed;
 
-  private Agent(FileChannel lock, Transport transport, RequestHandler handler) {
+  private Agent(FileChannel lock, Transport transport, AgentService service) {
     this.lock = lock;
     this.transport = transport;
-    this.handler = handler;
+    this.service = service;
   }
 
   /** Runs an agent until the JVM is terminated or, in a local run, until its owner exits. */
@@ -68,10 +72,17 @@ public final class Agent implements AutoCloseable {
     PluginSettings.checkPlugins(configuration);
     Transport transport = openTransport(configuration);
     Agent agent =
-        new Agent(AgentCleanup.lockAgent(configuration), transport, new RequestHandler(machine));
-    agent.handler.recoverRun();
-    agent.scheduleTask(ActiveRun::expireLeases);
-    agent.scheduleTask(ActiveRun::superviseRun);
+        new Agent(
+            AgentCleanup.lockAgent(configuration),
+            transport,
+            new AgentService(
+                new AgentService.Settings(
+                    configuration.name(),
+                    configuration.roles(),
+                    Duration.ofSeconds(configuration.abandonTimeoutSeconds())),
+                new LinuxHost(machine)));
+    agent.service.recoverRun();
+    agent.service.listPeriodicTasks().forEach(agent::scheduleTask);
     for (String address : configuration.coordinators()) {
       Thread.startVirtualThread(() -> agent.maintainConnection(address));
     }
@@ -98,11 +109,11 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  private void scheduleTask(Consumer<ActiveRun> task) {
+  private void scheduleTask(Runnable task) {
     Runnable guardedTask =
         () -> {
           try {
-            handler.findActiveRun().ifPresent(task);
+            task.run();
           } catch (RuntimeException e) {
             LOGGER.error("A periodic task failed", e);
           }
@@ -136,9 +147,19 @@ public final class Agent implements AutoCloseable {
 
   private void serveConnection(String address)
       throws IOException, ExecutionException, InterruptedException {
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public @Nullable Object onRequest(Connection connection, Request<?> request)
+              throws IOException {
+            return service.handleRequest(new ConnectionLink(connection), (AgentRequest<?>) request);
+          }
+        };
     try (Connection connection =
         transport.connect(Addresses.parse(address), AgentProtocols.AGENT, handler).get()) {
-      connection.call(new Register(handler.describeAgent(connection)), REGISTRATION_TIMEOUT);
+      connection.call(
+          new Register(service.describeAgent(new ConnectionLink(connection))),
+          REGISTRATION_TIMEOUT);
       LOGGER.info("Connected to coordinator {}", address);
       connection.awaitClose();
     }
@@ -149,7 +170,7 @@ public final class Agent implements AutoCloseable {
   public void close() {
     closed = true;
     timers.shutdown();
-    handler.close();
+    service.close();
     transport.close();
     try {
       lock.close();

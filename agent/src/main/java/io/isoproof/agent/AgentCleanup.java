@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.network.NftablesFilter;
+import io.isoproof.agent.service.AgentHost;
+import io.isoproof.agent.service.AgentService;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -43,7 +45,9 @@ public final class AgentCleanup {
     UndoLog log = new FileUndoLog(saved.resolveStateDirectory());
     int previousEntryCount = log.readEntries().size();
     Map<Long, FaultStatus> statuses = new TreeMap<>();
-    ActiveRun.cleanUp(saved).forEach(status -> statuses.put(status.faultId(), status));
+    AgentHost host = new LinuxHost(new Machine(saved.configuration(), false, Map.of()));
+    AgentService.cleanUpRun(host, saved.run().runId())
+        .forEach(status -> statuses.put(status.faultId(), status));
     for (UndoLog.Entry entry : log.readEntries().stream().skip(previousEntryCount).toList()) {
       if (entry instanceof UndoLog.Resolution(FaultStatus status)) {
         statuses.put(status.faultId(), status);

@@ -36,7 +36,11 @@ public record Machine(
   }
 
   AgentDescription createDescription(
-      String defaultHost, @Nullable RunAssignment activeRun, long epoch) throws IOException {
+      String defaultHost,
+      @Nullable RunAssignment activeRun,
+      long epoch,
+      AgentDescription.Availability availability)
+      throws IOException {
     DiskSpace space =
         DiskSpace.measureSpace(
             configuration, Files.createDirectories(Path.of(configuration.directory())));
@@ -54,6 +58,7 @@ public record Machine(
         missingCapabilities,
         configuration.directory(),
         activeRun,
-        epoch);
+        epoch,
+        availability);
   }
 }

@@ -68,7 +68,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
                 Map.of(),
                 "",
                 null,
-                0)));
+                0,
+                AgentDescription.Availability.AVAILABLE)));
     var _ =
         connection
             .getChannel()
@@ -116,6 +117,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
         ProcessStatus.State.RUNNING,
         1,
         0,
+        null,
         null,
         SystemScheduler.readClockMillis() / 100,
         0);

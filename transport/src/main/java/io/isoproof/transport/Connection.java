@@ -148,7 +148,7 @@ public final class Connection implements AutoCloseable {
     if (type == FrameType.REPLY) {
       reply.complete(body);
     } else {
-      reply.completeExceptionally(new RequestFailedException(new String(body, UTF_8)));
+      reply.completeExceptionally(MessageCodec.decodeFailure(body));
     }
   }
 

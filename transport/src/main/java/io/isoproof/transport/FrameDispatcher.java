@@ -14,7 +14,6 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,7 +33,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameDispatcher.class);
-  private static final String HELLO_PREFIX = "isoproof/1 ";
+  private static final String HELLO_PREFIX = "isoproof/2 ";
   private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 1000;
   private static final int HEARTBEATS_PER_IDLE_TIMEOUT = 4;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 30;
@@ -179,12 +178,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
       connection.sendMessage(FrameType.REPLY, requestId, Json.MAPPER.writeValueAsBytes(reply));
     } catch (Exception e) {
       LOGGER.debug("A request from {} failed", connection, e);
-      // The message of a FileSystemException is often just a path.
-      String message =
-          e.getMessage() == null || e instanceof FileSystemException
-              ? e.toString()
-              : e.getMessage();
-      connection.sendMessage(FrameType.FAILURE, requestId, message.getBytes(UTF_8));
+      connection.sendMessage(FrameType.FAILURE, requestId, MessageCodec.encodeFailure(e));
     }
   }
 

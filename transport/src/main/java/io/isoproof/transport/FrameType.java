@@ -15,7 +15,7 @@ enum FrameType {
   REQUEST(5),
   /** A 64-bit request ID, then JSON. */
   REPLY(6),
-  /** A 64-bit request ID, then the error message as text. */
+  /** A 64-bit request ID, then the reason and the message as JSON. */
   FAILURE(7);
 
   private static final FrameType[] BY_CODE = values();

@@ -3,7 +3,10 @@ package io.isoproof.transport;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,8 @@ import java.util.Map;
  * instantiated. Immutable after construction.
  */
 final class MessageCodec {
+  private record Failure(Reason reason, String message) {}
+
   private final Map<String, Class<?>> requestTypesByName = new HashMap<>();
 
   MessageCodec(List<Class<?>> requestTypes) {
@@ -46,6 +51,29 @@ final class MessageCodec {
         return request;
       }
       throw new IOException("Request type " + typeName + " is not served by this endpoint");
+    }
+  }
+
+  static byte[] encodeFailure(Exception error) {
+    // The message of a FileSystemException is often just a path.
+    String message =
+        error.getMessage() == null || error instanceof FileSystemException
+            ? error.toString()
+            : error.getMessage();
+    Reason reason =
+        error instanceof RequestFailedException refusal ? refusal.getReason() : Reason.FAILED;
+    return Json.MAPPER
+        .valueToTree(new Failure(reason, message))
+        .toString()
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  static IOException decodeFailure(byte[] json) {
+    try {
+      Failure failure = Json.MAPPER.readValue(json, Failure.class);
+      return new RequestFailedException(failure.reason(), failure.message());
+    } catch (IOException e) {
+      return e;
     }
   }
 

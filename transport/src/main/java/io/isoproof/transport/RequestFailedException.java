@@ -2,9 +2,40 @@ package io.isoproof.transport;
 
 import java.io.IOException;
 
-/** The peer received a request or a connection attempt and answered with an error. */
+/**
+ * The peer received a request or a connection attempt and answered with an error. A handler that
+ * throws one passes its reason to the sender.
+ */
 public final class RequestFailedException extends IOException {
+  /** What a sender may act on. */
+  public enum Reason {
+    /** Any failure that only the message describes. */
+    FAILED,
+    /** The peer has accepted a higher epoch than the sender's. */
+    STALE_EPOCH,
+    /** The peer serves another run. */
+    BUSY,
+    /** The request needs an open run, and the connection has none. */
+    NOT_OPEN
+  }
+
+  private final Reason reason;
+
   public RequestFailedException(String message) {
+    this(Reason.FAILED, message);
+  }
+
+  public RequestFailedException(Reason reason, String message) {
     super(message);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** Returns whether {@code error} is a peer's refusal for {@code reason}. */
+  public static boolean hasReason(Throwable error, Reason reason) {
+    return error instanceof RequestFailedException refusal && refusal.reason == reason;
   }
 }

@@ -230,9 +230,4 @@ final class FilteredNetwork implements Network {
   public synchronized void removeAllRules() throws IOException {
     filter.removeAllRules();
   }
-
-  @Override
-  public void retainLinks() throws IOException {
-    topology.retainLinks();
-  }
 }

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The network of a local run. Each node has a network namespace and an address, and the run's
@@ -27,6 +29,7 @@ final class NamespaceTopology implements Topology {
   static final String CLIENT_ADDRESS = "198.18.0.2";
 
   private static final String GATEWAY_ADDRESS = "198.18.0.1";
+  private static final Logger LOGGER = LoggerFactory.getLogger(NamespaceTopology.class);
   private static final int MTU = 65_535;
 
   private final RunAssignment run;
@@ -45,6 +48,11 @@ final class NamespaceTopology implements Topology {
     // Reverse-path filtering would turn a one-way routing rule into a two-way one.
     Files.writeString(settings.resolve("conf/all/rp_filter"), "0");
     Files.writeString(settings.resolve("conf/default/rp_filter"), "0");
+    try {
+      retainLinks(stateDirectory);
+    } catch (IOException e) {
+      LOGGER.warn("The nodes lose their addresses when the harness exits: {}", e.getMessage());
+    }
   }
 
   @Override
@@ -154,10 +162,15 @@ final class NamespaceTopology implements Topology {
    * The kernel deletes the run's network namespace, and every veth pair, with its last reference.
    * This bind mount is a reference that lasts as long as the mount namespace, which nodes share.
    */
-  @Override
-  public void retainLinks() throws IOException {
-    Path file = Files.write(directory.resolveSibling("run-namespace"), new byte[0]);
-    Commands.runCommand(
-        List.of("mount", "--no-mtab", "--bind", "/proc/self/ns/net", file.toString()));
+  private static void retainLinks(Path stateDirectory) throws IOException {
+    Path namespace = Path.of("/proc/self/ns/net");
+    Path file = stateDirectory.resolve(PrivateNamespace.MOUNT_POINT_NAME);
+    if (!Files.exists(file)) {
+      Files.createFile(file);
+    }
+    if (!Files.isSameFile(file, namespace)) {
+      Commands.runCommand(
+          List.of("mount", "--no-mtab", "--bind", namespace.toString(), file.toString()));
+    }
   }
 }

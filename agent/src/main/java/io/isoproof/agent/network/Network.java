@@ -1,7 +1,7 @@
 package io.isoproof.agent.network;
 
 import io.isoproof.agent.AgentConfiguration;
-import io.isoproof.agent.fault.Fault.NetworkFault;
+import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Gives a run's processes their network identities, and drops their packets. Thread-safe. */
-public interface Network {
+public interface Network extends NetworkFaults {
   /** Returns the network that {@code configuration} and this process's namespace allow. */
   static Network open(AgentConfiguration configuration, RunAssignment run, int portCount)
       throws IOException {
@@ -62,26 +62,4 @@ public interface Network {
 
   /** Notes the process of a node under a service manager, which may not inherit the prefix. */
   void registerService(Node node, long pid) throws IOException;
-
-  /** Runs the probes that precede a fault, so that {@link #applyFault} need not wait for them. */
-  default void prepareFault(NetworkFault fault) throws IOException {}
-
-  /**
-   * Applies a fault, and returns the evidence of its effect.
-   *
-   * @param onInjected is run when the rules are installed
-   */
-  String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
-      throws IOException;
-
-  /** Removes a fault's rules, if any exist, and returns the evidence. */
-  String undoFault(long faultId) throws IOException;
-
-  String formatUndoCommand(long faultId);
-
-  /** Removes all rules of the run. */
-  void removeAllRules() throws IOException;
-
-  /** Keeps the nodes' addresses and links after the agent exits, for as long as a node runs. */
-  default void retainLinks() throws IOException {}
 }

@@ -12,6 +12,9 @@ import java.util.List;
  * namespaces, with all their rules, when their last process exits.
  */
 public final class PrivateNamespace {
+  /** The file, in the agent's state directory, on which the network namespace is mounted. */
+  static final String MOUNT_POINT_NAME = "run-namespace";
+
   private static final String NAMESPACE_VARIABLE = "ISOPROOF_NETWORK_NAMESPACE";
 
   /** $0 is the path of {@code ip}, and the remaining arguments are the command to run. */

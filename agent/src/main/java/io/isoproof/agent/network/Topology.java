@@ -38,7 +38,4 @@ interface Topology {
 
   /** Returns the text to put before a command in an operator's shell to reach the run's rules. */
   String formatShellPrefix();
-
-  /** See {@link Network#retainLinks}. */
-  default void retainLinks() throws IOException {}
 }

@@ -1,9 +1,11 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessRecord;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,20 +16,14 @@ final class UsageSampler {
   private List<ProcessEntry> table = List.of();
   private long scanNanos;
 
-  synchronized ProcessStatus describeProcess(ProcessRecord process) {
+  synchronized ProcessStatus describeProcess(ProcessRecord process, ProcessTree tree) {
     if (table.isEmpty() || System.nanoTime() - scanNanos > MAX_SCAN_AGE.toNanos()) {
       table = ProcessEntry.readAll();
       scanNanos = System.nanoTime();
     }
-    List<ProcessEntry> members =
-        process.expectsProcess() ? process.tree().findMembers(table) : List.of();
-    return new ProcessStatus(
-        process.request().name(),
-        process.request().role(),
-        process.state(),
-        process.tree().pid(),
-        process.unplannedExitCount(),
-        process.lastExit(),
+    List<ProcessEntry> members = process.expectsProcess() ? tree.findMembers(table) : List.of();
+    return process.createStatus(
+        tree.pid(),
         members.stream()
             .mapToLong(member -> member.cpuMillis() + member.exitedChildrenCpuMillis())
             .sum(),
@@ -42,6 +38,7 @@ final class UsageSampler {
         State.RUNNING,
         agent.pid(),
         0,
+        null,
         null,
         agent.cpuMillis(),
         agent.readResidentBytes());

@@ -34,7 +34,18 @@ public record AgentDescription(
     Map<Capability, String> missingCapabilities,
     String directory,
     @Nullable RunAssignment activeRun,
-    long epoch) {
+    long epoch,
+    Availability availability) {
+  /** Whether the agent admits a run other than its active one. */
+  public enum Availability {
+    /** It has no active run, or one that has lacked a coordinator for too long to resume. */
+    AVAILABLE,
+    /** The active run has no coordinator, but one may be restarting or taking over. */
+    AWAITING_COORDINATOR,
+    /** A coordinator of the active run is connected. */
+    IN_USE
+  }
+
   private static final int RECORDER_PORT_COUNT = 16;
   private static final int NODES_PER_SUBNET = 250;
 

@@ -2,7 +2,6 @@ package io.isoproof.coordinator.fleet;
 
 import io.isoproof.agent.RunDirectory;
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.agent.fault.StaleEpochException;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
@@ -143,7 +142,7 @@ public final class Fleet {
 
   private void handleOpenFailure(AgentSession agent, Throwable error, boolean hasEpoch) {
     String reason = EventLoop.describeError(error);
-    if (reason.startsWith(StaleEpochException.MESSAGE_PREFIX)) {
+    if (RequestFailedException.hasReason(error, RequestFailedException.Reason.STALE_EPOCH)) {
       if (hasEpoch) {
         throw new FencedException(error);
       }

@@ -38,7 +38,8 @@ class PlacementPlannerTest {
             Map.of(),
             "/data",
             null,
-            0));
+            0,
+            AgentDescription.Availability.AVAILABLE));
   }
 
   private void addAgents(String prefix, int count, List<Role> roles) {

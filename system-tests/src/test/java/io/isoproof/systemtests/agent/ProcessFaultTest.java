@@ -81,15 +81,15 @@ class ProcessFaultTest {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       Fault pause = new Fault.Pause(List.of("n1"));
       agent.applyFault(1, pause);
-      agent.expectState(
-          new AgentRequest.ApplyFault(2, pause, LONG_LEASE), FaultStatus.State.NO_EFFECT);
+      agent.applyFault(2, pause);
+      agent.healFault(1);
       assertThat(agent.listTree("n1")).allMatch(ProcessEntry::isSuspended);
       Fault unknownTarget = new Fault.Crash(List.of("n9"));
       agent.expectState(
           new AgentRequest.ApplyFault(3, unknownTarget, LONG_LEASE), FaultStatus.State.NO_EFFECT);
 
       agent.applyFault(4, new Fault.Crash(List.of("n1")));
-      agent.healFault(1);
+      agent.healFault(2);
       Path corruption = Files.createFile(agent.resolveRunFile("nodes/n1/corrupt"));
       FaultStatus stuck = agent.expectState(new AgentRequest.HealFault(4), FaultStatus.State.STUCK);
       assertThat(stuck.detail()).contains("exited with code 1");

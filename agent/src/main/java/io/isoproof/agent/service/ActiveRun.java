@@ -1,13 +1,9 @@
-package io.isoproof.agent;
+package io.isoproof.agent.service;
 
 import io.isoproof.agent.fault.FaultStateMachine;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.UndoLog;
-import io.isoproof.agent.network.Network;
-import io.isoproof.agent.os.CpuTimes;
-import io.isoproof.agent.process.PluginSettings;
-import io.isoproof.agent.process.ProcessFaults;
-import io.isoproof.agent.process.ProcessSupervisor;
+import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentRequest.EndRun;
 import io.isoproof.agent.protocol.AgentRequest.OpenRun;
@@ -15,14 +11,13 @@ import io.isoproof.agent.protocol.AgentRequest.RunRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.transport.Connection;
 import io.isoproof.transport.Json;
-import java.io.File;
+import io.isoproof.transport.RequestFailedException;
+import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +35,21 @@ final class ActiveRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveRun.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
-  private final AgentConfiguration configuration;
-  private final PluginSettings settings;
-  private final ReportSender reportSender = new ReportSender();
-  private final Network network;
+  /**
+   * How long a run without a coordinator keeps other runs out. Exceeds the time in which a hung
+   * coordinator is replaced, counted from the timeout of its connections.
+   */
+  private static final Duration COORDINATOR_RETURN_TIMEOUT = Duration.ofSeconds(45);
+
+  private final AgentHost host;
+  private final RunHost runHost;
+  private final ReportSender reportSender;
   private final ProcessSupervisor supervisor;
   private final ProcessFaults processFaults;
   private final MachineActuator actuator;
   private final FaultStateMachine faults;
   private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
-  private volatile long lastContactNanos = System.nanoTime();
+  private volatile long lastContactMillis;
   private volatile @Nullable List<FaultStatus> finalFaults;
 
   /**
@@ -57,38 +57,31 @@ final class ActiveRun {
    *
    * @param resume false if the run is opened only to be ended, so that nothing is restarted
    */
-  ActiveRun(AgentConfiguration configuration, PluginSettings settings, boolean resume)
-      throws IOException {
-    this.configuration = configuration;
-    this.settings = settings;
-    network = Network.open(configuration, getAssignment(), settings.getPortCount());
-    supervisor = new ProcessSupervisor(configuration, settings, network, reportSender::queueLine);
-    processFaults = new ProcessFaults(supervisor);
+  ActiveRun(AgentHost host, RunHost runHost, boolean resume) throws IOException {
+    this.host = host;
+    this.runHost = runHost;
+    reportSender = new ReportSender(host, this::getStatus);
+    supervisor = new ProcessSupervisor(host, runHost, reportSender::queueLine);
+    processFaults = new ProcessFaults(host, runHost, supervisor);
     if (!resume) {
       processFaults.disableRestarts();
     }
-    actuator = new MachineActuator(processFaults, network);
-    faults =
-        FaultStateMachine.recover(
-            new FileUndoLog(createSavedRun(false).resolveStateDirectory()),
-            actuator,
-            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    Thread.startVirtualThread(() -> reportSender.sendReports(this::getStatus));
-  }
-
-  /** Stops what is left of {@code saved}, and returns the faults that remain stuck. */
-  static List<FaultStatus> cleanUp(SavedRun saved) throws IOException {
-    PluginSettings settings =
-        new PluginSettings(saved.configuration(), saved.run(), saved.usesSecrets());
-    return new ActiveRun(saved.configuration(), settings, false).end(STOP_ALL);
-  }
-
-  private SavedRun createSavedRun(boolean ended) {
-    return new SavedRun(configuration, getAssignment(), settings.usesSecrets(), ended);
+    actuator = new MachineActuator(processFaults, runHost.getNetworkFaults());
+    faults = FaultStateMachine.recover(runHost.getUndoLog(), actuator, host::getClockMillis);
+    lastContactMillis = host.getClockMillis();
   }
 
   RunAssignment getAssignment() {
-    return settings.getPublicAssignment();
+    return runHost.getAssignment();
+  }
+
+  Availability getAvailability() {
+    if (reportSender.hasCoordinator()) {
+      return Availability.IN_USE;
+    }
+    return host.getClockMillis() - lastContactMillis > COORDINATOR_RETURN_TIMEOUT.toMillis()
+        ? Availability.AVAILABLE
+        : Availability.AWAITING_COORDINATOR;
   }
 
   long getEpoch() {
@@ -99,36 +92,32 @@ final class ActiveRun {
     return finalFaults != null;
   }
 
-  synchronized AgentStatus attachCoordinator(Connection connection, OpenRun request) {
+  synchronized AgentStatus attachCoordinator(CoordinatorLink link, OpenRun request) {
     try {
       faults.acceptEpoch(request.epoch());
     } catch (IOException e) {
       LOGGER.warn(
           "Epoch {} is not durable, so it can only heal: {}", request.epoch(), e.toString());
     }
-    settings.acceptSecrets(request.run());
-    reportSender.setCoordinator(connection, request.reportIntervalSeconds());
+    runHost.acceptSecrets(request.run());
+    reportSender.setCoordinator(link, request.reportIntervalSeconds());
     return getStatus();
   }
 
   private AgentStatus getStatus() {
-    long freeDiskBytes = new File(configuration.directory()).getUsableSpace();
-    return new AgentStatus(
-        supervisor.getStatuses(),
-        faults.getActiveFaults(),
-        freeDiskBytes,
-        CpuTimes.readMachineTimes());
+    return runHost.createStatus(supervisor.getStatuses(), faults.getActiveFaults());
   }
 
   @Nullable Object serveRequest(RunRequest<?> request, long epoch) throws IOException {
     faults.rejectStaleEpoch(epoch);
     if (request instanceof EndRun endRun) {
-      return end(endRun);
+      return endRun(endRun);
     }
     lifetimeLock.readLock().lock();
     try {
       if (hasEnded()) {
-        throw new IOException("Run " + getAssignment().runId() + " has ended on this agent");
+        throw new RequestFailedException(
+            Reason.NOT_OPEN, "Run " + getAssignment().runId() + " has ended on this agent");
       }
       return dispatchRequest(request, epoch);
     } finally {
@@ -172,29 +161,32 @@ final class ActiveRun {
     var _ = Json.MAPPER.writerFor(FaultStatus.class);
   }
 
+  void sendDueReport() {
+    reportSender.sendDueReport();
+  }
+
   void expireLeases() {
     runUnlessEnded(faults::expireLeases);
   }
 
   /** Reports exits, restarts recorders, and ends the run if no coordinator returns. */
-  void superviseRun() {
+  void superviseRun(Duration abandonTimeout) {
     runUnlessEnded(
         () -> {
           if (supervisor.superviseProcesses()) {
             reportSender.requestReport();
           }
         });
-    int timeoutSeconds = configuration.abandonTimeoutSeconds();
     if (reportSender.hasCoordinator()) {
-      lastContactNanos = System.nanoTime();
-    } else if (System.nanoTime() - lastContactNanos > TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
-      LOGGER.warn("No coordinator has been connected for {} s", timeoutSeconds);
-      end(STOP_ALL);
+      lastContactMillis = host.getClockMillis();
+    } else if (host.getClockMillis() - lastContactMillis > abandonTimeout.toMillis()) {
+      LOGGER.warn("No coordinator has been connected for {} s", abandonTimeout.toSeconds());
+      endRun(STOP_ALL);
     }
   }
 
   private void runUnlessEnded(Runnable action) {
-    // tryLock does not queue behind a waiting end(), so leases expire while a request delays it.
+    // tryLock does not queue behind a waiting endRun(), so leases expire while a request delays it.
     if (lifetimeLock.readLock().tryLock()) {
       try {
         if (!hasEnded()) {
@@ -207,7 +199,7 @@ final class ActiveRun {
   }
 
   /** Ends the run once, and returns the statuses of the faults that were active. */
-  List<FaultStatus> end(EndRun request) {
+  List<FaultStatus> endRun(EndRun request) {
     lifetimeLock.writeLock().lock();
     try {
       List<FaultStatus> statuses = finalFaults;
@@ -235,33 +227,22 @@ final class ActiveRun {
             ? Set.of(Role.CHECKER, Role.RECORDER, Role.NODE)
             : Set.of(Role.CHECKER, Role.RECORDER),
         STOP_TIMEOUT);
-    supervisor.archiveNodes(stopNodes && request.deleteNodeData());
-    if (!stopNodes) {
-      try {
-        network.retainLinks();
-      } catch (IOException e) {
-        LOGGER.warn("The nodes lose their addresses when this agent exits: {}", e.getMessage());
-      }
-    }
+    runHost.archiveNodes(
+        supervisor.listNames(Set.of(Role.NODE)), stopNodes && request.deleteNodeData());
     return statuses;
   }
 
   private void releaseMachine() {
-    reportSender.stop();
-    SavedRun saved = createSavedRun(true);
+    reportSender.stopReports();
     boolean clean = !supervisor.hasLiveProcess() && faults.getActiveFaults().isEmpty();
     try {
-      network.removeAllRules();
+      runHost.getNetworkFaults().removeAllRules();
     } catch (IOException e) {
       LOGGER.error("Cannot remove the run's firewall rules: {}", e.getMessage());
       clean = false;
     }
     try {
-      if (clean) {
-        saved.deleteFile();
-      } else {
-        saved.writeFile();
-      }
+      runHost.releaseRun(!clean);
     } catch (IOException e) {
       LOGGER.error("Cannot record the end of the run: {}", e.toString());
     }

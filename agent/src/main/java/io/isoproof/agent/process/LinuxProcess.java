@@ -2,58 +2,118 @@ package io.isoproof.agent.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
-import io.isoproof.agent.process.ProcessRecord.Incarnation;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.api.NodeCommand;
+import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Starts and stops the incarnations of one named process. Its {@link SupervisedProcess} serializes
- * all calls except {@link #writeMessage}.
- */
-final class ProcessControl {
+/** The incarnations of one named process on this machine. */
+final class LinuxProcess implements ProcessControl {
+  /**
+   * The latest start of the process.
+   *
+   * @param stopCommand the command that stops a service, or empty to send {@code stopSignal}
+   * @param displayedCommand the start command as shell text, without secrets
+   */
+  record Incarnation(
+      ProcessTree tree,
+      Signal stopSignal,
+      List<String> stopCommand,
+      String workingDirectory,
+      String displayedCommand) {}
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessControl.class);
+  /** What a record file holds in addition to the fields of its {@link ProcessRecord}. */
+  record StoredIncarnation(Incarnation incarnation) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcess.class);
   private static final int LOG_TAIL_LENGTH = 600;
   private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
   private final LaunchPlanner planner;
   private final Path logFile;
   private final Consumer<String> lineConsumer;
+  private final String name;
+  private final Path recordFile;
+  private final ClockOffsets clockOffsets;
+  private final UsageSampler usageSampler;
   private volatile @Nullable ChildProcess child;
+  private volatile @Nullable Incarnation latestIncarnation;
 
-  ProcessControl(LaunchPlanner planner, Path logFile, Consumer<String> lineConsumer) {
+  LinuxProcess(
+      String name,
+      LaunchPlanner planner,
+      ClockOffsets clockOffsets,
+      UsageSampler usageSampler,
+      Path recordFile,
+      Path logFile,
+      Consumer<String> lineConsumer)
+      throws IOException {
+    this.name = name;
     this.planner = planner;
+    this.clockOffsets = clockOffsets;
+    this.usageSampler = usageSampler;
+    this.recordFile = recordFile;
     this.logFile = logFile;
     this.lineConsumer = lineConsumer;
+    if (Files.exists(recordFile)) {
+      latestIncarnation = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
+    }
   }
 
-  void launchProcess(
-      StartProcess request, boolean firstStart, Consumer<Incarnation> incarnationStore)
+  private Incarnation getIncarnation() {
+    return Objects.requireNonNull(latestIncarnation);
+  }
+
+  private ProcessTree getTree() {
+    return getIncarnation().tree();
+  }
+
+  @Override
+  public void writeRecord(ProcessRecord record) throws IOException {
+    ObjectNode fields = Json.MAPPER.valueToTree(record);
+    DurableFiles.writeJson(recordFile, fields.putPOJO("incarnation", getIncarnation()));
+  }
+
+  @Override
+  public void launchProcess(StartProcess request, boolean firstStart, Runnable onCreated)
       throws IOException {
+    Consumer<Incarnation> incarnationStore =
+        incarnation -> {
+          latestIncarnation = incarnation;
+          onCreated.run();
+          LOGGER.info("Started {} as process {}", name, incarnation.tree().pid());
+        };
     Files.createDirectories(logFile.getParent());
     LaunchPlan plan = planner.planLaunch(request, firstStart);
     switch (plan.command()) {
       case NodeCommand.Foreground command -> launchForeground(command, plan, incarnationStore);
-      case NodeCommand.Service command ->
-          launchService(request.name(), command, plan, incarnationStore);
+      case NodeCommand.Service command -> launchService(command, plan, incarnationStore);
     }
   }
 
@@ -75,22 +135,18 @@ final class ProcessControl {
   }
 
   private void launchService(
-      String name,
-      NodeCommand.Service command,
-      LaunchPlan plan,
-      Consumer<Incarnation> incarnationStore)
+      NodeCommand.Service command, LaunchPlan plan, Consumer<Incarnation> incarnationStore)
       throws IOException {
     Commands.runWithLog(command.startCommand(), plan.workingDirectory(), logFile);
     ProcessTree tree =
-        ProcessTree.identify(awaitServicePid(name, command, plan), UUID.randomUUID().toString());
+        ProcessTree.identify(awaitServicePid(command, plan), UUID.randomUUID().toString());
     incarnationStore.accept(
         createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
     planner.registerService(name, tree.pid());
   }
 
   /** A daemon may write its PID file only after the start command has returned. */
-  private static long awaitServicePid(String name, NodeCommand.Service command, LaunchPlan plan)
-      throws IOException {
+  private long awaitServicePid(NodeCommand.Service command, LaunchPlan plan) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(command.processIdCommand()).directory(plan.workingDirectory().toFile());
     StringBuilder output = new StringBuilder();
@@ -139,11 +195,70 @@ final class ProcessControl {
     return arguments.stream().map(planner::redactSecrets).toList();
   }
 
-  boolean hasChild() {
+  @Override
+  public boolean isAlive() {
+    return getTree().isRootAlive();
+  }
+
+  @Override
+  public boolean awaitExit(Duration timeout) throws IOException {
+    return Polling.waitUntil(timeout, () -> !isAlive());
+  }
+
+  @Override
+  public void confirmServer() {
+    getTree().signalRoot(Signal.NULL);
+  }
+
+  @Override
+  public int killProcess(Runnable onSignalled) throws IOException {
+    return getTree().kill(onSignalled);
+  }
+
+  @Override
+  public int suspendProcess() throws IOException {
+    return getTree().suspend();
+  }
+
+  @Override
+  public void resumeProcess() throws IOException {
+    getTree().resume();
+  }
+
+  @Override
+  public String applyClockOffset(long faultId, long offsetMillis) throws IOException {
+    return clockOffsets.applyOffset(faultId, name, getTree(), offsetMillis);
+  }
+
+  @Override
+  public String removeClockOffset(long faultId) throws IOException {
+    return clockOffsets.removeOffset(faultId, name);
+  }
+
+  @Override
+  public String formatUndoCommand(ProcessFault fault) {
+    return switch (fault) {
+      case Fault.Crash _, Fault.Restart _ -> "(" + getIncarnation().displayedCommand() + " &)";
+      case Fault.Pause _ ->
+          getTree().findMembers().stream()
+              .map(member -> Long.toString(member.pid()))
+              .collect(Collectors.joining(" ", "kill -CONT ", ""));
+      case Fault.ClockOffset _ -> clockOffsets.formatUndoCommand(name);
+    };
+  }
+
+  @Override
+  public ProcessStatus describeProcess(ProcessRecord record) {
+    return usageSampler.describeProcess(record, getTree());
+  }
+
+  @Override
+  public boolean hasPipes() {
     return child != null;
   }
 
-  void writeMessage(Object message) throws IOException {
+  @Override
+  public void writeMessage(Object message) throws IOException {
     ChildProcess current = child;
     if (current == null) {
       throw new IOException("The process lost its standard input when the agent restarted");
@@ -151,16 +266,16 @@ final class ProcessControl {
     current.writeMessage(message);
   }
 
-  /** Requests a clean exit, then kills what remains. Returns whether the root exited in time. */
-  boolean stopProcess(ProcessRecord process, Duration timeout, Runnable onExitRequested)
+  @Override
+  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
       throws IOException {
-    ProcessTree tree = process.tree();
+    ProcessTree tree = getTree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {
       return true;
     }
     tree.resume();
-    requestExit(process);
+    requestExit(role);
     onExitRequested.run();
     boolean exited = Polling.waitUntil(timeout, () -> !tree.isRootAlive());
     tree.kill();
@@ -168,10 +283,10 @@ final class ProcessControl {
     return exited;
   }
 
-  private void requestExit(ProcessRecord process) {
-    Incarnation incarnation = process.incarnation();
+  private void requestExit(Role role) {
+    Incarnation incarnation = getIncarnation();
     ChildProcess current = child;
-    if (current != null && process.request().role() == Role.WORKER) {
+    if (current != null && role == Role.WORKER) {
       current.closeInput();
     } else if (incarnation.stopCommand().isEmpty()) {
       incarnation.tree().signalRoot(incarnation.stopSignal());
@@ -180,18 +295,19 @@ final class ProcessControl {
         Commands.runWithLog(
             incarnation.stopCommand(), Path.of(incarnation.workingDirectory()), logFile);
       } catch (IOException e) {
-        LOGGER.warn("The stop command of {} failed: {}", process.request().name(), e.getMessage());
+        LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
       }
     }
   }
 
-  /** Returns the code of the exited process, which only its parent can know. */
-  OptionalInt awaitExitCode() throws IOException {
+  @Override
+  public OptionalInt awaitExitCode() throws IOException {
     ChildProcess current = child;
     return current == null ? OptionalInt.empty() : current.awaitExitCode();
   }
 
-  String describeExit() throws IOException {
+  @Override
+  public String describeExit() throws IOException {
     OptionalInt exitCode = awaitExitCode();
     String summary = exitCode.isPresent() ? "exited with code " + exitCode.getAsInt() : "exited";
     try (InputStream log = Files.newInputStream(logFile)) {

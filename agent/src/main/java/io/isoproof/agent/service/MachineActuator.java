@@ -1,18 +1,18 @@
-package io.isoproof.agent;
+package io.isoproof.agent.service;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.NetworkFault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.fault.FaultActuator;
-import io.isoproof.agent.network.Network;
-import io.isoproof.agent.process.ProcessFaults;
+import io.isoproof.agent.fault.NetworkFaults;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes each fault to this machine's processes or network, and logs the result. */
-record MachineActuator(ProcessFaults processFaults, Network network) implements FaultActuator {
+record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
+    implements FaultActuator {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineActuator.class);
 
   /** Does the steps of {@link #applyFault} that have no effect, ahead of it. */

@@ -1,17 +1,15 @@
-package io.isoproof.agent.process;
+package io.isoproof.agent.service;
 
 import static java.util.stream.Collectors.joining;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
-import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Gatherers;
 
 /** Applies and undoes process faults, on all local targets concurrently. Thread-safe. */
-public final class ProcessFaults {
+final class ProcessFaults {
   private interface Action {
     String run(SupervisedProcess process) throws IOException;
   }
@@ -19,26 +17,28 @@ public final class ProcessFaults {
   private record Outcome(boolean succeeded, String detail) {}
 
   private final ProcessSupervisor supervisor;
-  private final ClockOffsets clockOffsets;
+  private final AgentHost host;
+  private final RunHost runHost;
   private volatile boolean restartsEnabled = true;
 
-  public ProcessFaults(ProcessSupervisor supervisor) {
+  ProcessFaults(AgentHost host, RunHost runHost, ProcessSupervisor supervisor) {
 
     this.supervisor = supervisor;
-    this.clockOffsets = supervisor.getClockOffsets();
+    this.host = host;
+    this.runHost = runHost;
   }
 
   /** Makes later heals leave processes stopped, for a run that is ending. */
-  public void disableRestarts() {
+  void disableRestarts() {
     restartsEnabled = false;
   }
 
   /** Runs the code that finds and signals the targets, without an effect. Its first run is slow. */
-  public void prepareFault(ProcessFault fault) {
+  void prepareFault(ProcessFault fault) {
     runOnTargets(
         fault,
         process -> {
-          process.getRecord().tree().signalRoot(Signal.NULL);
+          process.getControl().confirmServer();
           return "prepared";
         });
   }
@@ -48,13 +48,12 @@ public final class ProcessFaults {
    *
    * @param onInjected is run for each target that was told to exit, before the wait for its exit
    */
-  public String applyFault(long faultId, ProcessFault fault, Runnable onInjected)
-      throws IOException {
+  String applyFault(long faultId, ProcessFault fault, Runnable onInjected) throws IOException {
     List<Outcome> outcomes =
         runOnTargets(fault, process -> applyToProcess(faultId, fault, process, onInjected));
     if (fault instanceof Fault.Crash
         && fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)) {
-      Signal.KILL.sendTo(ProcessHandle.current().pid()); // The agent's own supervisor restarts it.
+      runHost.killAgent(); // The agent's own supervisor restarts it.
     }
     if (outcomes.stream().noneMatch(Outcome::succeeded)) {
       throw new IOException(summarizeOutcomes(outcomes));
@@ -66,46 +65,33 @@ public final class ProcessFaults {
       long faultId, ProcessFault fault, SupervisedProcess process, Runnable onInjected)
       throws IOException {
     return switch (fault) {
-      case Fault.Crash _ -> process.crash(faultId, onInjected);
-      case Fault.Restart _ -> process.shutDown(faultId, onInjected);
-      case Fault.Pause _ -> process.pause(faultId);
+      case Fault.Crash _ -> process.applyCrash(faultId, onInjected);
+      case Fault.Restart _ -> process.applyCleanStop(faultId, onInjected);
+      case Fault.Pause _ -> process.applyPause(faultId);
       case Fault.ClockOffset offset ->
-          clockOffsets.applyOffset(
-              faultId, getName(process), process.getRecord().tree(), offset.offsetMillis());
+          process.getControl().applyClockOffset(faultId, offset.offsetMillis());
     };
   }
 
   /** Returns the evidence for each target, and fails if any target may still be affected. */
-  public String undoFault(long faultId, ProcessFault fault) throws IOException {
+  String undoFault(long faultId, ProcessFault fault) throws IOException {
     List<Outcome> outcomes =
         runOnTargets(
             fault,
             process ->
                 fault instanceof Fault.ClockOffset
-                    ? clockOffsets.removeOffset(faultId, getName(process))
-                    : process.heal(faultId, restartsEnabled));
+                    ? process.getControl().removeClockOffset(faultId)
+                    : process.healFault(faultId, restartsEnabled));
     if (!outcomes.stream().allMatch(Outcome::succeeded)) {
       throw new IOException(summarizeOutcomes(outcomes));
     }
     return summarizeOutcomes(outcomes);
   }
 
-  public String formatUndoCommand(ProcessFault fault) {
+  String formatUndoCommand(ProcessFault fault) {
     return findTargets(fault).stream()
-        .map(process -> formatUndoCommand(fault, process))
+        .map(process -> process.getControl().formatUndoCommand(fault))
         .collect(joining("; "));
-  }
-
-  private String formatUndoCommand(ProcessFault fault, SupervisedProcess process) {
-    return switch (fault) {
-      case Fault.Crash _, Fault.Restart _ ->
-          "(" + process.getRecord().incarnation().displayedCommand() + " &)";
-      case Fault.Pause _ ->
-          process.getRecord().tree().findMembers().stream()
-              .map(member -> Long.toString(member.pid()))
-              .collect(joining(" ", "kill -CONT ", ""));
-      case Fault.ClockOffset _ -> clockOffsets.formatUndoCommand(getName(process));
-    };
   }
 
   private List<SupervisedProcess> findTargets(ProcessFault fault) {
@@ -116,12 +102,7 @@ public final class ProcessFaults {
   }
 
   private List<Outcome> runOnTargets(ProcessFault fault, Action action) {
-    List<SupervisedProcess> targets = findTargets(fault);
-    return targets.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                Math.max(1, targets.size()), process -> runAction(action, process)))
-        .toList();
+    return host.mapConcurrently(findTargets(fault), process -> runAction(action, process));
   }
 
   private static Outcome runAction(Action action, SupervisedProcess process) {

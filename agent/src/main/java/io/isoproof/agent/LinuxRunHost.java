@@ -1,0 +1,98 @@
+package io.isoproof.agent;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.NetworkFaults;
+import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.os.CpuTimes;
+import io.isoproof.agent.os.Signal;
+import io.isoproof.agent.process.LinuxProcesses;
+import io.isoproof.agent.process.PluginSettings;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.agent.service.RunHost;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One run's directory, processes and firewall rules on this machine. Thread-safe. */
+final class LinuxRunHost implements RunHost {
+  private final AgentConfiguration configuration;
+  private final PluginSettings settings;
+  private final Network network;
+  private final LinuxProcesses processes;
+
+  LinuxRunHost(AgentConfiguration configuration, PluginSettings settings) throws IOException {
+    this.configuration = configuration;
+    this.settings = settings;
+    network = Network.open(configuration, settings.getPublicAssignment(), settings.getPortCount());
+    processes = new LinuxProcesses(configuration, settings, network);
+  }
+
+  @Override
+  public RunAssignment getAssignment() {
+    return settings.getPublicAssignment();
+  }
+
+  @Override
+  public void acceptSecrets(RunAssignment assignment) {
+    settings.acceptSecrets(assignment);
+  }
+
+  @Override
+  public UndoLog getUndoLog() {
+    return new FileUndoLog(createEndedRun().resolveStateDirectory());
+  }
+
+  @Override
+  public NetworkFaults getNetworkFaults() {
+    return network;
+  }
+
+  @Override
+  public List<ProcessRecord> readProcessRecords() throws IOException {
+    return processes.readRecords();
+  }
+
+  @Override
+  public ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException {
+    return processes.openProcess(name, lineConsumer);
+  }
+
+  @Override
+  public AgentStatus createStatus(List<ProcessStatus> statuses, List<FaultStatus> activeFaults) {
+    return new AgentStatus(
+        Stream.concat(statuses.stream(), Stream.of(processes.describeAgent())).toList(),
+        activeFaults,
+        new File(configuration.directory()).getUsableSpace(),
+        CpuTimes.readMachineTimes());
+  }
+
+  @Override
+  public void killAgent() {
+    Signal.KILL.sendTo(ProcessHandle.current().pid());
+  }
+
+  @Override
+  public void archiveNodes(List<String> names, boolean deleteData) {
+    processes.archiveNodes(names, deleteData);
+  }
+
+  @Override
+  public void releaseRun(boolean hasLeftovers) throws IOException {
+    if (hasLeftovers) {
+      createEndedRun().writeFile();
+    } else {
+      createEndedRun().deleteFile();
+    }
+  }
+
+  private SavedRun createEndedRun() {
+    return new SavedRun(configuration, getAssignment(), settings.usesSecrets(), true);
+  }
+}

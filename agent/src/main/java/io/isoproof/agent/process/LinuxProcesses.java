@@ -1,0 +1,88 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.network.Network;
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the processes of one run on this machine share. Thread-safe. */
+public final class LinuxProcesses {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcesses.class);
+  private static final String RECORD_DIRECTORY = "processes";
+
+  private final RunDirectory runDirectory;
+  private final Path stateDirectory;
+  private final ClockOffsets clockOffsets;
+  private final NodePlanner nodePlanner;
+  private final LaunchPlanner planner;
+  private final UsageSampler usageSampler = new UsageSampler();
+
+  public LinuxProcesses(
+      AgentConfiguration configuration, PluginSettings settings, Network network) {
+    runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
+    stateDirectory = runDirectory.resolveAgentState(configuration.name());
+    clockOffsets = new ClockOffsets(stateDirectory.resolve("clocks"));
+    nodePlanner = new NodePlanner(configuration, settings, network, clockOffsets);
+    planner = new LaunchPlanner(configuration, settings, network, nodePlanner);
+  }
+
+  public List<ProcessRecord> readRecords() throws IOException {
+    return readRecordFiles(stateDirectory, ProcessRecord.class);
+  }
+
+  private static <T> List<T> readRecordFiles(Path stateDirectory, Class<T> type)
+      throws IOException {
+    List<T> records = new ArrayList<>();
+    for (Path file : DurableFiles.listDirectory(stateDirectory.resolve(RECORD_DIRECTORY))) {
+      if (file.toString().endsWith(".json")) {
+        records.add(DurableFiles.readJson(file, type));
+      }
+    }
+    return records;
+  }
+
+  public ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException {
+    RunDirectory.checkName("name", name);
+    return new LinuxProcess(
+        name,
+        planner,
+        clockOffsets,
+        usageSampler,
+        stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
+        runDirectory.resolveLog(name),
+        lineConsumer);
+  }
+
+  public ProcessStatus describeAgent() {
+    return UsageSampler.describeAgent();
+  }
+
+  /** Copies each node's log files to the log directory, then optionally deletes its data. */
+  public void archiveNodes(List<String> names, boolean deleteData) {
+    for (String name : names) {
+      try {
+        nodePlanner.copyLogFiles(name);
+        if (deleteData) {
+          DurableFiles.deleteRecursively(runDirectory.resolveNode(name));
+        }
+      } catch (IOException e) {
+        LOGGER.warn("Cannot archive node {}: {}", name, e.toString());
+      }
+    }
+    try {
+      clockOffsets.deleteSharedMemory();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the shared memory of libfaketime: {}", e.toString());
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.isoproof.agent.service;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.StaleEpochException;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentDescription.Availability;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.AgentRequest.OpenRun;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.transport.RequestFailedException;
+import io.isoproof.transport.RequestFailedException.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of coordinators. Admits one run at a time, and confines each connection to
+ * the run that it opened. Thread-safe, and deterministic if one thread makes all calls.
+ */
+public final class AgentService {
+  /**
+   * The part of an agent's configuration that its logic depends on.
+   *
+   * @param abandonTimeout how long a run continues without any coordinator
+   */
+  public record Settings(String name, List<Role> roles, Duration abandonTimeout) {}
+
+  private record Binding(ActiveRun run, long epoch) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AgentService.class);
+
+  private final Settings settings;
+  private final AgentHost host;
+  private final Map<CoordinatorLink, Binding> bindings = new ConcurrentHashMap<>();
+  private volatile @Nullable ActiveRun latestRun;
+  private boolean closed;
+
+  public AgentService(Settings settings, AgentHost host) {
+    this.settings = settings;
+    this.host = host;
+  }
+
+  /** Heals and stops what is left of a stored run, and returns the faults that remain stuck. */
+  public static List<FaultStatus> cleanUpRun(AgentHost host, String runId) throws IOException {
+    return new ActiveRun(host, host.reopenRun(runId), false).endRun(ActiveRun.STOP_ALL);
+  }
+
+  /** Continues the run that an earlier incarnation served, if any. */
+  public synchronized void recoverRun() throws IOException {
+    for (AgentHost.StoredRun stored : host.listStoredRuns()) {
+      if (!stored.ended() && latestRun == null) {
+        LOGGER.info("Recovering run {}", stored.runId());
+        latestRun = new ActiveRun(host, host.reopenRun(stored.runId()), true);
+      }
+    }
+  }
+
+  /**
+   * Returns the tasks to run about ten times a second: lease expiry, process supervision and
+   * reports. On threads of their own, one that waits for a process does not delay the others.
+   */
+  public List<Runnable> listPeriodicTasks() {
+    return List.of(
+        () -> findActiveRun().ifPresent(ActiveRun::expireLeases),
+        () -> findActiveRun().ifPresent(run -> run.superviseRun(settings.abandonTimeout())),
+        () -> findActiveRun().ifPresent(ActiveRun::sendDueReport));
+  }
+
+  private Optional<ActiveRun> findActiveRun() {
+    return Optional.ofNullable(latestRun).filter(run -> !run.hasEnded());
+  }
+
+  public AgentDescription describeAgent(CoordinatorLink link) throws IOException {
+    Optional<ActiveRun> run = findActiveRun();
+    return host.describeMachine(
+        link.getLocalHost(),
+        run.map(ActiveRun::getAssignment).orElse(null),
+        run.map(ActiveRun::getEpoch).orElse(0L),
+        run.map(ActiveRun::getAvailability).orElse(Availability.AVAILABLE));
+  }
+
+  /**
+   * Returns the reply to {@code request}.
+   *
+   * @throws RequestFailedException if the request is refused for a reason that senders act on
+   */
+  public @Nullable Object handleRequest(CoordinatorLink link, AgentRequest<?> request)
+      throws IOException {
+    try {
+      return switch (request) {
+        case AgentRequest.Describe _ -> describeAgent(link);
+        case OpenRun openRun -> openRun(link, openRun);
+        case AgentRequest.ListFiles list -> {
+          checkFileAccess(link, list.runId());
+          yield host.listFiles(list);
+        }
+        case AgentRequest.ReadFile read -> {
+          checkFileAccess(link, read.runId());
+          yield host.readFile(read);
+        }
+        case AgentRequest.RunRequest<?> runRequest -> serveRunRequest(link, runRequest);
+      };
+    } catch (StaleEpochException e) {
+      throw new RequestFailedException(Reason.STALE_EPOCH, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private @Nullable Object serveRunRequest(CoordinatorLink link, AgentRequest.RunRequest<?> request)
+      throws IOException {
+    Binding binding = bindings.get(link);
+    if (binding == null) {
+      throw new RequestFailedException(
+          Reason.NOT_OPEN, request.getClass().getSimpleName() + " needs a preceding OpenRun");
+    }
+    if (request instanceof AgentRequest.StartProcess start
+        && !settings.roles().contains(start.role())) {
+      throw new IOException(
+          "Agent %s allows the roles %s, not %s"
+              .formatted(settings.name(), settings.roles(), start.role()));
+    }
+    return binding.run().serveRequest(request, binding.epoch());
+  }
+
+  private synchronized AgentStatus openRun(CoordinatorLink link, OpenRun request)
+      throws IOException {
+    if (closed) {
+      throw new IOException("Agent " + settings.name() + " is shutting down");
+    }
+    ActiveRun run = findActiveRun().orElse(null);
+    if (run == null || !run.getAssignment().runId().equals(request.run().runId())) {
+      if (run != null) {
+        preemptRun(run);
+      }
+      run = startRun(request.run());
+      latestRun = run;
+    }
+    AgentStatus status = run.attachCoordinator(link, request);
+    bindings.keySet().removeIf(other -> !other.isOpen());
+    bindings.put(link, new Binding(run, request.epoch()));
+    return status;
+  }
+
+  /**
+   * Ends a run whose end this agent has missed, or whose coordinators are dead. Keeps its files.
+   */
+  private void preemptRun(ActiveRun run) throws RequestFailedException {
+    if (run.getAvailability() != Availability.AVAILABLE) {
+      throw new RequestFailedException(
+          Reason.BUSY,
+          "Agent %s is serving run %s. End that run with 'isoproof stop' or 'isoproof heal'"
+              .formatted(settings.name(), run.getAssignment().runId()));
+    }
+    run.endRun(ActiveRun.STOP_ALL);
+  }
+
+  private ActiveRun startRun(RunAssignment assignment) throws IOException {
+    for (AgentHost.StoredRun earlier : host.listStoredRuns()) {
+      if (!earlier.runId().equals(assignment.runId())) {
+        cleanUpRun(host, earlier.runId()); // Nodes that it left running would occupy the ports.
+      }
+    }
+    LOGGER.info("Opening run {}", assignment.runId());
+    return new ActiveRun(host, host.createRun(assignment), true);
+  }
+
+  /** Allows the connection's own run, or any run while the agent and the connection have none. */
+  private void checkFileAccess(CoordinatorLink link, String runId) throws IOException {
+    Binding binding = bindings.get(link);
+    ActiveRun active = findActiveRun().orElse(null);
+    boolean ownRun = binding != null && binding.run().getAssignment().runId().equals(runId);
+    boolean connectionHasRun = binding != null && !binding.run().hasEnded();
+    if (!ownRun
+        && active != null
+        && (connectionHasRun || active.getAssignment().runId().equals(runId))) {
+      throw new RequestFailedException(
+          Reason.NOT_OPEN, "This connection has not opened run " + runId);
+    }
+  }
+
+  /** Ends the active run, keeps its files, and admits no other. */
+  public synchronized void close() {
+    closed = true;
+    findActiveRun().ifPresent(run -> run.endRun(ActiveRun.STOP_ALL));
+  }
+}

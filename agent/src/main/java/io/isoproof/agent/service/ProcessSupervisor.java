@@ -1,0 +1,136 @@
+package io.isoproof.agent.service;
+
+import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The processes of one run on this machine. Thread-safe. */
+final class ProcessSupervisor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessSupervisor.class);
+
+  private final AgentHost host;
+  private final RunHost runHost;
+  private final BiConsumer<Role, String> lineConsumer;
+  private final Map<String, SupervisedProcess> processes = new ConcurrentSkipListMap<>();
+
+  /**
+   * Adopts the processes that earlier agent incarnations started.
+   *
+   * @param lineConsumer receives the output lines of worker and checker processes
+   */
+  ProcessSupervisor(AgentHost host, RunHost runHost, BiConsumer<Role, String> lineConsumer)
+      throws IOException {
+    this.host = host;
+    this.runHost = runHost;
+    this.lineConsumer = lineConsumer;
+    for (ProcessRecord recovered : runHost.readProcessRecords()) {
+      openProcess(recovered.request()).adoptProcess(recovered);
+    }
+  }
+
+  private synchronized SupervisedProcess openProcess(StartProcess request) throws IOException {
+    SupervisedProcess process = processes.get(request.name());
+    if (process == null) {
+      ProcessControl control =
+          runHost.openProcess(request.name(), line -> lineConsumer.accept(request.role(), line));
+      process = new SupervisedProcess(control, host::getClockMillis);
+      processes.put(request.name(), process);
+    }
+    return process;
+  }
+
+  ProcessStatus startProcess(StartProcess request) throws IOException {
+    SupervisedProcess process = openProcess(request);
+    if (process
+        .findRecord()
+        .filter(found -> found.request().role() != request.role())
+        .isPresent()) {
+      throw new IOException("The name " + request.name() + " belongs to a process of another role");
+    }
+    process.startProcess(request);
+    return describeProcess(process);
+  }
+
+  /** Writes {@code message} as a JSON line to the standard input of process {@code name}. */
+  void sendMessage(String name, Object message) throws IOException {
+    findProcess(name)
+        .orElseThrow(() -> new IOException("This agent has started no process named " + name))
+        .getControl()
+        .writeMessage(message);
+  }
+
+  void stopProcess(String name, Duration timeout) throws IOException {
+    Optional<SupervisedProcess> process = findProcess(name);
+    if (process.isPresent()) {
+      process.get().stopProcess(timeout);
+    }
+  }
+
+  /** Stops all processes with one of {@code roles} concurrently. Failures are logged. */
+  void stopProcesses(Set<Role> roles, Duration timeout) {
+    var _ =
+        host.mapConcurrently(
+            listNames(roles),
+            name -> {
+              try {
+                stopProcess(name, timeout);
+              } catch (IOException e) {
+                LOGGER.error("Cannot stop {}: {}", name, e.getMessage());
+              }
+              return name;
+            });
+  }
+
+  /** Records exits and restarts recorders. Returns whether any process needed that. */
+  boolean superviseProcesses() {
+    List<SupervisedProcess> exited =
+        listProcesses().stream().filter(SupervisedProcess::needsSupervision).toList();
+    for (SupervisedProcess process : exited) {
+      try {
+        process.superviseProcess();
+      } catch (IOException e) {
+        LOGGER.warn("Cannot restart {}: {}", process.getRecord().request().name(), e.getMessage());
+      }
+    }
+    return !exited.isEmpty();
+  }
+
+  boolean hasLiveProcess() {
+    return listProcesses().stream().anyMatch(process -> process.getControl().isAlive());
+  }
+
+  List<ProcessStatus> getStatuses() {
+    return listProcesses().stream().map(ProcessSupervisor::describeProcess).toList();
+  }
+
+  private static ProcessStatus describeProcess(SupervisedProcess process) {
+    return process.getControl().describeProcess(process.getRecord());
+  }
+
+  Optional<SupervisedProcess> findProcess(String name) {
+    return Optional.ofNullable(processes.get(name))
+        .filter(process -> process.findRecord().isPresent());
+  }
+
+  private List<SupervisedProcess> listProcesses() {
+    return processes.values().stream().filter(process -> process.findRecord().isPresent()).toList();
+  }
+
+  List<String> listNames(Set<Role> roles) {
+    return listProcesses().stream()
+        .map(process -> process.getRecord().request())
+        .filter(request -> roles.contains(request.role()))
+        .map(StartProcess::name)
+        .toList();
+  }
+}

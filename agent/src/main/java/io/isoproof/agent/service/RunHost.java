@@ -1,0 +1,50 @@
+package io.isoproof.agent.service;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.NetworkFaults;
+import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.RunAssignment;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The files, processes and network of one run on an {@link AgentHost}. */
+public interface RunHost {
+  /** Returns the assignment without local and secret options. */
+  RunAssignment getAssignment();
+
+  /** Keeps the secret options of {@code assignment} in memory, if it has any. */
+  void acceptSecrets(RunAssignment assignment);
+
+  UndoLog getUndoLog();
+
+  NetworkFaults getNetworkFaults();
+
+  /** Returns the last record that {@link ProcessControl#writeRecord} stored for each process. */
+  List<ProcessRecord> readProcessRecords() throws IOException;
+
+  /**
+   * Returns the control of process {@code name}, attached to the incarnation of its stored record.
+   *
+   * @param lineConsumer receives the output lines of a worker or checker process
+   */
+  ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException;
+
+  /** Adds the agent's own process and the machine's measurements to the arguments. */
+  AgentStatus createStatus(List<ProcessStatus> processes, List<FaultStatus> activeFaults);
+
+  /** Kills the agent's process, and does not return. */
+  void killAgent();
+
+  /** Collects the log files of the named nodes, then optionally deletes their data. */
+  void archiveNodes(List<String> names, boolean deleteData);
+
+  /**
+   * Records the end of the run.
+   *
+   * @param hasLeftovers whether a process or a fault may remain, so that the run stays stored
+   */
+  void releaseRun(boolean hasLeftovers) throws IOException;
+}
