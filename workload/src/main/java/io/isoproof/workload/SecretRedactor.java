@@ -1,5 +1,8 @@
 package io.isoproof.workload;
 
+import io.isoproof.api.support.EmbeddedSecret;
+import java.util.Map;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.api.Cluster;
@@ -34,10 +37,19 @@ public final class SecretRedactor {
   private final List<Pattern> patterns;
 
   public SecretRedactor(DatabasePlugin plugin, Cluster cluster) {
+    this(plugin, cluster.options());
+  }
+
+  /** Redacts the secret options, and each password inside the value of any option. */
+  public SecretRedactor(DatabasePlugin plugin, Map<String, String> options) {
     this(
-        plugin.getOptions().stream()
-            .filter(option -> option.scope() == PluginOption.Scope.SECRET)
-            .map(option -> cluster.options().getOrDefault(option.name(), ""))
+        Stream.concat(
+                plugin.getOptions().stream()
+                    .filter(option -> option.scope() == PluginOption.Scope.SECRET)
+                    .map(option -> options.getOrDefault(option.name(), "")),
+                options.values().stream()
+                    .flatMap(value -> EmbeddedSecret.findSecrets(value).stream())
+                    .map(EmbeddedSecret::value))
             .toList());
   }
 

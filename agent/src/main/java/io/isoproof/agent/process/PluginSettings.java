@@ -118,7 +118,9 @@ public final class PluginSettings {
   }
 
   SecretRedactor createRedactor() {
-    return new SecretRedactor(secrets.values());
+    Map<String, String> options = new HashMap<>(localOptions);
+    options.putAll(secrets);
+    return new SecretRedactor(plugin, options);
   }
 
   /** Returns the cluster with the options of all scopes. */

@@ -1,5 +1,6 @@
 package io.isoproof.run.config;
 
+import io.isoproof.api.support.EmbeddedSecret;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.api.DatabasePlugin;
@@ -87,7 +88,7 @@ final class DatabaseParser {
 
   private Map<String, String> parseTestOptions() {
     Map<String, String> values =
-        parseOptions(PluginOption.Scope.TEST, DatabaseParser::parseOptionValue);
+        parseOptions(PluginOption.Scope.TEST, this::parseOptionValue);
     for (PluginOption option : plugin.getOptions()) {
       if (option.scope() == PluginOption.Scope.TEST && option.defaultValue() != null) {
         values.putIfAbsent(option.name(), option.defaultValue());
@@ -120,10 +121,22 @@ final class DatabaseParser {
     return values;
   }
 
-  private static String parseOptionValue(PluginOption option, YamlValue value) {
-    return option.allowedValues().isEmpty()
-        ? value.asText()
-        : value.asChoice(option.allowedValues());
+  private String parseOptionValue(PluginOption option, YamlValue value) {
+    if (!option.allowedValues().isEmpty()) {
+      return value.asChoice(option.allowedValues());
+    }
+    List<EmbeddedSecret> secrets = EmbeddedSecret.findSecrets(value.asText());
+    if (!secrets.isEmpty()) {
+      throw value.createError(
+          "the secret of '%s' would be stored in the run directory. Move it to one of the secret options %s. In a command, you can also write $VARIABLE."
+              .formatted(
+                  secrets.getFirst().name(),
+                  plugin.getOptions().stream()
+                      .filter(other -> other.scope() == PluginOption.Scope.SECRET)
+                      .map(PluginOption::name)
+                      .toList()));
+    }
+    return value.asText();
   }
 
   private SecretSource parseSecretSource(YamlValue value) {

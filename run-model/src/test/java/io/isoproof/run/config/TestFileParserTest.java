@@ -114,6 +114,14 @@ class TestFileParserTest {
   }
 
   @Test
+  void passwordInsideAStoredOptionIsRefusedWithoutBeingQuoted() {
+    assertThatThrownBy(() -> parseText("database: {options: {program: 'ssl=true&sslpassword=hunter2'}}"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("database.options.program: the secret of 'sslpassword'")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
   void secretsAndCommandsStayOutOfTheConfiguration() throws IOException {
     Files.writeString(directory.resolve("secret.txt"), "hunter2\r\n");
     TestFile test =

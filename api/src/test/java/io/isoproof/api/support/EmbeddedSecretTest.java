@@ -1,0 +1,44 @@
+package io.isoproof.api.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EmbeddedSecretTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sslmode=require&sslpassword=0nly-me&sslkey=/key",
+        "PASSWORD=0nly-me",
+        "trustStorePassword=0nly-me",
+        "credentialType=AWS-IAM&secretKey=0nly-me",
+        "authMechanismProperties=AWS_SESSION_TOKEN:0nly-me",
+        "--tlsCertificateKeyFilePassword 0nly-me --quiet",
+        "--wsrep-sst-auth=0nly-me",
+        "MYSQL_PWD='0nly-me' exec client",
+        "{\"user\": \"tester\", \"password\": \"0nly-me\"}",
+        "exec client postgresql://tester:0nly-me@db:5432/scratch"
+      })
+  void findsALiteralSecret(String text) {
+    assertThat(EmbeddedSecret.findSecrets(text)).map(EmbeddedSecret::value).containsExactly("0nly-me");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sslmode=verify-full&sslkey=/etc/secret/key.pk8&sslpassword=&ssl=true",
+        "--password_encryption=md5 --password-file /run/secret --validate-password=OFF",
+        "--default-authentication-plugin=mysql_native_password --port 1",
+        "psql --no-password scratch",
+        "PGPASSWORD= exec client",
+        "etcd --initial-cluster-token test --listen-peer-urls http://host:2380",
+        "redis-server --requirepass \"$ISOPROOF_PASSWORD\"",
+        "PGPASSWORD=$(cat file) client redis://tester:${password}@db",
+        "printf 'password=%s' \"$1\"",
+        "run --volume /etc/passwd:/etc/passwd --volume $PWD:/data"
+      })
+  void ignoresReferencesSwitchesAndOtherParameters(String text) {
+    assertThat(EmbeddedSecret.findSecrets(text)).isEmpty();
+  }
+}
