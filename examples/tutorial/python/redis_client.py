@@ -10,6 +10,17 @@ from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 
+def decode_result(kind, result):
+    """Returns what a read saw, or None for an append. Corrupt data is passed on, because it is an anomaly."""
+    if isinstance(result, Exception):
+        if kind == "read" and str(result).startswith("WRONGTYPE"):  # A Redis error starts with its code.
+            return "the key holds no list"
+        raise result
+    if kind == "append":
+        return None
+    return [int(element) if element.isdigit() else repr(element) for element in result]
+
+
 class RedisProgram:
     """Has one method for each request type. Requests of different clients run concurrently."""
 
@@ -37,6 +48,10 @@ class RedisProgram:
     def handle_open(self, request):
         self.clients[request["client"]] = self.connect_to_node(request["node"], request["timeoutMillis"] / 1000)
 
+    def handle_open_pinned(self, request):
+        self.handle_open(request)  # The driver never redirects, so the node itself answers each read.
+        return {"pinned": True}
+
     def handle_close(self, request):
         self.clients.pop(request["client"]).connection_pool.disconnect()
 
@@ -49,12 +64,12 @@ class RedisProgram:
             else:
                 transaction.lrange(self.format_key(key), 0, -1)
         try:
-            results = transaction.execute()
+            results = transaction.execute(raise_on_error=False)
         except (redis.ReadOnlyError, redis.BusyLoadingError) as error:
             # Redis rejected the commands. Any other error, a timeout above all, may follow the commit.
             return {"outcome": "fail", "error": type(error).__name__}
-        return {"reads": [[int(element) for element in result]
-                          for (kind, _, _), result in zip(operations, results) if kind == "read"]}
+        values = [decode_result(kind, result) for (kind, _, _), result in zip(operations, results)]
+        return {"reads": [value for value in values if value is not None]}
 
     def handle_tear_down(self, _request):
         connection = self.connect_to_node(self.run["nodes"][0])

@@ -22,6 +22,13 @@ public interface DatabasePlugin {
     return "snapshot-isolation";
   }
 
+  /**
+   * Like {@link #getDefaultConsistencyModel(Map)}, for guarantees that depend on the node count.
+   */
+  default String getDefaultConsistencyModel(Map<String, String> options, int nodeCount) {
+    return getDefaultConsistencyModel(options);
+  }
+
   /** Returns how many consecutive ports a node uses, starting at {@link Node#port()}. */
   default int getPortCount() {
     return 1;

@@ -8,8 +8,15 @@ package io.isoproof.api;
  * @param port the first of its {@link DatabasePlugin#getPortCount()} ports
  */
 public record Node(int index, String name, String host, int port) {
-  /** Returns {@code host:port}. */
+  /** Removes the brackets of an IPv6 literal, which sockets and listen options do not accept. */
+  public Node {
+    if (host.startsWith("[") && host.endsWith("]")) {
+      host = host.substring(1, host.length() - 1);
+    }
+  }
+
+  /** Returns {@code host:port}, or {@code [host]:port} for an IPv6 literal. */
   public String formatAddress() {
-    return host + ":" + port;
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 }

@@ -32,6 +32,17 @@ public final class Transaction {
     return true;
   }
 
+  /** Describes the first read that returned corrupt data, or returns null if none did. */
+  public @Nullable String describeCorruption() {
+    for (MicroOperation operation : operations) {
+      if (operation instanceof MicroOperation.Read read && read.getCorruption() != null) {
+        return "element %d of key %d stands for corrupt data: %s"
+            .formatted(MicroOperation.Read.CORRUPT_ELEMENT, read.key(), read.getCorruption());
+      }
+    }
+    return null;
+  }
+
   /** Returns the node that the history names as contacted. Initially the worker's assigned node. */
   public Node getNode() {
     return node;

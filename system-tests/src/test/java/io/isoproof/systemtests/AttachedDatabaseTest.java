@@ -34,7 +34,7 @@ class AttachedDatabaseTest {
       otherData.setUp();
       executeOperation(otherData, server.getNode(), new MicroOperation.Append(1, Long.MIN_VALUE));
 
-      try (TestRun run = startRun(plugin, server, StandaloneDatabase.PASSWORD)) {
+      try (TestRun run = startRun(server, StandaloneDatabase.PASSWORD)) {
         verifyPasswordIsAbsent(run, run.awaitExit(0));
       }
 
@@ -78,7 +78,7 @@ class AttachedDatabaseTest {
   void wrongPasswordIsAnInputError(String plugin) throws Exception {
     try (var server = new StandaloneDatabase(plugin, directory.resolve("server"))) {
       server.awaitReadiness();
-      try (TestRun run = startRun(plugin, server, StandaloneDatabase.PASSWORD + "x")) {
+      try (TestRun run = startRun(server, StandaloneDatabase.PASSWORD + "x")) {
         IsoproofProcess.Result result = run.awaitExit(254);
 
         assertThat(result.standardError()).contains("rejected the login");
@@ -87,21 +87,12 @@ class AttachedDatabaseTest {
     }
   }
 
-  private TestRun startRun(String plugin, StandaloneDatabase server, String password)
-      throws IOException {
+  private TestRun startRun(StandaloneDatabase server, String password) throws IOException {
     Files.writeString(directory.resolve("database.secret"), password + "\n");
-    return new TestRun(
-        directory.resolve("run"),
-        """
-        duration: 3s
-        workload: {workers: 4}
-        timeouts: {settle: 100ms}
-        database:
-          plugin: %s
-          attach: %s
-          options: {password: {file: database.secret}}
-        """
-            .formatted(plugin, server.getNode().formatAddress()));
+    Files.writeString(
+        directory.resolve("parameters.secret"), "sslpassword=" + password.substring(0, 8));
+    return server.startRun(
+        "--set=database.options={password: {file: ../database.secret}, secret-connection-parameters: {file: ../parameters.secret}}");
   }
 
   private static void executeOperation(Database database, Node node, MicroOperation operation)

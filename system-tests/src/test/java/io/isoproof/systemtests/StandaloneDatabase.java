@@ -1,21 +1,11 @@
 package io.isoproof.systemtests;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
-import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
-import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
-import io.isoproof.api.NodeCommand;
-import io.isoproof.api.NodeLauncher;
-import io.isoproof.api.Plugins;
-import io.isoproof.databases.common.NodeProbe;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,11 +14,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.bson.Document;
 
 /**
@@ -39,59 +26,34 @@ final class StandaloneDatabase implements AutoCloseable {
   /** Has characters that are special in a shell, in SQL and in a URL. */
   static final String PASSWORD = "p4ssw0rd '\"\\$x&@/%";
 
-  private final DatabasePlugin plugin;
+  private final String pluginName;
+  private final LoopbackCluster cluster;
   private final Node node;
-  private final Map<String, String> options = new HashMap<>();
-  private final Process process;
 
   StandaloneDatabase(String pluginName, Path directory) throws IOException {
-    plugin = Plugins.loadPlugin(pluginName, List.of());
-    plugin
-        .getOptions()
-        .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
-    InstalledDatabases.assumeInstalled(pluginName + "-" + options.get("version"));
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      node = new Node(0, "n1", "127.0.0.1", socket.getLocalPort());
-    }
-    if (!isMongoDb()) {
-      options.put("password", PASSWORD);
-    }
-    process = startServer(Files.createDirectories(directory));
-    options.put("password", PASSWORD);
-  }
-
-  private Process startServer(Path directory) throws IOException {
-    NodeLauncher launcher = plugin.createLauncher(createCluster("standalone")).orElseThrow();
-    var command = (NodeCommand.Foreground) launcher.prepareStart(node, directory, true);
-    List<String> arguments = new ArrayList<>(command.arguments());
-    if (launcher.requiresUnprivilegedUser() && System.getProperty("user.name").equals("root")) {
-      arguments.addAll(0, List.of("unshare", "--user", "--map-user=65534", "--map-group=65534"));
-    }
+    this.pluginName = pluginName;
+    cluster = new LoopbackCluster(pluginName, 1, directory);
+    node = cluster.getNode(0);
     if (isMongoDb()) {
       Path keyFile =
           Files.writeString(Files.createTempFile(directory, "replica-set", ".key"), "sharedKey");
-      arguments.add("--keyFile=" + keyFile);
+      cluster.setOption("server-arguments", "--keyFile=" + keyFile);
+    } else {
+      cluster.setOption("password", PASSWORD);
     }
-    ProcessBuilder builder = new ProcessBuilder(arguments).directory(directory.toFile());
-    builder.environment().putAll(command.environment());
-    return builder
-        .redirectErrorStream(true)
-        .redirectOutput(directory.resolve("server.log").toFile())
-        .start();
+    cluster.startNodes();
+    cluster.setOption("password", PASSWORD);
   }
 
   void awaitReadiness() throws Exception {
     if (isMongoDb()) {
       createMongoDbUser();
     }
-    try (Database database = openDatabase("standalone")) {
-      IsoproofProcess.waitUntil(
-          "the server accepts a login",
-          () -> {
-            assertThat(process.isAlive()).as("the server is running").isTrue();
-            return !NodeProbe.selectNodes(List.of(node), database::isReady).isEmpty();
-          });
-    }
+    cluster.awaitReadiness();
+  }
+
+  TestRun startRun(String... arguments) throws IOException {
+    return cluster.startRun(arguments);
   }
 
   /** Creates the first user, which needs no login on loopback. It has no administrative role. */
@@ -113,7 +75,7 @@ final class StandaloneDatabase implements AutoCloseable {
   }
 
   Database openDatabase(String runId) {
-    return plugin.openDatabase(createCluster(runId));
+    return cluster.openDatabase(runId);
   }
 
   /** Lists the tables or collections through the driver, without the plugin. */
@@ -124,7 +86,7 @@ final class StandaloneDatabase implements AutoCloseable {
         return client.getDatabase("isoproof").listCollectionNames().into(names);
       }
     }
-    String url = "jdbc:%s://%s/isoproof".formatted(plugin.getName(), node.formatAddress());
+    String url = "jdbc:%s://%s/isoproof".formatted(pluginName, node.formatAddress());
     try (Connection connection = DriverManager.getConnection(url, "isoproof", PASSWORD);
         ResultSet tables =
             connection.getMetaData().getTables("isoproof", null, "%", new String[] {"TABLE"})) {
@@ -144,19 +106,12 @@ final class StandaloneDatabase implements AutoCloseable {
     return MongoClients.create(url + "/?appName=" + applicationName);
   }
 
-  private Cluster createCluster(String runId) {
-    return new Cluster(runId, List.of(node), options);
-  }
-
   private boolean isMongoDb() {
-    return plugin.getName().equals("mongodb");
+    return pluginName.equals("mongodb");
   }
 
   @Override
-  public void close() throws InterruptedException {
-    process.destroy();
-    if (!process.waitFor(Duration.ofMinutes(1))) {
-      process.destroyForcibly();
-    }
+  public void close() {
+    cluster.close();
   }
 }

@@ -1,13 +1,11 @@
 package io.isoproof.workload;
 
-import io.isoproof.api.support.EmbeddedSecret;
-import java.util.Map;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.support.EmbeddedSecret;
 import io.isoproof.api.support.LineSplitter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -22,8 +20,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Removes secrets from text, also where JSON, a string literal or a URL has escaped their

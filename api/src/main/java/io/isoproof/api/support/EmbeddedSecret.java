@@ -14,7 +14,9 @@ public record EmbeddedSecret(String name, String value) {
       "(?:password[0-9]?|passwd|passphrase|[_-]pwd|secret|(?:secret|api|access)[_-]?key"
           + "|(?:session|access|api)[_-]?token|sst[_-]auth|requirepass|masterauth)";
 
-  /** Excludes switches, and references to a value: {@code $NAME}, {@code $(command)}, {@code %s}. */
+  /**
+   * Excludes switches, and references to a value: {@code $NAME}, {@code $(command)}, {@code %s}.
+   */
   private static final String NOT_LITERAL =
       "(?![\"']?(?:(?:on|off|true|false|yes|no|null|0|1)(?![^\\s&,;\"'}])|\\$(?:(?-i:[A-Z0-9_]++)\\b|[{(])|%s))";
 
@@ -23,9 +25,14 @@ public record EmbeddedSecret(String name, String value) {
   private static final List<Pattern> PATTERNS =
       List.of(
           // NAME=VALUE, or NAME: VALUE as in JSON and YAML.
-          Pattern.compile("(?i)(?<![\\w/-])([\\w-]*" + NAME_SUFFIX + ")[\"']?(?:=| += *| *: *)" + VALUE),
+          Pattern.compile(
+              "(?i)(?<![\\w/-])([\\w-]*" + NAME_SUFFIX + ")[\"']?(?:=| += *| *: *)" + VALUE),
           // --NAME VALUE
-          Pattern.compile("(?i)(?<![\\w-])(--(?!no-|skip-|ask-)[\\w-]*" + NAME_SUFFIX + ") ++(?![-<>|;\\\\])" + VALUE),
+          Pattern.compile(
+              "(?i)(?<![\\w-])(--(?!no-|skip-|ask-)[\\w-]*"
+                  + NAME_SUFFIX
+                  + ") ++(?![-<>|;\\\\])"
+                  + VALUE),
           // SCHEME://USER:VALUE@HOST
           Pattern.compile("(?<!\\w)(\\w++://[^\\s:/@]*+):" + NOT_LITERAL + "([^\\s/]+)@"));
 

@@ -21,7 +21,9 @@ class EmbeddedSecretTest {
         "exec client postgresql://tester:0nly-me@db:5432/scratch"
       })
   void findsALiteralSecret(String text) {
-    assertThat(EmbeddedSecret.findSecrets(text)).map(EmbeddedSecret::value).containsExactly("0nly-me");
+    assertThat(EmbeddedSecret.findSecrets(text))
+        .map(EmbeddedSecret::value)
+        .containsExactly("0nly-me");
   }
 
   @ParameterizedTest

@@ -42,6 +42,9 @@ public record ConformanceSuite(
           && runCheck("commit", transactions::checkCommit)) {
         runCheck("operation-order", transactions::checkOperationOrder);
         runCheck("large-numbers", transactions::checkLargeNumbers);
+        runCheck(
+            "pinned-reads",
+            new PinnedReadCheck(plugin, cluster, database, calls, lists)::checkPinnedReads);
         if (runCheck("bulk-read", transactions::checkBulkRead)) {
           runFaultChecks(lists);
         }

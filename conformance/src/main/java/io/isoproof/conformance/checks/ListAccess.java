@@ -101,6 +101,11 @@ final class ListAccess {
                   + read.key()
                   + " has no result. Call setResult on every read, with no elements for a missing key.");
         }
+        if (read.getCorruption() != null) {
+          throw new ContractViolationException(
+              "the read of key %d reported corruption: %s. Convert each stored element to a 64-bit integer."
+                  .formatted(read.key(), read.getCorruption()));
+        }
         results.add(Arrays.stream(elements).boxed().toList());
       }
     }

@@ -110,6 +110,8 @@ final class ListClient implements Client {
     }
     if (mistake == Mistake.FIRST_PAGE_ONLY && readIndex >= PAGE_SIZE) {
       read.setResult();
+    } else if (mistake == Mistake.INTACT_ELEMENT_AS_CORRUPT && elements.length > 0) {
+      read.reportCorruption("the element is text");
     } else if (mistake != Mistake.NO_RESULT_FOR_MISSING_KEY || elements.length > 0) {
       read.setResult(elements);
     }

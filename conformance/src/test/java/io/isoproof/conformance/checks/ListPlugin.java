@@ -8,6 +8,7 @@ import io.isoproof.api.Node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** A plugin for {@link ListServer} that is correct except for one mistake. */
 record ListPlugin(Mistake mistake, Node serverNode) implements DatabasePlugin {
@@ -31,6 +32,16 @@ record ListPlugin(Mistake mistake, Node serverNode) implements DatabasePlugin {
             mistake == Mistake.ADDRESS_DISCOVERY ? serverNode : node,
             timeout,
             table + ":");
+      }
+
+      @Override
+      public Optional<Client> openPinnedClient(Node node, Duration timeout) throws IOException {
+        return Optional.of(
+            new ListClient(
+                mistake,
+                mistake == Mistake.ROUTED_PINNED_READ ? serverNode : node,
+                timeout,
+                mistake == Mistake.PINNED_READ_WITHOUT_DATA ? "empty:" : table + ":"));
       }
 
       @Override

@@ -157,6 +157,10 @@ public final class ProofExplainer {
 
   private Sentence explainGarbageRead(Claim.GarbageRead claim) {
     addReadStep(claim.read(), claim.element());
+    String clientNote = formatter.getTransaction(claim.read().transaction()).error();
+    if (clientNote != null) {
+      addStep("Its client noted that {}.", clientNote.replaceAll("\\p{Cc}", "?"));
+    }
     return fromTemplate(
         "No transaction in the history appended {} to this key.", formatWitness(claim.element()));
   }

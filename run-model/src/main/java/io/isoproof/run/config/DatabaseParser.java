@@ -1,11 +1,11 @@
 package io.isoproof.run.config;
 
-import io.isoproof.api.support.EmbeddedSecret;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.support.EmbeddedSecret;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,8 +87,7 @@ final class DatabaseParser {
   }
 
   private Map<String, String> parseTestOptions() {
-    Map<String, String> values =
-        parseOptions(PluginOption.Scope.TEST, this::parseOptionValue);
+    Map<String, String> values = parseOptions(PluginOption.Scope.TEST, this::parseOptionValue);
     for (PluginOption option : plugin.getOptions()) {
       if (option.scope() == PluginOption.Scope.TEST && option.defaultValue() != null) {
         values.putIfAbsent(option.name(), option.defaultValue());

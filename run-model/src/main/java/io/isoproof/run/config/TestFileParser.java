@@ -142,7 +142,9 @@ public final class TestFileParser {
         models.isEmpty()
             ? List.of(
                 ConsistencyModel.parseName(
-                    databaseParser.getPlugin().getDefaultConsistencyModel(database.options())))
+                    databaseParser
+                        .getPlugin()
+                        .getDefaultConsistencyModel(database.options(), database.nodeCount())))
             : models,
         root.getBoolean("durability", true),
         root.getBoolean("fail-fast", false),

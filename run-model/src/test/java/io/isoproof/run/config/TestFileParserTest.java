@@ -115,7 +115,8 @@ class TestFileParserTest {
 
   @Test
   void passwordInsideAStoredOptionIsRefusedWithoutBeingQuoted() {
-    assertThatThrownBy(() -> parseText("database: {options: {program: 'ssl=true&sslpassword=hunter2'}}"))
+    assertThatThrownBy(
+            () -> parseText("database: {options: {program: 'ssl=true&sslpassword=hunter2'}}"))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("database.options.program: the secret of 'sslpassword'")
         .hasMessageNotContaining("hunter2");

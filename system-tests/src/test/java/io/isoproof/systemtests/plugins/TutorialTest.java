@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.TestRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,6 +49,48 @@ class TutorialTest {
         directory,
         testFile,
         List.of("kind: crash", "kind: pause", "kind: partition, shape: clients"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java/redis.yaml", "python/redis.yaml"})
+  @ExtendedTest
+  void provesCorruptElementsAndWrongTypes(String testFileName) throws Exception {
+    String script =
+        """
+        for index, key in ipairs(redis.call('keys', '*')) do
+          redis.call(index % 2 == 0 and 'set' or 'rpush', key, 'junk')
+        end
+        """;
+    Path testFile = tutorialCopy.resolve(testFileName);
+    try (TestRun run =
+        new TestRun(
+            testFile.resolveSibling("corrupt"),
+            Files.readString(testFile),
+            "--duration=10m",
+            "--set=faults=none",
+            "--set=workload.rate=200",
+            "--set=timeouts={settle: 100ms, reread: 1s, recovery: 1s}")) {
+      run.awaitCommits();
+      // Redis changes its command line to "redis-server HOST:PORT".
+      ProcessHandle server =
+          run.getLauncher()
+              .descendants()
+              .filter(
+                  process -> TestRun.readProcessFile(process, "cmdline").startsWith("redis-server"))
+              .findFirst()
+              .orElseThrow();
+      String[] words = TestRun.readProcessFile(server, "cmdline").split("[ :]", -1);
+      runCommand(
+          directory,
+          new ProcessBuilder(
+              TestRun.createEnterCommand(
+                  server.pid(), "redis-cli", "-h", words[1], "-p", words[2], "eval", script, "0")),
+          0);
+      run.requestStop();
+      run.awaitExit(1);
+
+      assertThat(run.getDirectory().resolve("proofs/garbage-read-1.json")).exists();
+    }
   }
 
   @Test

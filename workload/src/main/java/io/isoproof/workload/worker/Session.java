@@ -129,6 +129,10 @@ final class Session implements AutoCloseable {
       outcome = Outcome.INDETERMINATE;
       error = reportError("the plugin returned without calling setResult on a read");
     }
+    String corruption = transaction.describeCorruption();
+    if (outcome == Outcome.OK && corruption != null) {
+      error = reportError(corruption);
+    }
     return new Completion(
         invocation.number,
         outcome,

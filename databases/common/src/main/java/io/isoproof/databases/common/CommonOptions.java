@@ -4,6 +4,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The options that have the same meaning in each plugin. */
@@ -12,6 +13,7 @@ public final class CommonOptions {
   public static final String INSTALLATION_DIRECTORY = "installation-directory";
   public static final String SERVER_ARGUMENTS = "server-arguments";
   public static final String CONNECTION_PARAMETERS = "connection-parameters";
+  public static final String SECRET_CONNECTION_PARAMETERS = "secret-connection-parameters";
   public static final String DATABASE = "database";
   public static final String USER = "user";
   public static final String PASSWORD = "password";
@@ -27,6 +29,8 @@ public final class CommonOptions {
                 PluginOption.ofText(DATABASE, "The database for the run's data", "isoproof"),
                 PluginOption.ofText(USER, "The user that clients connect as", "isoproof"),
                 PluginOption.ofSecret(PASSWORD, "The user's password"),
+                PluginOption.ofSecret(
+                    SECRET_CONNECTION_PARAMETERS, "Further URL parameters that contain secrets"),
                 PluginOption.ofText(
                     VERSION, "Selects an installation of bin/install-database", defaultVersion),
                 PluginOption.ofLocal(
@@ -51,7 +55,10 @@ public final class CommonOptions {
   }
 
   public static String getConnectionParameters(Cluster cluster) {
-    return cluster.options().getOrDefault(CONNECTION_PARAMETERS, "");
+    return Stream.of(CONNECTION_PARAMETERS, SECRET_CONNECTION_PARAMETERS)
+        .map(name -> cluster.options().getOrDefault(name, "").strip())
+        .filter(parameters -> !parameters.isEmpty())
+        .collect(Collectors.joining("&"));
   }
 
   public static List<String> getServerArguments(Cluster cluster) {

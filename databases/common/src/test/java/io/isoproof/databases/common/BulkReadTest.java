@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,16 +25,5 @@ class BulkReadTest {
     assertThat(BulkRead.isBulkRead(createTransaction(4))).isFalse();
     assertThat(BulkRead.isBulkRead(createTransaction(1000, new MicroOperation.Append(1, 1))))
         .isFalse();
-  }
-
-  @Test
-  void readsAMissingKeyAsAnEmptyList() {
-    Transaction transaction = createTransaction(2);
-
-    BulkRead.setResults(transaction, Map.of(1L, new long[] {7, 8}));
-
-    assertThat(transaction.getOperations())
-        .map(operation -> ((MicroOperation.Read) operation).getResult())
-        .containsExactly(new long[0], new long[] {7, 8});
   }
 }

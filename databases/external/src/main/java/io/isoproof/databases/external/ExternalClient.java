@@ -35,10 +35,16 @@ final class ExternalClient implements Client {
     replyTimeout = timeout.multipliedBy(3).dividedBy(2);
   }
 
-  void openConnection(Node node) throws Exception {
-    program.callProgram(
-        createRequest("open").putPOJO("node", node).put("timeoutMillis", timeout.toMillis()),
-        replyTimeout);
+  /** Sends a request of {@code type} {@code open} or {@code open-pinned}, and returns its reply. */
+  JsonNode openConnection(String type, Node node) throws Exception {
+    try {
+      return program.callProgram(
+          createRequest(type).putPOJO("node", node).put("timeoutMillis", timeout.toMillis()),
+          replyTimeout);
+    } catch (Exception e) {
+      close();
+      throw e;
+    }
   }
 
   private ObjectNode createRequest(String type) {
@@ -78,25 +84,29 @@ final class ExternalClient implements Client {
           "%d arrays in 'reads', but got %d".formatted(reads.size(), results.size()));
     }
     for (int index = 0; index < reads.size(); index++) {
-      reads.get(index).setResult(parseElements(results.path(index)));
+      setReadResult(reads.get(index), results.path(index));
     }
   }
 
-  private static long[] parseElements(JsonNode list) throws ProgramException {
-    if (!list.isArray()) {
+  private static void setReadResult(MicroOperation.Read read, JsonNode value)
+      throws ProgramException {
+    if (value.isNull() || value.isMissingNode()) {
+      // Some languages encode an empty list as null, so null is no evidence against the database.
       throw ProgramException.createMalformedReply(
-          "an array for each read, but got " + list.getNodeType());
+          "an array for each read, but got " + value.getNodeType());
     }
-    long[] elements = new long[list.size()];
-    for (int index = 0; index < elements.length; index++) {
-      JsonNode element = list.path(index);
-      if (!element.isIntegralNumber() || !element.canConvertToLong()) {
-        throw ProgramException.createMalformedReply(
-            "64-bit integers in 'reads', but got " + element);
-      }
-      elements[index] = element.longValue();
+    if (value.isArray()) {
+      read.parseResult(value.valueStream().toList(), ExternalClient::parseElement);
+    } else {
+      read.reportCorruption("the client program read " + value);
     }
-    return elements;
+  }
+
+  private static long parseElement(JsonNode element) {
+    if (!element.isIntegralNumber() || !element.canConvertToLong()) {
+      throw new NumberFormatException(element + " is not a 64-bit integer");
+    }
+    return element.longValue();
   }
 
   @Override
@@ -121,6 +131,11 @@ final class ExternalClient implements Client {
   @Override
   public void close() {
     program.sendRequest(createRequest("close"));
+    releaseProgram();
+  }
+
+  /** Ends this client without a request, for a program that has opened no connection. */
+  void releaseProgram() {
     pool.releaseProgram(program);
   }
 }

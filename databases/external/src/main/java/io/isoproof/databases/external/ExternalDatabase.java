@@ -6,9 +6,11 @@ import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Turns each call into a request to the client program. Thread-safe. */
@@ -24,16 +26,25 @@ final class ExternalDatabase implements Database {
 
   @Override
   public Client openClient(Node node, Duration timeout) throws Exception {
-    ExternalClient client =
-        new ExternalClient(
-            pool, pool.acquireProgram(), lastClientId.incrementAndGet(), nodes, timeout);
-    try {
-      client.openConnection(node);
-      return client;
-    } catch (Exception e) {
-      client.close();
-      throw e;
+    ExternalClient client = createClient(timeout);
+    client.openConnection("open", node);
+    return client;
+  }
+
+  /** A program answers {@code ok} to a request type that it does not know, so it must confirm. */
+  @Override
+  public Optional<Client> openPinnedClient(Node node, Duration timeout) throws Exception {
+    ExternalClient client = createClient(timeout);
+    if (client.openConnection("open-pinned", node).path("pinned").booleanValue()) {
+      return Optional.of(client);
     }
+    client.releaseProgram();
+    return Optional.empty();
+  }
+
+  private ExternalClient createClient(Duration timeout) throws IOException, InterruptedException {
+    return new ExternalClient(
+        pool, pool.acquireProgram(), lastClientId.incrementAndGet(), nodes, timeout);
   }
 
   @Override

@@ -94,8 +94,6 @@ class ExternalPluginTest {
           reply.update(outcome='failed')                        | INDETERMINATE | true  | 'outcome' to be
           del reply['reads']                                    | INDETERMINATE | true  | 1 arrays in 'reads'
           reply.update(reads=[None])                            | INDETERMINATE | true  | an array for each read
-          reply.update(reads=[[1.5]])                           | INDETERMINATE | true  | 64-bit integers
-          reply.update(reads=[[2 ** 64]])                       | INDETERMINATE | true  | 64-bit integers
           reply.update(node='n9')                               | INDETERMINATE | true  | the name of a node
           raise KeyError('host')                                | INDETERMINATE | false | KeyError: 'host'
           os.kill(os.getpid(), 9)                               | INDETERMINATE | false | exited with code 137
@@ -111,6 +109,25 @@ class ExternalPluginTest {
 
     assertThat(client.isConnected()).isEqualTo(expectedConnected);
     assertThat(readProcessId(openClient(LONG_TIMEOUT), 2)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[1.5]", "[2 ** 64]", "[None, 'x']", "[[1]]", "'two rows'", "{}"})
+  void reportsAReadThatIsNoListOfIntegersAsCorruption(String value) throws Exception {
+    openDatabase("reply.update(reads=[" + value + "])");
+    MicroOperation.Read read = new MicroOperation.Read(FAULTY_KEY);
+
+    openClient(LONG_TIMEOUT).executeTransaction(new Transaction(List.of(read), NODES.getFirst()));
+
+    assertThat(read.getResult()).containsExactly(MicroOperation.Read.CORRUPT_ELEMENT);
+    assertThat(read.getCorruption()).isNotNull();
+  }
+
+  @Test
+  void pinsNoReadsUnlessTheProgramConfirms() throws Exception {
+    openDatabase("");
+
+    assertThat(database.openPinnedClient(NODES.getFirst(), LONG_TIMEOUT)).isEmpty();
   }
 
   @Test

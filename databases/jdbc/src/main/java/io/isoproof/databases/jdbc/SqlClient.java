@@ -11,14 +11,19 @@ record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSes
     implements Client {
   @Override
   public void executeTransaction(Transaction transaction) throws SQLException {
+    selectSession(transaction).executeTransaction(transaction);
+  }
+
+  private SqlSession selectSession(Transaction transaction) {
     boolean usesReadSession = transaction.isReadOnly() && !BulkRead.isBulkRead(transaction);
-    (usesReadSession ? readSession : writeSession).executeTransaction(transaction);
+    return usesReadSession ? readSession : writeSession;
   }
 
   @Override
   public ErrorOutcome classifyError(Exception error, Transaction transaction) {
     return !transaction.isCommitSent()
-            || (error instanceof SQLException reply && dialect.isCommitRejection(reply))
+            || (error instanceof SQLException reply
+                && selectSession(transaction).isCommitRejection(reply))
         ? ErrorOutcome.FAILED
         : ErrorOutcome.INDETERMINATE;
   }

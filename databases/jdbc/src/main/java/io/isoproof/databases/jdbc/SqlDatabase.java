@@ -7,78 +7,128 @@ import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** One process's handle on a SQL cluster. Immutable. */
+/** One process's handle on a SQL cluster. Thread-safe. */
 public final class SqlDatabase implements Database {
   private static final Duration DDL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Which node runs a transaction. Bulk reads go where writes go, so they see no replica lag. */
   public enum Routing {
-    /** The first node runs all transactions. */
+    /** Like {@link #PRIMARIES}, as if each worker were assigned the first node. */
     FIRST_NODE,
-    /** Each worker's assigned node runs its read-only transactions, and the first node the rest. */
-    SPLIT_READS,
-    /** Each worker's assigned node runs all its transactions. */
-    ASSIGNED_NODE
+    /** A worker's assigned node runs its transactions. If that is a replica, a primary does. */
+    PRIMARIES,
+    /** Like {@link #PRIMARIES}, but an assigned replica runs the read-only transactions. */
+    SPLIT_READS
   }
 
   private final List<Node> nodes;
   private final SqlDialect dialect;
   private final Routing routing;
-  private final int isolationLevel;
   private final String tableName;
+
+  /** Each node's role at the latest connection to it. */
+  private final Map<Node, Role> roles = new ConcurrentHashMap<>();
+
+  /** In the order in which nodes are tried for writes. */
+  private enum Role {
+    PRIMARY,
+    UNKNOWN,
+    REPLICA
+  }
 
   public SqlDatabase(Cluster cluster, SqlDialect dialect, Routing routing) {
     SqlOptions.getIdentifier(cluster, CommonOptions.DATABASE);
     this.dialect = dialect;
     this.routing = routing;
     nodes = cluster.nodes();
-    isolationLevel = SqlOptions.getIsolationLevel(cluster);
     tableName = CommonOptions.getTableName(cluster);
   }
 
   @Override
   public Client openClient(Node node, Duration timeout) throws SQLException {
-    Node writeNode = routing == Routing.ASSIGNED_NODE ? node : nodes.getFirst();
-    Node readNode = routing == Routing.FIRST_NODE ? writeNode : node;
-    SqlSession writeSession = openSession(writeNode, timeout);
+    SqlSession writeSession =
+        openWriteSession(routing == Routing.FIRST_NODE ? nodes.getFirst() : node, timeout);
     try {
+      boolean splitsReads = routing == Routing.SPLIT_READS && !writeSession.getNode().equals(node);
       return new SqlClient(
-          dialect,
-          writeSession,
-          readNode.equals(writeNode) ? writeSession : openSession(readNode, timeout));
+          dialect, writeSession, splitsReads ? openSession(node, timeout) : writeSession);
     } catch (SQLException | RuntimeException e) {
       writeSession.close();
       throw e;
     }
   }
 
+  @Override
+  public Optional<Client> openPinnedClient(Node node, Duration timeout) throws SQLException {
+    SqlSession session = openSession(node, timeout);
+    return Optional.of(new SqlClient(dialect, session, session));
+  }
+
+  /**
+   * Connects to {@code assignedNode} if it is a primary, and otherwise to a node that is. The
+   * workers of a primary that is down wait for it, so that it has clients again after a fault.
+   */
+  private SqlSession openWriteSession(Node assignedNode, Duration timeout) throws SQLException {
+    List<Node> candidates = new ArrayList<>(nodes);
+    Collections.rotate(candidates, -assignedNode.index());
+    return connectToPrimary(
+        switch (getRole(assignedNode)) {
+          case PRIMARY -> List.of(assignedNode);
+          case UNKNOWN -> candidates;
+          case REPLICA -> candidates.stream().sorted(Comparator.comparing(this::getRole)).toList();
+        },
+        timeout);
+  }
+
+  private SqlSession connectToPrimary(List<Node> candidates, Duration timeout) throws SQLException {
+    SQLException failure = null;
+    for (Node node : candidates) {
+      try {
+        SqlSession session = openSession(node, timeout);
+        if (!session.getServer().replica()) {
+          return session;
+        }
+        session.close();
+      } catch (SQLException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    throw failure != null
+        ? failure
+        : new SQLException("no primary among " + candidates.stream().map(Node::name).toList());
+  }
+
+  private Role getRole(Node node) {
+    return roles.getOrDefault(node, Role.UNKNOWN);
+  }
+
   private SqlSession openSession(Node node, Duration timeout) throws SQLException {
-    SqlSession session =
-        new SqlSession(
-            node,
-            dialect.openConnection(node, timeout),
-            tableName,
-            dialect.formatAppend(tableName));
-    try {
-      session.configureConnection(isolationLevel, timeout, dialect.listSessionStatements(timeout));
-      return session;
-    } catch (SQLException | RuntimeException e) {
-      session.close();
-      throw e;
+    SqlSession session = new SqlSession(dialect, node, tableName, timeout);
+    roles.put(node, session.getServer().replica() ? Role.REPLICA : Role.PRIMARY);
+    return session;
+  }
+
+  private ServerProfile inspectServer(Node node) throws SQLException {
+    try (SqlSession session = openSession(node, NodeProbe.TIMEOUT)) {
+      return session.getServer();
     }
   }
 
   @Override
   public boolean isReady(Node node) throws SQLException {
     try {
-      dialect.openConnection(node, NodeProbe.TIMEOUT).close();
-      return true;
+      return inspectServer(node).ready();
     } catch (SQLException e) {
       if (dialect.isLoginRejection(e)) {
         throw CommonOptions.createLoginError(node, e);
@@ -89,7 +139,7 @@ public final class SqlDatabase implements Database {
 
   @Override
   public void setUp() throws SQLException {
-    executeStatement(nodes.getFirst(), dialect.formatCreateTable(tableName));
+    executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
     for (Node node : nodes) {
       // Fails, so that setUp is repeated, until replication has delivered the table.
       executeStatement(node, "SELECT COUNT(*) FROM " + tableName);
@@ -98,20 +148,22 @@ public final class SqlDatabase implements Database {
 
   @Override
   public void tearDown() throws SQLException {
-    executeStatement(nodes.getFirst(), "DROP TABLE IF EXISTS " + tableName);
+    executeStatement(findFirstPrimary(), "DROP TABLE IF EXISTS " + tableName);
   }
 
   @Override
   public List<Node> findPrimaries() {
     return NodeProbe.selectNodes(
-        routing == Routing.ASSIGNED_NODE ? nodes : List.of(nodes.getFirst()), this::acceptsWrites);
+        routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes,
+        node -> {
+          ServerProfile server = inspectServer(node);
+          return server.ready() && !server.replica();
+        });
   }
 
-  private boolean acceptsWrites(Node node) throws SQLException {
-    try (Connection connection = dialect.openConnection(node, NodeProbe.TIMEOUT);
-        Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(dialect.getPrimaryQuery())) {
-      return rows.next() && rows.getBoolean(1);
+  private Node findFirstPrimary() throws SQLException {
+    try (SqlSession session = connectToPrimary(nodes, DDL_TIMEOUT)) {
+      return session.getNode();
     }
   }
 

@@ -4,7 +4,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import io.isoproof.databases.common.CommonOptions;
-import java.sql.Connection;
+import java.util.Locale;
 import java.util.Properties;
 
 /** The options that the SQL plugins share. */
@@ -52,14 +52,8 @@ public final class SqlOptions {
     return value;
   }
 
-  static int getIsolationLevel(Cluster cluster) {
-    String isolation = cluster.getOption(ISOLATION);
-    return switch (isolation) {
-      case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
-      case "repeatable-read" -> Connection.TRANSACTION_REPEATABLE_READ;
-      case "read-committed" -> Connection.TRANSACTION_READ_COMMITTED;
-      case "read-uncommitted" -> Connection.TRANSACTION_READ_UNCOMMITTED;
-      default -> throw new IllegalArgumentException("unknown isolation level '" + isolation + "'");
-    };
+  /** Returns the isolation level in SQL syntax. */
+  public static String formatIsolationLevel(Cluster cluster) {
+    return getIdentifier(cluster, ISOLATION).replace('-', ' ').toUpperCase(Locale.ROOT);
   }
 }

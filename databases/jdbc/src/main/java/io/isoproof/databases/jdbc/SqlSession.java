@@ -4,16 +4,15 @@ import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.BulkRead;
+import io.isoproof.databases.common.StoredRow;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /** Runs transactions on one connection. Owned by one worker's thread. */
 final class SqlSession implements AutoCloseable {
@@ -21,32 +20,43 @@ final class SqlSession implements AutoCloseable {
 
   private final Node node;
   private final Connection connection;
+  private final ServerProfile server;
   private final String selectPrefix;
   private final String appendSql;
   private boolean open = true;
 
-  SqlSession(Node node, Connection connection, String tableName, String appendSql) {
+  SqlSession(SqlDialect dialect, Node node, String tableName, Duration timeout)
+      throws SQLException {
     this.node = node;
-    this.connection = connection;
-    this.appendSql = appendSql;
+    appendSql = dialect.formatAppend(tableName);
     selectPrefix = "SELECT id, elements FROM " + tableName + " WHERE id IN (?";
+    connection = dialect.openConnection(node, timeout);
+    try (Statement statement = connection.createStatement()) {
+      connection.setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
+      server = dialect.inspectServer(statement, timeout);
+      connection.setAutoCommit(false);
+    } catch (SQLException | RuntimeException e) {
+      close();
+      throw e;
+    }
   }
 
-  void configureConnection(int isolationLevel, Duration timeout, List<String> statements)
-      throws SQLException {
-    connection.setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
-    try (Statement statement = connection.createStatement()) {
-      for (String sql : statements) {
-        statement.execute(sql);
-      }
-    }
-    connection.setTransactionIsolation(isolationLevel);
-    connection.setAutoCommit(false);
+  Node getNode() {
+    return node;
+  }
+
+  ServerProfile getServer() {
+    return server;
+  }
+
+  boolean isCommitRejection(SQLException error) {
+    return error.getSQLState() != null && server.abortStates().contains(error.getSQLState());
   }
 
   void executeTransaction(Transaction transaction) throws SQLException {
     transaction.setNode(node);
     try {
+      beginTransaction();
       executeOperations(transaction);
       transaction.markCommitSent();
       connection.commit();
@@ -56,16 +66,25 @@ final class SqlSession implements AutoCloseable {
     }
   }
 
+  /** Both drivers send a batch in one round trip. */
+  private void beginTransaction() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : server.beginStatements()) {
+        statement.addBatch(sql);
+      }
+      statement.executeBatch();
+    }
+  }
+
   private void executeOperations(Transaction transaction) throws SQLException {
     if (BulkRead.isBulkRead(transaction)) {
-      BulkRead.setResults(transaction, readLists(BulkRead.listKeys(transaction)));
+      readLists(BulkRead.listReads(transaction));
       return;
     }
     for (MicroOperation operation : transaction.getOperations()) {
       switch (operation) {
         case MicroOperation.Append(long key, long value) -> appendElement(key, value);
-        case MicroOperation.Read read ->
-            read.setResult(readLists(List.of(read.key())).getOrDefault(read.key(), new long[0]));
+        case MicroOperation.Read read -> readLists(List.of(read));
       }
     }
   }
@@ -78,22 +97,31 @@ final class SqlSession implements AutoCloseable {
     }
   }
 
-  private Map<Long, long[]> readLists(List<Long> keys) throws SQLException {
+  private void readLists(List<MicroOperation.Read> reads) throws SQLException {
     try (PreparedStatement statement =
-        connection.prepareStatement(selectPrefix + ", ?".repeat(keys.size() - 1) + ")")) {
-      for (int index = 0; index < keys.size(); index++) {
-        statement.setLong(index + 1, keys.get(index));
+        connection.prepareStatement(selectPrefix + ", ?".repeat(reads.size() - 1) + ")")) {
+      for (int index = 0; index < reads.size(); index++) {
+        statement.setLong(index + 1, reads.get(index).key());
       }
-      Map<Long, long[]> elementsByKey = new HashMap<>();
+      List<StoredRow> storedRows = new ArrayList<>();
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {
-          elementsByKey.put(
-              rows.getLong(1),
-              Stream.of(rows.getString(2).split(",")).mapToLong(Long::parseLong).toArray());
+          String text = rows.getString(2);
+          storedRows.add(
+              new StoredRow(rows.getObject(1), text == null ? null : List.of(text.split(",", -1))));
         }
       }
-      return elementsByKey;
+      StoredRow.setResults(reads, storedRows, SqlSession::parseElement);
     }
+  }
+
+  /** Accepts only the text that {@link #appendElement} writes, so neither "+7" nor "07". */
+  private static long parseElement(Object text) {
+    long element = Long.parseLong((String) text);
+    if (!Long.toString(element).equals(text)) {
+      throw new NumberFormatException("'" + text + "' is not the canonical form of " + element);
+    }
+    return element;
   }
 
   /** Keeps the next transaction's COMMIT from committing the appends of a failed one. */

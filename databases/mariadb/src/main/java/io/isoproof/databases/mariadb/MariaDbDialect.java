@@ -2,12 +2,16 @@ package io.isoproof.databases.mariadb;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.databases.jdbc.ServerProfile;
 import io.isoproof.databases.jdbc.SqlDialect;
 import io.isoproof.databases.jdbc.SqlOptions;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -15,12 +19,16 @@ import java.util.Set;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
 
-/** MariaDB's statements and error codes. */
+/** The statements and error codes of MariaDB, MySQL and compatible servers. */
 record MariaDbDialect(Cluster cluster) implements SqlDialect {
   private static final int ER_DBACCESS_DENIED_ERROR = 1044;
   private static final int ER_ACCESS_DENIED_ERROR = 1045;
   private static final int ER_BAD_DB_ERROR = 1049;
   private static final int ER_LOCK_DEADLOCK = 1213;
+
+  /** The bits of {@code wsrep_sync_wait} for reads and BEGIN (1), updates (2) and inserts (4). */
+  private static final int SYNC_WAIT_MASK = 1 | 2 | 4;
+
   private static final Map<Integer, String> ERROR_NAMES =
       Map.of(
           1020,
@@ -44,6 +52,8 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     Properties properties = SqlOptions.createProperties(cluster);
     properties.setProperty("connectTimeout", Long.toString(timeout.toMillis()));
     properties.setProperty("socketTimeout", Long.toString(timeout.toMillis()));
+    // Without TLS, MySQL's default caching_sha2_password needs the server's RSA key for a login.
+    properties.setProperty("allowPublicKeyRetrieval", "true");
     Configuration configuration =
         Configuration.parse(SqlOptions.formatUrl("mariadb", node, cluster), properties);
     return Driver.connect(
@@ -51,21 +61,71 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   }
 
   @Override
-  public List<String> listSessionStatements(Duration timeout) {
-    long timeoutSeconds = Math.ceilDiv(timeout.toMillis(), 1000);
-    List<String> statements = new ArrayList<>();
-    statements.add("SET SESSION innodb_lock_wait_timeout = " + timeoutSeconds);
-    // Releases the locks of a client that a partition has cut off.
-    statements.add("SET SESSION idle_transaction_timeout = " + timeoutSeconds);
-    for (String option : List.of(MariaDbPlugin.SNAPSHOT_ISOLATION, MariaDbPlugin.SYNC_WAIT)) {
-      String value = cluster.getOption(option);
-      if (!value.equals(MariaDbPlugin.SERVER_DEFAULT)) {
-        statements.add(
-            "SET SESSION %s = %d"
-                .formatted(option.replace('-', '_'), Boolean.parseBoolean(value) ? 1 : 0));
+  public ServerProfile inspectServer(Statement statement, Duration timeout) throws SQLException {
+    Map<String, String> variables =
+        queryValues(
+            statement,
+            """
+            SHOW VARIABLES WHERE variable_name IN ('read_only', 'wsrep_on', 'wsrep_sync_wait',
+              'innodb_snapshot_isolation', 'innodb_lock_wait_timeout', 'idle_transaction_timeout')
+            """);
+    // A Galera node accepts connections while it joins, and outside the primary component.
+    boolean ready =
+        !"ON".equals(variables.get("wsrep_on"))
+            || queryValues(statement, "SHOW STATUS LIKE 'wsrep_ready'").containsValue("ON");
+    // These servers have no variables of transaction scope. Their proxies track session variables.
+    List<String> beginStatements = new ArrayList<>();
+    List<String> assignments = listAssignments(variables.keySet(), timeout);
+    if (!assignments.isEmpty()) {
+      beginStatements.add("SET SESSION " + String.join(", ", assignments));
+    }
+    beginStatements.add(
+        "SET SESSION TRANSACTION ISOLATION LEVEL " + SqlOptions.formatIsolationLevel(cluster));
+    beginStatements.add("START TRANSACTION");
+    // No reply to COMMIT proves an abort. InnoDB alone reports conflicts before the commit, and
+    // Galera can answer ER_LOCK_DEADLOCK for a transaction that it has replicated.
+    return new ServerProfile(
+        ready,
+        !variables.getOrDefault("read_only", "OFF").matches("OFF|0"),
+        beginStatements,
+        Set.of());
+  }
+
+  private List<String> listAssignments(Set<String> serverVariables, Duration timeout) {
+    List<String> assignments = new ArrayList<>();
+    // The second releases the locks of a client that a partition has cut off. MySQL lacks it.
+    for (String variable : List.of("innodb_lock_wait_timeout", "idle_transaction_timeout")) {
+      if (serverVariables.contains(variable)) {
+        assignments.add(variable + " = " + Math.ceilDiv(timeout.toMillis(), 1000));
       }
     }
-    return statements;
+    for (String option : List.of(MariaDbPlugin.SNAPSHOT_ISOLATION, MariaDbPlugin.SYNC_WAIT)) {
+      String value = cluster.getOption(option);
+      if (value.equals(MariaDbPlugin.SERVER_DEFAULT)) {
+        continue;
+      }
+      String variable = option.replace('-', '_');
+      boolean enabled = Boolean.parseBoolean(value);
+      if (serverVariables.contains(variable)) {
+        int enabledValue = option.equals(MariaDbPlugin.SYNC_WAIT) ? SYNC_WAIT_MASK : 1;
+        assignments.add(variable + " = " + (enabled ? enabledValue : 0));
+      } else if (enabled) {
+        throw new IllegalArgumentException(
+            "the server has no variable %s. Remove the option '%s'.".formatted(variable, option));
+      }
+    }
+    return assignments;
+  }
+
+  private static Map<String, String> queryValues(Statement statement, String sql)
+      throws SQLException {
+    Map<String, String> valuesByName = new HashMap<>();
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        valuesByName.put(rows.getString(1), rows.getString(2));
+      }
+    }
+    return valuesByName;
   }
 
   @Override
@@ -84,20 +144,6 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
         ON DUPLICATE KEY UPDATE elements = CONCAT(elements, ',', VALUES(elements))
         """
         .formatted(tableName);
-  }
-
-  @Override
-  public String getPrimaryQuery() {
-    return """
-        SELECT NOT @@read_only AND (NOT @@wsrep_on OR variable_value = 'ON')
-        FROM information_schema.global_status WHERE variable_name = 'wsrep_ready'
-        """;
-  }
-
-  /** Galera reports a failed certification as a deadlock. */
-  @Override
-  public boolean isCommitRejection(SQLException error) {
-    return error.getErrorCode() == ER_LOCK_DEADLOCK;
   }
 
   @Override

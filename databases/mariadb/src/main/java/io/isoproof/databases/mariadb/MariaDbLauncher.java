@@ -77,7 +77,8 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
   }
 
   private static String formatAddress(Node node, int portOffset) {
-    return node.host() + ":" + (node.port() + portOffset);
+    return new Node(node.index(), node.name(), node.host(), node.port() + portOffset)
+        .formatAddress();
   }
 
   @Override

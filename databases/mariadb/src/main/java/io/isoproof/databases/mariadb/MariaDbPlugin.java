@@ -39,7 +39,7 @@ public final class MariaDbPlugin implements DatabasePlugin {
             "false"),
         PluginOption.ofChoice(
             SYNC_WAIT,
-            "Whether a Galera node catches up before a read",
+            "Whether a Galera node catches up before each transaction",
             SERVER_DEFAULT,
             "true",
             "false"),
@@ -50,6 +50,14 @@ public final class MariaDbPlugin implements DatabasePlugin {
   public String getDefaultConsistencyModel(Map<String, String> options) {
     String isolation = options.getOrDefault(SqlOptions.ISOLATION, "serializable");
     return isolation.equals("repeatable-read") ? "snapshot-isolation" : isolation;
+  }
+
+  /** Galera replicates no read sets, so SERIALIZABLE holds only among one node's transactions. */
+  @Override
+  public String getDefaultConsistencyModel(Map<String, String> options, int nodeCount) {
+    String model = getDefaultConsistencyModel(options);
+    boolean spansNodes = nodeCount > 1 && options.getOrDefault(CONNECT_TO, "all").equals("all");
+    return spansNodes && model.equals("serializable") ? "snapshot-isolation" : model;
   }
 
   @Override
@@ -63,7 +71,7 @@ public final class MariaDbPlugin implements DatabasePlugin {
         cluster,
         new MariaDbDialect(cluster),
         cluster.getOption(CONNECT_TO).equals("all")
-            ? SqlDatabase.Routing.ASSIGNED_NODE
+            ? SqlDatabase.Routing.PRIMARIES
             : SqlDatabase.Routing.FIRST_NODE);
   }
 

@@ -1,5 +1,7 @@
 package io.isoproof.databases.mongodb;
 
+import com.mongodb.Tag;
+import com.mongodb.TagSet;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
@@ -13,6 +15,8 @@ final class ClusterFormation {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_VOTER_COUNT = 7;
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+  private static final String NODE_TAG = "node";
+  private static final String SET_TAG = "replicaSet";
 
   private final Topology topology;
   private final Connections connections;
@@ -35,6 +39,21 @@ final class ClusterFormation {
             TIMEOUT);
       }
     }
+  }
+
+  /**
+   * Returns tag sets that select {@code member} alone in its shard, and any member in the others.
+   * In each shard, a router uses the first tag set that matches a member.
+   */
+  List<TagSet> listPinningTags(Node member) {
+    return topology.replicaSets().stream()
+        .map(
+            set ->
+                set.members().contains(member)
+                    ? new Tag(NODE_TAG, member.name())
+                    : new Tag(SET_TAG, set.name()))
+        .map(TagSet::new)
+        .toList();
   }
 
   boolean needsInitiation(Topology.ReplicaSet replicaSet) {
@@ -60,6 +79,8 @@ final class ClusterFormation {
       members.add(
           new Document("_id", members.size())
               .append("host", node.formatAddress())
+              .append(
+                  "tags", new Document(NODE_TAG, node.name()).append(SET_TAG, replicaSet.name()))
               .append("votes", voteCount)
               .append("priority", voteCount));
     }

@@ -46,13 +46,14 @@ final class Connections implements AutoCloseable {
         new PoolKey(seeds, ClusterConnectionMode.MULTIPLE, timeout), this::createClient);
   }
 
-  /** Runs {@code command} on {@code node} itself, whatever its state. */
+  /** Returns a client that contacts {@code node} alone, whatever its state. */
+  MongoClient getDirectClient(Node node, Duration timeout) {
+    return pools.computeIfAbsent(
+        new PoolKey(List.of(node), ClusterConnectionMode.SINGLE, timeout), this::createClient);
+  }
+
   Document runAdminCommand(Node node, Document command, Duration timeout) {
-    return pools
-        .computeIfAbsent(
-            new PoolKey(List.of(node), ClusterConnectionMode.SINGLE, timeout), this::createClient)
-        .getDatabase("admin")
-        .runCommand(command);
+    return getDirectClient(node, timeout).getDatabase("admin").runCommand(command);
   }
 
   /** Returns the reply to {@code isMaster}. Its successor {@code hello} is missing in 4.2.6. */

@@ -8,18 +8,11 @@ import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
-import com.mongodb.client.model.Filters;
-import com.mongodb.client.model.UpdateOptions;
-import com.mongodb.client.model.Updates;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
-import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.BulkRead;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.bson.Document;
 
 /**
@@ -29,27 +22,29 @@ import org.bson.Document;
  * still resends {@code commitTransaction}, which is idempotent and repeats no operation.
  */
 final class MongoDbClient implements Client {
-  private static final String ELEMENTS_FIELD = "elements";
-  private static final UpdateOptions UPSERT = new UpdateOptions().upsert(true);
   private static final ClientSessionOptions SNAPSHOT_SESSION =
       ClientSessionOptions.builder().snapshot(true).build();
 
   private final MongoClient client;
-  private final MongoCollection<Document> collection;
+  private final ListCollection lists;
   private final TransactionOptions transactionOptions;
   private final ClientOptions options;
+  private final boolean serverRecognized;
 
   MongoDbClient(
       MongoClient client,
       MongoCollection<Document> collection,
       ClientOptions options,
+      boolean serverRecognized,
       Duration timeout) {
     this.client = client;
     // Inside a transaction, the transaction's read preference overrides this one.
-    this.collection =
-        options.readFromReplicas()
-            ? collection.withReadPreference(ReadPreference.secondaryPreferred())
-            : collection;
+    lists =
+        new ListCollection(
+            options.readFromReplicas()
+                ? collection.withReadPreference(ReadPreference.secondaryPreferred())
+                : collection);
+    this.serverRecognized = serverRecognized;
     this.options = options;
     transactionOptions = options.createTransactionOptions(timeout);
   }
@@ -66,7 +61,7 @@ final class MongoDbClient implements Client {
         && !BulkRead.isBulkRead(transaction)) {
       // Secondaries run no transactions. A snapshot session reads at one timestamp instead.
       try (ClientSession session = client.startSession(SNAPSHOT_SESSION)) {
-        executeOperations(session, transaction);
+        lists.executeOperations(session, transaction);
       }
     } else {
       executeOnPrimary(transaction);
@@ -77,7 +72,7 @@ final class MongoDbClient implements Client {
     ClientSession session = client.startSession();
     try {
       session.startTransaction(transactionOptions);
-      executeOperations(session, transaction);
+      lists.executeOperations(session, transaction);
       transaction.markCommitSent();
       commitTransaction(session);
     } catch (MongoServerException e) {
@@ -105,42 +100,9 @@ final class MongoDbClient implements Client {
     session.commitTransaction();
   }
 
-  private void executeOperations(ClientSession session, Transaction transaction) {
-    if (BulkRead.isBulkRead(transaction)) {
-      BulkRead.setResults(transaction, readLists(session, BulkRead.listKeys(transaction)));
-      return;
-    }
-    for (MicroOperation operation : transaction.getOperations()) {
-      switch (operation) {
-        case MicroOperation.Append(long key, long value) ->
-            collection.updateOne(
-                session, Filters.eq(key), Updates.push(ELEMENTS_FIELD, value), UPSERT);
-        case MicroOperation.Read read -> {
-          Document document = collection.find(session, Filters.eq(read.key())).first();
-          read.setResult(document == null ? new long[0] : getElements(document));
-        }
-      }
-    }
-  }
-
-  private Map<Long, long[]> readLists(ClientSession session, List<Long> keys) {
-    Map<Long, long[]> elementsByKey = new HashMap<>();
-    collection
-        .find(session, Filters.in("_id", keys))
-        .batchSize(keys.size() + 1)
-        .forEach(document -> elementsByKey.put(document.getLong("_id"), getElements(document)));
-    return elementsByKey;
-  }
-
-  private static long[] getElements(Document document) {
-    return document.getList(ELEMENTS_FIELD, Long.class).stream()
-        .mapToLong(Long::longValue)
-        .toArray();
-  }
-
   @Override
   public ErrorOutcome classifyError(Exception error, Transaction transaction) {
-    return MongoDbErrors.classifyError(error, transaction);
+    return MongoDbErrors.classifyError(error, transaction, serverRecognized);
   }
 
   @Override

@@ -2,8 +2,11 @@ package io.isoproof.databases.mongodb;
 
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoSecurityException;
+import com.mongodb.ReadConcern;
+import com.mongodb.ReadPreference;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
@@ -14,6 +17,7 @@ import io.isoproof.databases.common.NodeProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.bson.Document;
 
@@ -27,6 +31,7 @@ final class MongoDbDatabase implements Database {
   private final ClientOptions clientOptions;
   private final String databaseName;
   private final String collectionName;
+  private volatile boolean formed;
 
   MongoDbDatabase(Cluster cluster) {
     topology = Topology.planTopology(cluster);
@@ -41,20 +46,70 @@ final class MongoDbDatabase implements Database {
   public Client openClient(Node node, Duration timeout) {
     MongoClient client = connections.getRoutingClient(topology.getSeeds(), timeout);
     MongoDatabase database = client.getDatabase(databaseName);
-    database.runCommand(new Document("ping", 1));
     return new MongoDbClient(
-        client, database.getCollection(collectionName), clientOptions, timeout);
+        client,
+        database.getCollection(collectionName),
+        clientOptions,
+        isMongoDb(database),
+        timeout);
+  }
+
+  /** Compatible servers report a MongoDB version too, but not the environment of its build. */
+  private static boolean isMongoDb(MongoDatabase database) {
+    try {
+      return database.runCommand(new Document("buildInfo", 1)).get("buildEnvironment")
+              instanceof Document environment
+          && environment.containsKey("target_arch")
+          && environment.containsKey("cxx");
+    } catch (MongoCommandException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public Optional<Client> openPinnedClient(Node node, Duration timeout) {
+    Document description = connections.describeNode(node);
+    if (!isReplicaSetMember(description)
+        || description.containsKey("configsvr")
+        || description.getBoolean("arbiterOnly", false)) {
+      return Optional.empty(); // Routers, config servers and arbiters have no copy of the data.
+    }
+    // A shard's member has only some keys, and may have orphaned documents, so a router must ask
+    // it.
+    boolean sharded = !topology.routers().isEmpty();
+    MongoClient client =
+        sharded
+            ? connections.getRoutingClient(topology.routers(), timeout)
+            : connections.getDirectClient(node, timeout);
+    MongoCollection<Document> collection =
+        client
+            .getDatabase(databaseName)
+            .getCollection(collectionName)
+            .withReadConcern(ReadConcern.MAJORITY)
+            .withReadPreference(
+                ReadPreference.nearest(sharded ? formation.listPinningTags(node) : List.of()));
+    return Optional.of(new PinnedClient(client, new ListCollection(collection)));
+  }
+
+  /**
+   * A member reports {@code isreplicaset} instead of its set's name until it has a configuration.
+   */
+  private static boolean isReplicaSetMember(Document description) {
+    return description.containsKey("setName") || description.containsKey("isreplicaset");
   }
 
   @Override
   public boolean isReady(Node node) {
     try {
       // A router listens only after setUp has initiated the config servers.
-      if (!topology.routers().contains(node)
-          || !formation.needsInitiation(topology.getConfigServers())) {
-        connections.describeNode(node);
+      if (!formed
+          && topology.routers().contains(node)
+          && formation.needsInitiation(topology.getConfigServers())) {
+        return true;
       }
-      return true;
+      Document description = connections.describeNode(node);
+      // Before setUp, a member has no configuration. Later, a restarted one has yet to load it.
+      return hasSteadyState(description) || (!formed && description.containsKey("isreplicaset"));
     } catch (MongoSecurityException e) {
       throw CommonOptions.createLoginError(node, e);
     }
@@ -74,6 +129,7 @@ final class MongoDbDatabase implements Database {
       createCollection();
     }
     topology.replicaSets().forEach(set -> set.members().forEach(this::requireInitialSyncFinished));
+    formed = true;
   }
 
   private void createCollection() {
@@ -88,11 +144,15 @@ final class MongoDbDatabase implements Database {
 
   /** A member in initial sync cannot be elected, so an early fault would cause no failover. */
   private void requireInitialSyncFinished(Node member) {
-    Document description = connections.describeNode(member);
-    if (Stream.of("ismaster", "secondary", "arbiterOnly")
-        .noneMatch(state -> description.getBoolean(state, false))) {
+    if (!hasSteadyState(connections.describeNode(member))) {
       throw new IllegalStateException(member.name() + " is neither primary nor secondary yet");
     }
+  }
+
+  /** Returns false during startup, recovery and rollback. A router reports {@code ismaster}. */
+  private static boolean hasSteadyState(Document description) {
+    return Stream.of("ismaster", "secondary", "arbiterOnly")
+        .anyMatch(state -> description.getBoolean(state, false));
   }
 
   @Override

@@ -11,8 +11,12 @@ import java.util.Objects;
 final class MongoDbErrors {
   private MongoDbErrors() {}
 
-  static ErrorOutcome classifyError(Exception error, Transaction transaction) {
-    return !transaction.isCommitSent() || isAbortReply(error)
+  /**
+   * A reply to the commit proves an abort only if {@code serverRecognized}: it is MongoDB's own.
+   */
+  static ErrorOutcome classifyError(
+      Exception error, Transaction transaction, boolean serverRecognized) {
+    return !transaction.isCommitSent() || (serverRecognized && isAbortReply(error))
         ? ErrorOutcome.FAILED
         : ErrorOutcome.INDETERMINATE;
   }

@@ -47,6 +47,9 @@ final class MongoDbLauncher implements NodeLauncher {
             "--port=" + node.port(),
             "--nounixsocket",
             "--noscripting"));
+    if (cluster.nodes().stream().anyMatch(member -> member.host().contains(":"))) {
+      arguments.add("--ipv6");
+    }
     return new NodeCommand.Foreground(arguments);
   }
 

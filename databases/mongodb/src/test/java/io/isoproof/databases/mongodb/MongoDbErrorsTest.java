@@ -30,9 +30,10 @@ class MongoDbErrorsTest {
     var error = new MongoSocketReadException("end of stream", new ServerAddress());
     error.addLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL);
 
-    assertThat(MongoDbErrors.classifyError(error, transaction)).isEqualTo(ErrorOutcome.FAILED);
+    assertThat(MongoDbErrors.classifyError(error, transaction, true))
+        .isEqualTo(ErrorOutcome.FAILED);
     transaction.markCommitSent();
-    assertThat(MongoDbErrors.classifyError(error, transaction))
+    assertThat(MongoDbErrors.classifyError(error, transaction, true))
         .isEqualTo(ErrorOutcome.INDETERMINATE);
   }
 
@@ -50,7 +51,8 @@ class MongoDbErrorsTest {
   void commitReplyIsAFailureOnlyIfItProvesAnAbort(ErrorOutcome expected, String fields) {
     transaction.markCommitSent();
 
-    assertThat(MongoDbErrors.classifyError(createReply(fields), transaction)).isEqualTo(expected);
+    assertThat(MongoDbErrors.classifyError(createReply(fields), transaction, true))
+        .isEqualTo(expected);
   }
 
   @Test

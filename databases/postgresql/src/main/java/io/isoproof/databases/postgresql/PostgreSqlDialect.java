@@ -2,16 +2,21 @@ package io.isoproof.databases.postgresql;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.databases.jdbc.ServerProfile;
 import io.isoproof.databases.jdbc.SqlDialect;
 import io.isoproof.databases.jdbc.SqlOptions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** PostgreSQL's statements and SQLSTATE codes. */
 record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
@@ -19,6 +24,15 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   private static final String DEADLOCK_DETECTED = "40P01";
   private static final String INVALID_AUTHORIZATION_CLASS = "28";
   private static final String INVALID_CATALOG_NAME = "3D000";
+
+  /**
+   * PostgreSQL's own {@code version()}. Compatible servers differ: YugabyteDB has "15.12-YB-2.25"
+   * as its number, and others add their name in parentheses or at the end.
+   */
+  private static final Pattern POSTGRESQL_VERSION =
+      Pattern.compile(
+          "PostgreSQL [0-9.]+((devel|beta|rc)[0-9]*)?( \\((Debian|Ubuntu|Homebrew)[^)]*\\))?( on \\S+)?, compiled by .*, [0-9]+-bit");
+
   private static final Map<String, String> ERROR_NAMES =
       Map.of(
           SERIALIZATION_FAILURE,
@@ -41,18 +55,42 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
     properties.setProperty("connectTimeout", timeoutSeconds);
     properties.setProperty("socketTimeout", timeoutSeconds);
     properties.setProperty("ApplicationName", "isoproof");
+    // A named prepared statement would stay in a pooled session, and collide with other clients'.
+    properties.setProperty("prepareThreshold", "0");
     return DriverManager.getConnection(
         SqlOptions.formatUrl("postgresql", node, cluster), properties);
   }
 
   @Override
-  public List<String> listSessionStatements(Duration timeout) {
-    return List.of(
-        "SET lock_timeout = " + timeout.toMillis(),
-        // Releases the locks of a client that a partition has cut off.
-        "SET idle_in_transaction_session_timeout = " + timeout.toMillis(),
-        // A plan cached for the empty table would scan it, and take a predicate lock on all of it.
-        "SET enable_seqscan = off");
+  public ServerProfile inspectServer(Statement statement, Duration timeout) throws SQLException {
+    try (ResultSet row =
+        statement.executeQuery("SELECT version(), current_setting('transaction_read_only')")) {
+      row.next();
+      return createProfile(row.getString(1), row.getString(2).equals("on"), timeout);
+    }
+  }
+
+  ServerProfile createProfile(String version, boolean replica, Duration timeout) {
+    String level = SqlOptions.formatIsolationLevel(cluster);
+    // A replica refuses SERIALIZABLE. At that level, it gets only the pinned reads of the sweep.
+    String setIsolation =
+        "SET TRANSACTION ISOLATION LEVEL "
+            + (replica && level.equals("SERIALIZABLE") ? "REPEATABLE READ" : level);
+    if (!POSTGRESQL_VERSION.matcher(version).matches()) {
+      // Another server may lack PostgreSQL's settings, and may commit despite any error.
+      return new ServerProfile(true, replica, List.of(setIsolation), Set.of());
+    }
+    return new ServerProfile(
+        true,
+        replica,
+        List.of(
+            setIsolation,
+            "SET LOCAL lock_timeout = " + timeout.toMillis(),
+            // Releases the locks of a client that a partition has cut off.
+            "SET LOCAL idle_in_transaction_session_timeout = " + timeout.toMillis(),
+            // A scan of the small table would take a predicate lock on all of it.
+            "SET LOCAL enable_seqscan = off"),
+        Set.of(SERIALIZATION_FAILURE, DEADLOCK_DETECTED));
   }
 
   @Override
@@ -68,17 +106,6 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
         ON CONFLICT (id) DO UPDATE SET elements = stored.elements || ',' || excluded.elements
         """
         .formatted(tableName);
-  }
-
-  @Override
-  public String getPrimaryQuery() {
-    return "SELECT NOT pg_is_in_recovery()";
-  }
-
-  @Override
-  public boolean isCommitRejection(SQLException error) {
-    return getState(error).equals(SERIALIZATION_FAILURE)
-        || getState(error).equals(DEADLOCK_DETECTED);
   }
 
   @Override

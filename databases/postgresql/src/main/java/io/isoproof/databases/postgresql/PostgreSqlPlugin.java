@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Tests PostgreSQL. The first node is the primary, and the others are streaming replicas. */
+/** Tests PostgreSQL and compatible servers. It starts one primary with streaming replicas. */
 public final class PostgreSqlPlugin implements DatabasePlugin {
   static final String NAME = "postgresql";
   private static final String READ_FROM = "read-from";
@@ -50,7 +50,7 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
     return new SqlDatabase(
         cluster,
         new PostgreSqlDialect(cluster),
-        readFromReplicas ? SqlDatabase.Routing.SPLIT_READS : SqlDatabase.Routing.FIRST_NODE);
+        readFromReplicas ? SqlDatabase.Routing.SPLIT_READS : SqlDatabase.Routing.PRIMARIES);
   }
 
   @Override

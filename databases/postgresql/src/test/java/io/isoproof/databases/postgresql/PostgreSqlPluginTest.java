@@ -4,28 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.isoproof.api.Cluster;
-import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PostgreSqlPluginTest {
   @ParameterizedTest
-  @CsvSource({
-    "40001, true",
-    "40P01, true",
-    "40003, false",
-    "08006, false",
-    "57P01, false",
-    ", false"
-  })
-  void commitIsRejectedOnlyByAConflict(String sqlState, boolean expected) {
-    var dialect = new PostgreSqlDialect(new Cluster("run", List.of(), Map.of()));
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      true  | PostgreSQL 18.6 on x86_64-conda-linux-gnu, compiled by cc (conda-forge gcc 14.3.0) 14.3.0, 64-bit
+      true  | PostgreSQL 15.8 (Debian 15.8-0+deb12u1) on x86_64-pc-linux-gnu, compiled by gcc 12.2.0, 64-bit
+      true  | PostgreSQL 19beta1, compiled by Visual C++ build 1937, 64-bit
+      false | PostgreSQL 15.12-YB-2.25.2.0-b0 on x86_64-pc-linux-gnu, compiled by clang version 19, 64-bit
+      false | PostgreSQL 12.12 (Greenplum Database 7.0.0) on x86_64-pc-linux-gnu, compiled by gcc 8.5.0, 64-bit
+      false | CockroachDB CCL v24.1.0 (x86_64-pc-linux-gnu)
+      """)
+  void commitIsRejectedOnlyByAConflictOnPostgreSqlItself(boolean recognized, String version) {
+    var dialect =
+        new PostgreSqlDialect(new Cluster("run", List.of(), Map.of("isolation", "serializable")));
 
-    assertThat(dialect.isCommitRejection(new SQLException("could not serialize", sqlState)))
-        .isEqualTo(expected);
+    assertThat(dialect.createProfile(version, false, Duration.ofSeconds(1)).abortStates())
+        .isEqualTo(recognized ? Set.of("40001", "40P01") : Set.of());
   }
 
   @Test

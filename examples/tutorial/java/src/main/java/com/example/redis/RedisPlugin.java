@@ -4,6 +4,8 @@ import io.isoproof.api.*;
 import java.time.Duration;
 import java.util.*;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Response;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.params.ScanParams;
 
 /** Connects Isoproof to one Redis server. docs/tutorial.md explains it. */
@@ -72,14 +74,25 @@ public final class RedisPlugin implements DatabasePlugin {
           case MicroOperation.Append append -> commands.rpush(key, Long.toString(append.value()));
           case MicroOperation.Read read -> {
             var reply = commands.lrange(key, 0, -1);
-            resultSetters.add(
-                () -> read.setResult(reply.get().stream().mapToLong(Long::parseLong).toArray()));
+            resultSetters.add(() -> setResult(read, reply));
           }
         }
       }
       transaction.markCommitSent();
       commands.exec();
       resultSetters.forEach(Runnable::run);
+    }
+
+    /** Corrupt data is an anomaly, which an exception would hide. */
+    private static void setResult(MicroOperation.Read read, Response<List<String>> reply) {
+      try {
+        read.parseResult(reply.get(), Long::parseLong);
+      } catch (JedisDataException e) {
+        if (!e.getMessage().startsWith("WRONGTYPE")) { // A Redis error starts with its code.
+          throw e;
+        }
+        read.reportCorruption("the key holds no list");
+      }
     }
 
     /** Redis runs no command before EXEC. After it, any error may follow the commit. */

@@ -3,6 +3,7 @@ package io.isoproof.databases.reference.protocol;
 import io.isoproof.api.MicroOperation;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,14 +69,20 @@ public final class TransactionCodec {
   }
 
   private static long[] readList(ByteBuf input) {
-    int byteCount = Varints.readInt(input);
+    ByteBuf list = input.readSlice(Varints.readInt(input));
     int elementCount = 0;
-    for (int offset = 0; offset < byteCount; offset++) {
-      elementCount += input.getByte(input.readerIndex() + offset) >= 0 ? 1 : 0;
+    for (int index = 0; index < list.writerIndex(); index++) {
+      elementCount += list.getByte(index) >= 0 || index == list.writerIndex() - 1 ? 1 : 0;
     }
     long[] elements = new long[elementCount];
     for (int index = 0; index < elementCount; index++) {
-      elements[index] = Varints.readLong(input);
+      try {
+        elements[index] = Varints.readLong(list);
+      } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
+        // A node sends its stored bytes unparsed, so this is a corrupt document.
+        elements[index] = MicroOperation.Read.CORRUPT_ELEMENT;
+        return Arrays.copyOf(elements, index + 1);
+      }
     }
     return elements;
   }

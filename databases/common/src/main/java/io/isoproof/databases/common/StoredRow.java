@@ -1,0 +1,50 @@
+package io.isoproof.databases.common;
+
+import io.isoproof.api.MicroOperation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row or document as a query returned it, which may be corrupt.
+ *
+ * @param key a {@code Long}, if it is intact
+ * @param elements a {@code List}, if it is intact
+ */
+public record StoredRow(@Nullable Object key, @Nullable Object elements) {
+  /** Widens the key, because a server may return an integer in the narrowest type that holds it. */
+  public StoredRow {
+    if (key instanceof Integer number) {
+      key = number.longValue();
+    }
+  }
+
+  /**
+   * Sets the results of {@code reads} from the {@code rows} of one query for their keys. A key
+   * without a row has an empty list.
+   */
+  public static void setResults(
+      List<MicroOperation.Read> reads, List<StoredRow> rows, ToLongFunction<Object> elementParser) {
+    Map<@Nullable Object, List<StoredRow>> rowsByKey = new HashMap<>();
+    rows.forEach(row -> rowsByKey.computeIfAbsent(row.key, _ -> new ArrayList<>()).add(row));
+    for (MicroOperation.Read read : reads) {
+      List<StoredRow> matches = rowsByKey.getOrDefault(read.key(), List.of());
+      Object value = matches.isEmpty() ? List.of() : matches.getFirst().elements;
+      if (value instanceof List<?> list) {
+        read.parseResult(list, elementParser);
+      } else {
+        read.reportCorruption("the value '" + value + "' is not a list");
+      }
+      if (matches.size() > 1) {
+        read.reportCorruption("the key has a second row, with " + matches.get(1).elements);
+      }
+    }
+    reads.forEach(read -> rowsByKey.remove(read.key()));
+    if (!rowsByKey.isEmpty()) {
+      reads.getFirst().reportCorruption("the query returned other keys: " + rowsByKey.keySet());
+    }
+  }
+}

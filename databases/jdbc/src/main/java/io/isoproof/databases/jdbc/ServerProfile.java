@@ -1,0 +1,16 @@
+package io.isoproof.databases.jdbc;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The state and the capabilities of the server behind one connection.
+ *
+ * @param ready whether it serves queries
+ * @param replica whether it is configured to refuse writes
+ * @param beginStatements start each transaction, with its isolation level and every other setting.
+ *     A connection pooler may run each transaction in another server session.
+ * @param abortStates the SQLSTATE codes that, as the reply to COMMIT, prove an abort
+ */
+public record ServerProfile(
+    boolean ready, boolean replica, List<String> beginStatements, Set<String> abortStates) {}

@@ -1,0 +1,34 @@
+package io.isoproof.databases.mongodb;
+
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import io.isoproof.api.Client;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.Transaction;
+
+/** Reads one member's data outside transactions, which secondaries refuse. Immutable. */
+record PinnedClient(MongoClient client, ListCollection lists) implements Client {
+  private static final ClientSessionOptions SESSION_OPTIONS =
+      ClientSessionOptions.builder().causallyConsistent(false).build();
+
+  @Override
+  public void executeTransaction(Transaction transaction) {
+    if (!transaction.isReadOnly()) {
+      throw new IllegalArgumentException("a pinned client runs only read-only transactions");
+    }
+    try (ClientSession session = client.startSession(SESSION_OPTIONS)) {
+      lists.executeOperations(session, transaction);
+    }
+  }
+
+  @Override
+  public ErrorOutcome classifyError(Exception error, Transaction transaction) {
+    return ErrorOutcome.FAILED;
+  }
+
+  @Override
+  public String describeError(Exception error) {
+    return MongoDbErrors.describeError(error);
+  }
+}

@@ -1,0 +1,143 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchException;
+
+import io.isoproof.api.Client;
+import io.isoproof.api.Database;
+import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.MicroOperation.Append;
+import io.isoproof.api.MicroOperation.Read;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.api.Transaction;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The plugin {@code mariadb} against real Galera and MySQL servers. */
+class MariaDbTest {
+  @TempDir private Path directory;
+
+  @Test
+  void runOnMySqlIsValid() throws Exception {
+    Path installation = InstalledDatabases.assumeInstalled("mysql-8.4");
+    try (var cluster = new LoopbackCluster("mariadb", 1, directory)) {
+      Node node = cluster.getNode(0);
+      Files.writeString(directory.resolve("password"), "p4ssw0rd");
+      Files.writeString(
+          cluster.createDirectory(node).resolve("init.sql"),
+          """
+          CREATE DATABASE isoproof;
+          CREATE USER isoproof IDENTIFIED BY 'p4ssw0rd';
+          GRANT ALL ON isoproof.* TO isoproof;
+          """);
+      String script =
+          """
+          "$0" --no-defaults --datadir="$PWD/data" --initialize-insecure &&
+            exec "$0" --no-defaults --datadir="$PWD/data" --init-file="$PWD/init.sql" --mysqlx=OFF \
+              --socket=mysql.sock --bind-address=127.0.0.1 --port=%d
+          """
+              .formatted(node.port());
+      cluster.startProcess(
+          node,
+          new NodeCommand.Foreground(List.of("sh", "-c", script, installation + "/bin/mysqld")));
+      cluster.setOption("password", "p4ssw0rd");
+      cluster.awaitReadiness();
+
+      try (TestRun run =
+          cluster.startRun(
+              "--set=database.options.password={file: password}", "--set=workload.live-keys=8")) {
+        run.awaitExit(0);
+      }
+
+      cluster.setOption("innodb-snapshot-isolation", "true");
+      try (Database database = cluster.openDatabase("test")) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> database.isReady(node))
+            .withMessageContaining("no variable innodb_snapshot_isolation");
+      }
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void galeraNodeCatchesUpBeforeATransactionThatStartsWithAnAppend() throws Exception {
+    try (var cluster = startGalera()) {
+      cluster.executeSql(0, "CREATE TABLE large (id INT PRIMARY KEY)");
+      // Node n2 starts to apply this transaction when it has committed on n1.
+      cluster.executeSql(0, "INSERT INTO large SELECT seq FROM seq_1_to_300000");
+      cluster.commitTransaction(0, new Append(1, 7));
+      Read read = new Read(1);
+
+      cluster.commitTransaction(1, new Append(2, 7), read);
+
+      assertThat(read.getResult()).containsExactly(7);
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void galeraConflictAtCommitIsIndeterminate() throws Exception {
+    try (var cluster = startGalera()) {
+      AtomicReference<ErrorOutcome> outcome = new AtomicReference<>();
+      FutureTask<Void> otherWriter =
+          new FutureTask<>(
+              () -> {
+                appendUntilCommitConflict(cluster, 1, outcome);
+                return null;
+              });
+      Thread.startVirtualThread(otherWriter);
+
+      appendUntilCommitConflict(cluster, 0, outcome);
+      otherWriter.get();
+
+      assertThat(outcome).hasValue(ErrorOutcome.INDETERMINATE);
+    }
+  }
+
+  private static void appendUntilCommitConflict(
+      LoopbackCluster cluster, int nodeIndex, AtomicReference<ErrorOutcome> outcome)
+      throws Exception {
+    Node node = cluster.getNode(nodeIndex);
+    try (Client client = cluster.getDatabase().openClient(node, LoopbackCluster.TIMEOUT)) {
+      for (int element = 0; element < 10_000 && outcome.get() == null; element++) {
+        Transaction transaction = new Transaction(List.of(new Append(1, element)), node);
+        if (catchException(() -> client.executeTransaction(transaction))
+                instanceof SQLException error
+            && error.getErrorCode() == 1213
+            && transaction.isCommitSent()) {
+          outcome.set(client.classifyError(error, transaction));
+        }
+      }
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void galeraNodeWithoutAQuorumIsNotReady() throws Exception {
+    try (var cluster = startGalera()) {
+      cluster.killNode(1);
+
+      IsoproofProcess.waitUntil(
+          "n1 answers that it is not ready",
+          () -> !cluster.getDatabase().isReady(cluster.getNode(0)));
+
+      assertThat(catchException(() -> cluster.readPinnedList(0, 1)))
+          .isInstanceOf(SQLException.class);
+    }
+  }
+
+  private LoopbackCluster startGalera() throws Exception {
+    var cluster = new LoopbackCluster("mariadb", 2, directory);
+    cluster.setOption("isolation", "repeatable-read");
+    cluster.setOption("wsrep-sync-wait", "true");
+    return cluster.startAndSetUp(LoopbackCluster::startNodes);
+  }
+}
