@@ -84,9 +84,9 @@ final class CheckPipeline implements AutoCloseable {
             inference.computeStatistics());
     return inference
         .getLostWriteDetector()
-        .findUnprovenLoss()
+        .explainUnprovenLoss()
         .filter(_ -> result.verdict() == Verdict.VALID)
-        .map(loss -> result.withUnknownVerdict(ResultFactory.explainUnprovenLoss(history, loss)))
+        .map(result::withUnknownVerdict)
         .orElse(result);
   }
 

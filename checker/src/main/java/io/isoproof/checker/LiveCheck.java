@@ -7,6 +7,7 @@ import io.isoproof.proof.Proof;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -61,15 +62,17 @@ public final class LiveCheck implements AutoCloseable {
   }
 
   /**
-   * Lists the keys that the final sweep has read, and that have a committed append which none of
-   * its reads returned. This records no anomaly.
+   * Lists the keys to reread, or returns empty if the history has gaps: the reads that a key seems
+   * to lack may be in one. This records no anomaly.
    *
    * @param cursor 0, or the {@link KeyPage#nextCursor} of the previous page
    * @param pageSize the number of keys after which the page ends at the next possible cursor
    */
-  public KeyPage listIncompleteKeys(int cursor, int pageSize) {
+  public Optional<KeyPage> listIncompleteKeys(int cursor, int pageSize) {
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
-    return pipeline.listIncompleteKeys(cursor, pageSize);
+    return history.getGaps().isEmpty()
+        ? Optional.of(pipeline.listIncompleteKeys(cursor, pageSize))
+        : Optional.empty();
   }
 
   public boolean hasSweepBegun() {

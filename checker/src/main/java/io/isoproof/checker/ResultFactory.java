@@ -1,8 +1,6 @@
 package io.isoproof.checker;
 
-import io.isoproof.checker.inference.Finding;
 import io.isoproof.history.Gap;
-import io.isoproof.history.HistorySource;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
@@ -48,16 +46,6 @@ final class ResultFactory {
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
         statistics);
-  }
-
-  static String explainUnprovenLoss(HistorySource history, Finding loss) {
-    return ("A write was probably lost: transaction %s appended %s to key %s and was acknowledged, but the final sweep (transaction %s) lacks it."
-            + " No clock measurement proves their order, as happens when a worker or all recorders die; inspect the database or repeat the run.")
-        .formatted(
-            history.getTransaction(loss.other()).id(),
-            history.formatElement(loss.element()),
-            history.formatKey(loss.key()),
-            history.getTransaction(loss.reader()).id());
   }
 
   private static Verdict decideVerdict(boolean isUnknown, boolean isViolated) {

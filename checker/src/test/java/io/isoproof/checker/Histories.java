@@ -7,6 +7,7 @@ import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
@@ -20,9 +21,9 @@ import java.util.stream.IntStream;
  * A compact notation for test histories, with one string for each transaction.
  *
  * <p>{@code ax1} appends 1 to key x, and {@code ry12} reads key y as [1, 2]. {@code fail}, {@code
- * info} and {@code sweep} set the outcome or the sweep flag, {@code p3} the process, and
- * {@code @2-5} the interval. By default a transaction is ok, has its own process, and overlaps all
- * others.
+ * info}, {@code sweep}, {@code sweep-routed} and {@code sweep-pinned} set the outcome or the sweep
+ * kind, {@code p3} the process, and {@code @2-5} the interval. By default a transaction is ok, has
+ * its own process, and overlaps all others.
  */
 final class Histories {
   /** Every size at its minimum, so that a few transactions cross pages, archive keys and spill. */
@@ -64,7 +65,7 @@ final class Histories {
 
   private static RecordedTransaction parseTransaction(int index, String line) {
     Outcome outcome = Outcome.OK;
-    boolean sweep = false;
+    SweepKind sweep = SweepKind.NONE;
     long process = -1L - index;
     Timing timing = Timing.of(0, 1000);
     List<MicroOperation> operations = new ArrayList<>();
@@ -80,7 +81,13 @@ final class Histories {
                     token.substring(2).chars().mapToObj(digit -> (long) digit - '0').toList()));
         case 'f' -> outcome = Outcome.FAIL;
         case 'i' -> outcome = Outcome.INDETERMINATE;
-        case 's' -> sweep = true;
+        case 's' ->
+            sweep =
+                switch (token) {
+                  case "sweep-routed" -> SweepKind.ROUTED;
+                  case "sweep-pinned" -> SweepKind.PINNED;
+                  default -> SweepKind.CONCLUSIVE;
+                };
         case 'p' -> process = Long.parseLong(token.substring(1));
         case '@' -> {
           String[] bounds = token.substring(1).split("-", -1);

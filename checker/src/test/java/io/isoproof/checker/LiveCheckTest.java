@@ -18,6 +18,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +64,7 @@ class LiveCheckTest {
   }
 
   @Test
-  void keyIsIncompleteUntilASweepReadReturnsItsAppend() throws InterruptedException {
+  void keyThatOneSweepReadLacksStaysListedAndIsNotLost() throws InterruptedException {
     HistorySource history =
         revealRowByRow("ax1 @1-2", "sweep rx @5-6", "sweep rx @7-8", "sweep rx1 @9-10");
     List<Integer> keyCounts = new ArrayList<>();
@@ -73,7 +74,7 @@ class LiveCheckTest {
         keyCounts.add(listAllPages(check).size());
       }
 
-      assertThat(keyCounts).containsExactly(0, 1, 1, 0);
+      assertThat(keyCounts).containsExactly(0, 1, 1, 1);
       assertThat(check.awaitResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
     }
   }
@@ -112,8 +113,8 @@ class LiveCheckTest {
   private static List<Long> listAllPages(LiveCheck check) {
     List<Long> keys = new ArrayList<>();
     for (Integer cursor = 0; cursor != null; ) {
-      KeyPage page = check.listIncompleteKeys(cursor, 2);
-      keys.addAll(page.keys());
+      KeyPage page = check.listIncompleteKeys(cursor, 2).orElseThrow();
+      keys.addAll(page.listKeys());
       cursor = page.nextCursor();
     }
     return keys;
@@ -125,8 +126,11 @@ class LiveCheckTest {
     List<RecordedTransaction> sweep = ok.stream().filter(RecordedTransaction::sweep).toList();
     Set<Append> observed = collectReadAppends(ok);
     Set<Append> swept = collectReadAppends(sweep);
-    Set<Long> sweptKeys =
-        listOperations(sweep, Read.class).map(Read::key).collect(Collectors.toSet());
+    Map<Long, Integer> shortestLengths =
+        listOperations(sweep, Read.class)
+            .collect(
+                Collectors.toMap(
+                    Read::key, read -> requireNonNull(read.values()).size(), Math::min));
     List<RecordedTransaction> committed =
         transactions.stream()
             .filter(
@@ -135,9 +139,16 @@ class LiveCheckTest {
                         || (transaction.outcome() == Outcome.INDETERMINATE
                             && transaction.microOperations().stream().anyMatch(observed::contains)))
             .toList();
-    return listOperations(committed, Append.class)
-        .filter(append -> sweptKeys.contains(append.key()) && !swept.contains(append))
-        .map(Append::key)
+    return Stream.concat(listOperations(committed, Append.class), swept.stream())
+        .distinct()
+        .collect(Collectors.groupingBy(Append::key, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .filter(
+            entry ->
+                !sweep.isEmpty()
+                    && shortestLengths.getOrDefault(entry.getKey(), 0) < entry.getValue())
+        .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }
 

@@ -24,7 +24,9 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -133,8 +135,15 @@ final class RunFollower {
       if (!history.tryPublishBatches(request.batchCounts())) {
         return false;
       }
-      KeyPage page = check.listIncompleteKeys(request.cursor(), KEYS_PER_PAGE);
-      lastKeys = new IncompleteKeys(request.requestId(), page.keys(), page.nextCursor());
+      Optional<KeyPage> listed = check.listIncompleteKeys(request.cursor(), KEYS_PER_PAGE);
+      KeyPage page = listed.orElse(new KeyPage(List.of(), null));
+      lastKeys =
+          new IncompleteKeys(
+              request.requestId(),
+              page.listKeys(),
+              page.listExpectedLengths(),
+              page.nextCursor(),
+              listed.isEmpty());
     }
     output.accept(lastKeys);
     return true;

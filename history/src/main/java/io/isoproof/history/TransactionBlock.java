@@ -22,7 +22,7 @@ public final class TransactionBlock {
   private int keyCount;
   private int elementCount;
   private byte[] outcomes = new byte[0];
-  private boolean[] sweepFlags = new boolean[0];
+  private byte[] sweepKinds = new byte[0];
   private long[] processes = new long[0];
   private long[] earliestStarts = new long[0];
   private long[] latestEnds = new long[0];
@@ -69,9 +69,13 @@ public final class TransactionBlock {
     return outcomes;
   }
 
-  /** Returns, for each row, whether it belongs to the final sweep. */
-  public boolean[] getSweepFlags() {
-    return sweepFlags;
+  /** Returns each row's {@link SweepKind#getCode}, which is 0 outside the final sweep. */
+  public byte[] getSweepKinds() {
+    return sweepKinds;
+  }
+
+  public SweepKind getSweepKind(int row) {
+    return SweepKind.fromCode(sweepKinds[row]);
   }
 
   /** Returns the process ID of each row. IDs are sparse and may be negative. */
@@ -168,7 +172,7 @@ public final class TransactionBlock {
     if (rowCount > outcomes.length) {
       int capacity = getGrownCapacity(rowCount);
       outcomes = Arrays.copyOf(outcomes, capacity);
-      sweepFlags = Arrays.copyOf(sweepFlags, capacity);
+      sweepKinds = Arrays.copyOf(sweepKinds, capacity);
       processes = Arrays.copyOf(processes, capacity);
       earliestStarts = Arrays.copyOf(earliestStarts, capacity);
       latestEnds = Arrays.copyOf(latestEnds, capacity);
@@ -211,7 +215,7 @@ public final class TransactionBlock {
   public void copyFrom(TransactionBlock source) {
     resize(source.rowCount, source.operationCount, source.keyCount, source.elementCount);
     System.arraycopy(source.outcomes, 0, outcomes, 0, rowCount);
-    System.arraycopy(source.sweepFlags, 0, sweepFlags, 0, rowCount);
+    System.arraycopy(source.sweepKinds, 0, sweepKinds, 0, rowCount);
     System.arraycopy(source.processes, 0, processes, 0, rowCount);
     System.arraycopy(source.earliestStarts, 0, earliestStarts, 0, rowCount);
     System.arraycopy(source.latestEnds, 0, latestEnds, 0, rowCount);

@@ -33,12 +33,12 @@ public final class TransactionBlockBuilder {
 
   /** Adds a row with unknown wall times. */
   public void beginTransaction(
-      Outcome outcome, long process, boolean sweep, long earliestStart, long latestEnd) {
+      Outcome outcome, long process, SweepKind sweepKind, long earliestStart, long latestEnd) {
     int row = block.getRowCount();
     block.setRowCount(row + 1);
     block.getOutcomes()[row] = outcome.getCode();
     block.getProcesses()[row] = process;
-    block.getSweepFlags()[row] = sweep;
+    block.getSweepKinds()[row] = sweepKind.getCode();
     block.getEarliestStarts()[row] = earliestStart;
     block.getLatestEnds()[row] = latestEnd;
     block.getOperationOffsets()[row] = block.getOperationCount();
@@ -72,7 +72,7 @@ public final class TransactionBlockBuilder {
     beginTransaction(
         transaction.outcome(),
         transaction.process(),
-        transaction.sweep(),
+        transaction.sweepKind(),
         earliestStart,
         latestEnd);
     setWallTimes(transaction.timing().wallStartMicros(), transaction.timing().latencyMicros());

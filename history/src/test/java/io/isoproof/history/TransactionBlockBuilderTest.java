@@ -40,7 +40,7 @@ class TransactionBlockBuilderTest {
 
   private TransactionBlock buildReads(long[]... lists) {
     for (long[] list : lists) {
-      builder.beginTransaction(Outcome.OK, 0, false, 0, 0);
+      builder.beginTransaction(Outcome.OK, 0, SweepKind.NONE, 0, 0);
       builder.addRead(7, list, 0, list.length);
     }
     return builder.build();

@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.check;
 
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.storage.RunLayout;
@@ -74,7 +75,7 @@ final class RunReplay {
       int blockIndex = history.getBlockCount();
       do {
         history.readBlock(--blockIndex, block);
-      } while (block.getRowCount() == 0 || block.getSweepFlags()[0]);
+      } while (block.getRowCount() == 0 || block.getSweepKind(0) != SweepKind.NONE);
       return blockIndex + 1;
     }
   }

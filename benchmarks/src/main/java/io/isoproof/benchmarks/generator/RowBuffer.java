@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks.generator;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.TransactionBlockBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -76,7 +77,7 @@ final class RowBuffer {
       builder.beginTransaction(
           Outcome.fromCode((int) rows.getLong(row + 1)),
           process,
-          rows.getLong(row + 3) != 0,
+          SweepKind.fromCode((int) rows.getLong(row + 3)),
           start,
           end);
       builder.setWallTimes(start, end - start);

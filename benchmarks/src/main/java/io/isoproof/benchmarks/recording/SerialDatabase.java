@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.recording;
 
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Request;
 import io.isoproof.workload.KeyDistribution;
@@ -42,7 +43,7 @@ final class SerialDatabase {
 
   /** Fills {@code request} with the next transaction and its results, and returns its hash. */
   long executeTransaction(Request request) {
-    request.reset(false);
+    request.reset(SweepKind.NONE);
     long hash = TransactionBlock.OK;
     int operationCount = 1 + random.nextInt(MAX_OPERATION_COUNT);
     for (int index = 0; index < operationCount; index++) {

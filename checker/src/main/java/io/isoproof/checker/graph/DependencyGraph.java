@@ -23,6 +23,7 @@ public final class DependencyGraph {
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
   private final LongAdder pendingEdgeCount = new LongAdder();
   private final RankSet indeterminateRanks = new RankSet();
+  private final SweepKinds sweepKinds = new SweepKinds();
   private final RankSet observedRanks = new RankSet();
   private long transactionCount;
 
@@ -78,6 +79,10 @@ public final class DependencyGraph {
     return indeterminateRanks;
   }
 
+  public SweepKinds getSweepKinds() {
+    return sweepKinds;
+  }
+
   /** Returns the indeterminate transactions that a read shows to have committed. */
   public RankSet getObservedRanks() {
     return observedRanks;
@@ -91,6 +96,7 @@ public final class DependencyGraph {
       pages.add(new GraphPage((long) pages.size() << pageShift, spareLists, pendingEdgeCount));
     }
     indeterminateRanks.ensureCapacity(vertexCount);
+    sweepKinds.ensureCapacity(vertexCount);
     observedRanks.ensureCapacity(vertexCount);
   }
 

@@ -1,5 +1,6 @@
 package io.isoproof.checker.graph;
 
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -186,6 +187,9 @@ public final class Timeline {
       long notOk = ((long) TransactionBlock.OK - outcomes[blockRow + index]) >> 63;
       target.ends[pageRow + index] =
           (ends[blockRow + index] & ~notOk) | (TimePageBuilder.NOT_OK & notOk);
+      if (block.getSweepKind(blockRow + index) == SweepKind.PINNED) {
+        target.ends[pageRow + index] = TimePageBuilder.NOT_OK;
+      }
     }
   }
 

@@ -8,12 +8,14 @@ package io.isoproof.checker.inference;
 final class ArchiveHandle {
   static final int NO_SWEEP_READER = -1;
 
-  /** The bit that {@link #needsFinishing} tests. */
-  static final long NEEDS_FINISHING = 1;
+  private static final long NEEDS_FINISHING = 1;
 
   private static final int ADDRESS_BITS = 48;
   private static final int SWEEP_SHIFT = ADDRESS_BITS + 1;
-  private static final int MAX_SWEEP_OFFSET = (1 << (Long.SIZE - SWEEP_SHIFT)) - 2;
+  private static final int MAX_SWEEP_OFFSET = (1 << (Long.SIZE - SWEEP_SHIFT)) - 3;
+
+  /** Stands for a reader in the final sweep that is stored in the key's records. */
+  private static final long STORED_SWEEP_READER = MAX_SWEEP_OFFSET + 1;
 
   private ArchiveHandle() {}
 
@@ -36,11 +38,20 @@ final class ArchiveHandle {
 
   /** Returns the reader's rank minus the sweep's first rank, or {@link #NO_SWEEP_READER}. */
   static int getSweepOffset(long handle) {
-    return (int) (handle >>> SWEEP_SHIFT) - 1;
+    int offset = (int) (handle >>> SWEEP_SHIFT) - 1;
+    return offset == STORED_SWEEP_READER ? NO_SWEEP_READER : offset;
+  }
+
+  static boolean isSwept(long handle) {
+    return handle >>> SWEEP_SHIFT != 0;
+  }
+
+  static long markSwept(long handle) {
+    return isSwept(handle) ? handle : addSweepOffset(handle, STORED_SWEEP_READER);
   }
 
   static boolean canAddSweepOffset(long handle, long offset) {
-    return getSweepOffset(handle) == NO_SWEEP_READER && offset <= MAX_SWEEP_OFFSET;
+    return !isSwept(handle) && offset <= MAX_SWEEP_OFFSET;
   }
 
   static long addSweepOffset(long handle, long offset) {

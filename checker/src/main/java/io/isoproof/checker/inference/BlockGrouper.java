@@ -65,11 +65,11 @@ final class BlockGrouper {
     headers = clearCounters(headers, block.getOperationCount() + 1);
     int[] operationOffsets = block.getOperationOffsets();
     byte[] outcomes = block.getOutcomes();
-    boolean[] sweepFlags = block.getSweepFlags();
+    byte[] sweepKinds = block.getSweepKinds();
     for (int row = 0; row < block.getRowCount(); row++) {
       headers[operationOffsets[row]] =
           row << OperationHeader.ROW_SHIFT
-              | (sweepFlags[row] ? OperationHeader.SWEEP : 0)
+              | (sweepKinds[row] != 0 ? OperationHeader.SWEEP : 0)
               | outcomes[row];
     }
   }

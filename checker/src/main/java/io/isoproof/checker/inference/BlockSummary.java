@@ -15,7 +15,8 @@ public record BlockSummary(int okCount, int indeterminateCount, int sweepCount) 
     byte[] outcomes = block.getOutcomes();
     for (int row = 0; row < block.getRowCount(); row++) {
       okCount += 1 - Math.min(outcomes[row] ^ TransactionBlock.OK, 1);
-      if (block.getSweepFlags()[row] && outcomes[row] == TransactionBlock.OK) {
+      if (block.getSweepKinds()[row] != 0 && outcomes[row] == TransactionBlock.OK) {
+        context.graph().getSweepKinds().addTransaction(baseRank + row, block.getSweepKind(row));
         if (++sweepCount == 1) {
           context.firstSweepRank().accumulateAndGet(baseRank + row, Math::min);
         }

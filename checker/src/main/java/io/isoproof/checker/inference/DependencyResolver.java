@@ -2,6 +2,7 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.graph.SweepKinds;
 
 /**
  * Adds the ww, wr and rw edges of a key as its version order and writers become known. Elements of
@@ -10,8 +11,10 @@ import io.isoproof.checker.graph.EdgeKind;
 final class DependencyResolver {
   private final EdgeBuffer edges;
   private final AppendOrderRules rules;
+  private final SweepKinds sweepKinds;
 
-  DependencyResolver(EdgeBuffer edges, FindingSampler findings) {
+  DependencyResolver(EdgeBuffer edges, FindingSampler findings, SweepKinds sweepKinds) {
+    this.sweepKinds = sweepKinds;
     this.edges = edges;
     this.rules = new AppendOrderRules(findings);
   }
@@ -76,7 +79,7 @@ final class DependencyResolver {
     if (length > 0 && (state.interleaved || Append.isIntermediate(state.getAppendAt(length - 1)))) {
       rules.checkRead(state, reader, length);
     }
-    if (!state.ordered) {
+    if (!state.ordered || sweepKinds.isPinned(reader)) {
       return;
     }
     for (int index = length - 1; index >= 0; index--) {

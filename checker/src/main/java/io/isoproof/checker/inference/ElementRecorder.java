@@ -74,6 +74,9 @@ final class ElementRecorder {
     int offset = TransactionBlock.getReadOffset(range);
     int length = TransactionBlock.getReadLength(range);
     boolean isSweep = OperationHeader.isSweep(header);
+    if (isSweep) {
+      state.markSweepRead(rank, length, context.graph().getSweepKinds());
+    }
     int knownLength = offset == matchedOffset ? matchedLength : 0;
     if (length > knownLength) {
       if (length > state.length && !isSweep) {
@@ -83,7 +86,7 @@ final class ElementRecorder {
         discardOrder(state, rank);
         recordDivergentRead(state, rank, pool, offset, length);
         if (isSweep) {
-          markSweptElements(state, rank, pool, offset, length);
+          markSweptElements(state, pool, offset, length);
         }
         return false;
       }
@@ -91,7 +94,7 @@ final class ElementRecorder {
       matchedLength = length;
     }
     if (isSweep) {
-      state.markSweepRead(rank, length);
+      state.sweptLength = Math.max(state.sweptLength, length);
     }
     state.waitingReads.add(KeyState.packRead(rank, length));
     return true;
@@ -141,9 +144,7 @@ final class ElementRecorder {
     }
   }
 
-  private static void markSweptElements(
-      KeyState state, long rank, long[] pool, int offset, int length) {
-    state.markSweepRead(rank, 0);
+  private static void markSweptElements(KeyState state, long[] pool, int offset, int length) {
     for (int index = offset; index < offset + length; index++) {
       state.sweptElements.set(state.elements.findElement(pool[index]));
     }

@@ -14,13 +14,14 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.OrderScope;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
@@ -172,8 +173,8 @@ public final class Inference {
 
   /** Lists whole partitions from {@code cursor} on, until it has {@code pageSize} keys. */
   public KeyPage listIncompleteKeys(int cursor, int pageSize) {
-    List<Long> keys = new LongArrayList();
-    int from = cursor;
+    Map<Long, Integer> keys = new TreeMap<>();
+    int from = hasSweepBegun() ? cursor : partitions.size();
     while (from < partitions.size() && keys.size() < pageSize) {
       int to = Math.min(partitions.size(), from + pool.getWorkerCount());
       pool.mapInputs(
@@ -181,13 +182,25 @@ public final class Inference {
               (worker, partition) ->
                   partition.listIncompleteKeys(
                       graph.getObservedRanks(), workers.get(worker).archive))
-          .forEach(keys::addAll);
+          .forEach(
+              entries -> entries.forEach(entry -> keys.put(entry.key(), entry.expectedLength())));
       from = to;
     }
-    if (cursor == 0) {
-      history.listOpenInvocations().forEach(open -> keys.addAll(listKeysMissingAppendsOf(open)));
+    for (RecordedTransaction open : history.listOpenInvocations()) {
+      for (long key : listKeysMissingAppendsOf(open)) {
+        int partition = BlockGrouper.findPartition(key, partitions.size());
+        if (partition >= cursor && partition < from) {
+          keys.computeIfAbsent(
+              key, _ -> loadKey(0, key).computeExpectedLength(graph.getObservedRanks()));
+          keys.merge(key, 1, Integer::sum);
+        }
+      }
     }
-    return new KeyPage(keys.stream().distinct().toList(), from < partitions.size() ? from : null);
+    return new KeyPage(
+        keys.entrySet().stream()
+            .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
+            .toList(),
+        from < partitions.size() ? from : null);
   }
 
   /**

@@ -16,4 +16,8 @@ record InferenceContext(
     DependencyGraph graph,
     FindingSampler findings,
     RetractionQueue retractions,
-    AtomicLong firstSweepRank) {}
+    AtomicLong firstSweepRank) {
+  boolean hasSweep() {
+    return firstSweepRank.get() != Long.MAX_VALUE;
+  }
+}

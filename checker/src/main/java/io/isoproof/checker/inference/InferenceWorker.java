@@ -30,7 +30,7 @@ final class InferenceWorker {
     grouper = new BlockGrouper(context.settings().partitionCount());
     edges = new EdgeBuffer(context.graph());
     recorder = new ElementRecorder(context);
-    resolver = new DependencyResolver(edges, context.findings());
+    resolver = new DependencyResolver(edges, context.findings(), context.graph().getSweepKinds());
     analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
     archive = new KeyArchive(context, edges, allocators);
     PackedColumnWriter columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));

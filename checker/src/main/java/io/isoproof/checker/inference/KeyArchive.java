@@ -3,6 +3,7 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.graph.SweepKinds;
 import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.VarintReader;
@@ -69,9 +70,11 @@ final class KeyArchive {
     }
     writeHeader(needsFinishing);
     orderCodec.writeValues(state.orderValues, length);
-    return ArchiveHandle.pack(
-        writer.storeRecord(allocators.getSummaryAllocator(state.key), READER_SLOT_BYTES),
-        needsFinishing);
+    long handle =
+        ArchiveHandle.pack(
+            writer.storeRecord(allocators.getSummaryAllocator(state.key), READER_SLOT_BYTES),
+            needsFinishing);
+    return state.sweepReader == KeyState.NONE ? handle : ArchiveHandle.markSwept(handle);
   }
 
   /**
@@ -87,7 +90,9 @@ final class KeyArchive {
     }
     long rank = block.getRank(operation);
     long newHandle = storeLateReader(handle, rank, OperationHeader.isSweep(header));
-    if (newHandle != NOT_RECORDED && lastWriter != KeyState.NONE) {
+    if (newHandle != NOT_RECORDED
+        && lastWriter != KeyState.NONE
+        && !context.graph().getSweepKinds().isPinned(rank)) {
       if (OperationHeader.isSweep(header)) {
         sweepEdges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
       } else {
@@ -99,6 +104,9 @@ final class KeyArchive {
 
   /** Returns false if {@link KeyFinisher} would do nothing for an archived key now. */
   boolean isFinishingDue(long handle) {
+    if (context.hasSweep() && !ArchiveHandle.isSwept(handle)) {
+      return true;
+    }
     if (!ArchiveHandle.needsFinishing(handle)) {
       return false;
     }
@@ -139,7 +147,7 @@ final class KeyArchive {
 
   /** The sweep restores a key once, so reuse would dirty old scratch pages for little gain. */
   private void releaseRecord(BumpAllocator allocator, long address, long byteCount) {
-    if (context.firstSweepRank().get() == Long.MAX_VALUE) {
+    if (!context.hasSweep()) {
       allocator.recycleRange(address, byteCount);
     } else {
       allocator.releaseRange(address, byteCount);
@@ -192,7 +200,7 @@ final class KeyArchive {
       return NOT_RECORDED;
     }
     NativeMemory.putLong(address, word | (rank + 1) << 1 | (isSweep ? 1 : 0));
-    return handle;
+    return isSweep ? ArchiveHandle.markSwept(handle) : handle;
   }
 
   private void readSummary(long key, long handle, KeyState state) {
@@ -220,11 +228,15 @@ final class KeyArchive {
     }
   }
 
-  private static void restoreLateReader(KeyState state, long rank, boolean isSweep) {
+  private void restoreLateReader(KeyState state, long rank, boolean isSweep) {
+    SweepKinds kinds = context.graph().getSweepKinds();
     if (isSweep) {
-      state.markSweepRead(rank, state.length);
+      state.markSweepRead(rank, state.length, kinds);
+      state.sweptLength = state.length;
     }
-    state.tailReaders.add(rank);
+    if (!kinds.isPinned(rank)) {
+      state.tailReaders.add(rank);
+    }
     state.endRank = Math.max(state.endRank, rank + 1);
   }
 }

@@ -11,7 +11,7 @@ import java.util.BitSet;
  * come first, without their values. One thread owns an instance.
  */
 final class KeyDetailsCodec {
-  private static final int FIXED_FIELD_COUNT = 12;
+  private static final int FIXED_FIELD_COUNT = 13;
   private static final int MAX_FIELDS_PER_ENTRY = 4;
 
   private final VarintWriter writer;
@@ -40,6 +40,7 @@ final class KeyDetailsCodec {
     }
     writer.writeSigned(state.sweepReader);
     writer.writeUnsigned(state.sweptLength);
+    writer.writeUnsigned(state.shortestSweptLength);
     previousRank = 0;
     writeRank(state.endRank);
     writeRank(state.witness);
@@ -58,6 +59,7 @@ final class KeyDetailsCodec {
     state.conflictingReader = state.ordered ? KeyState.NONE : reader.readUnsigned();
     state.sweepReader = reader.readSigned();
     state.sweptLength = reader.readCount();
+    state.shortestSweptLength = reader.readCount();
     previousRank = 0;
     state.endRank = readRank();
     state.witness = readRank();

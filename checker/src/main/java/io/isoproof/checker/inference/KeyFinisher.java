@@ -63,7 +63,7 @@ final class KeyFinisher {
 
   private static boolean hasIncompleteOrder(KeyState state) {
     return !state.isResolved()
-        || (state.sweepReader != KeyState.NONE && state.sweptLength < state.length);
+        || (state.sweepReader != KeyState.NONE && state.shortestSweptLength < state.length);
   }
 
   List<AuxiliaryVertex> getAuxiliaryVertices() {
@@ -107,8 +107,8 @@ final class KeyFinisher {
       unreadAppendCount++;
       unreadIndeterminateCount += Append.getStatus(append) == Append.OK ? 0 : 1;
     }
-    if (state.sweepReader != KeyState.NONE && !state.sweptElements.get(element)) {
-      lostWriteDetector.checkMissingAppend(state, append, value);
+    if (context.hasSweep() && !state.sweptElements.get(element)) {
+      lostWriteDetector.checkMissingElement(state, element);
     }
   }
 

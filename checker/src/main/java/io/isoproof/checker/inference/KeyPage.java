@@ -4,8 +4,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a list of keys.
+ * One page of the keys with a committed append that some read of the final sweep lacks, or that the
+ * sweep has not read.
  *
  * @param nextCursor the key partition at which the next page begins, or null after the last one
  */
-public record KeyPage(List<Long> keys, @Nullable Integer nextCursor) {}
+public record KeyPage(List<Entry> entries, @Nullable Integer nextCursor) {
+  /** A key, and the length of its list on a node that lacks nothing. */
+  public record Entry(long key, int expectedLength) {}
+
+  public List<Long> listKeys() {
+    return entries.stream().map(Entry::key).toList();
+  }
+
+  public List<Integer> listExpectedLengths() {
+    return entries.stream().map(Entry::expectedLength).toList();
+  }
+}

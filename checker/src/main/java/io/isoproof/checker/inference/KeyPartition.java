@@ -5,8 +5,6 @@ import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.OffHeapLongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -96,13 +94,14 @@ final class KeyPartition {
         });
   }
 
-  /** Returns the keys for which {@link KeyState#hasUnsweptAppend} holds. */
-  LongList listIncompleteKeys(RankSet observedRanks, KeyArchive archive) {
-    LongList keys = new LongArrayList();
+  /** Returns this partition's part of a {@link KeyPage}. */
+  List<KeyPage.Entry> listIncompleteKeys(RankSet observedRanks, KeyArchive archive) {
+    List<KeyPage.Entry> keys = new ArrayList<>();
     Consumer<KeyState> collector =
         state -> {
-          if (state.hasUnsweptAppend(observedRanks)) {
-            keys.add(state.key);
+          int expectedLength = state.computeExpectedLength(observedRanks);
+          if (state.shortestSweptLength < expectedLength) {
+            keys.add(new KeyPage.Entry(state.key, expectedLength));
           }
         };
     activeStates.forEach(collector);
@@ -128,7 +127,6 @@ final class KeyPartition {
   private void visitUnfinishedKeys(KeyArchive archive, Consumer<KeyState> visitor) {
     KeyState state = new KeyState();
     archivedKeys.forEach(
-        ArchiveHandle.NEEDS_FINISHING,
         (key, handle) -> {
           if (!activeKeys.containsKey(key) && archive.isFinishingDue(handle)) {
             archive.loadKey(key, handle, state);

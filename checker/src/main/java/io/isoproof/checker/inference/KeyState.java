@@ -1,6 +1,7 @@
 package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.graph.SweepKinds;
 import io.isoproof.history.HistoryFormatException;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -77,8 +78,11 @@ final class KeyState {
   /** For a list length, the first transaction that read that version and then appended. */
   final Int2LongOpenHashMap updaters = new Int2LongOpenHashMap(2);
 
-  /** The rank of the first transaction of the final sweep that read the key. */
+  /** The rank of the key's first conclusive reader in the final sweep, or else of its first one. */
   long sweepReader;
+
+  /** The length of the shortest list that the final sweep returned, or 0 if it returned none. */
+  int shortestSweptLength;
 
   /** The longest prefix of the version order that a read of the final sweep returned. */
   int sweptLength;
@@ -115,6 +119,7 @@ final class KeyState {
     tailReaders.clear();
     updaters.clear();
     sweepReader = NONE;
+    shortestSweptLength = 0;
     sweptLength = 0;
     sweptElements.clear();
   }
@@ -132,12 +137,13 @@ final class KeyState {
     orderElements[length++] = element;
   }
 
-  /** Notes a read of the final sweep that returned {@code prefixLength} elements of the order. */
-  void markSweepRead(long rank, int prefixLength) {
-    if (sweepReader == NONE) {
+  /** Notes the reader of {@code readLength} elements in the final sweep, but not those elements. */
+  void markSweepRead(long rank, int readLength, SweepKinds kinds) {
+    shortestSweptLength =
+        sweepReader == NONE ? readLength : Math.min(shortestSweptLength, readLength);
+    if (sweepReader == NONE || (kinds.isConclusive(rank) && !kinds.isConclusive(sweepReader))) {
       sweepReader = rank;
     }
-    sweptLength = Math.max(sweptLength, prefixLength);
   }
 
   /** Returns all elements that the reads of the final sweep returned. */
@@ -149,17 +155,16 @@ final class KeyState {
     return swept;
   }
 
-  /** Returns whether the final sweep read the key, and all its reads lack one committed append. */
-  boolean hasUnsweptAppend(RankSet observedRanks) {
+  /** Returns the number of elements that committed or that the final sweep returned. */
+  int computeExpectedLength(RankSet observedRanks) {
     BitSet swept = collectSweptElements();
+    int count = swept.cardinality();
     for (int element = swept.nextClearBit(0);
         element < elements.size();
         element = swept.nextClearBit(element + 1)) {
-      if (Append.hasCommitted(elements.getAppend(element), observedRanks)) {
-        return sweepReader != NONE;
-      }
+      count += Append.hasCommitted(elements.getAppend(element), observedRanks) ? 1 : 0;
     }
-    return false;
+    return count;
   }
 
   /** Returns whether the key has one version order, in which every writer is known. */

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.graph.RankSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
@@ -45,10 +46,13 @@ public final class KeyView {
         : OptionalLong.of(state.elements.getReader(element));
   }
 
-  /** Returns whether the final sweep read the key, and none of its reads returned {@code value}. */
+  /** Returns whether no read of the final sweep returned {@code value}. */
   boolean isMissingFromSweep(long value) {
     int element = state.elements.findElement(value);
-    return state.sweepReader != KeyState.NONE
-        && (element < 0 || !state.collectSweptElements().get(element));
+    return element < 0 || !state.collectSweptElements().get(element);
+  }
+
+  int computeExpectedLength(RankSet observedRanks) {
+    return state.computeExpectedLength(observedRanks);
   }
 }

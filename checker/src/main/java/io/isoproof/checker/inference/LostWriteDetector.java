@@ -13,19 +13,22 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a committed append that the final sweep lacks had ended before the sweep read its
- * key. Any thread may use an instance.
+ * Decides whether a committed append that the final sweep lacks had ended before a conclusive read
+ * of its key. Any thread may use an instance.
  */
 public final class LostWriteDetector {
   /** Wall clocks are assumed to differ by less than this when they withhold a valid verdict. */
   private static final long WALL_CLOCK_MARGIN_MICROS = 1_000_000;
 
+  private final InferenceContext context;
   private final HistorySource history;
   private final FindingSampler findings;
   private final BlockEndRanges endRanges;
   private final Map<Integer, BlockTimes> timesByBlock = new ConcurrentHashMap<>();
   private final Queue<Finding> indeterminateCandidates = new ConcurrentLinkedQueue<>();
-  private volatile @Nullable Finding firstUnprovenLoss;
+  private volatile @Nullable UnprovenLoss firstUnprovenLoss;
+
+  private record UnprovenLoss(Finding finding, boolean isKeySwept) {}
 
   /** The time columns of one block. */
   private static final class BlockTimes {
@@ -53,6 +56,7 @@ public final class LostWriteDetector {
   }
 
   LostWriteDetector(InferenceContext context, BlockEndRanges endRanges) {
+    this.context = context;
     this.history = context.history();
     this.findings = context.findings();
     this.endRanges = endRanges;
@@ -64,27 +68,65 @@ public final class LostWriteDetector {
   }
 
   /**
-   * Returns the first acknowledged append that the sweep lacks and that only wall clocks place
-   * before it. That proves no anomaly, but it rules out the verdict valid.
+   * Describes the first append that the sweep should have returned, and that is not provably lost.
+   * That is no anomaly, but it rules out the verdict valid.
    */
-  public Optional<Finding> findUnprovenLoss() {
-    return Optional.ofNullable(firstUnprovenLoss);
+  public Optional<String> explainUnprovenLoss() {
+    return Optional.ofNullable(firstUnprovenLoss).map(this::explainLoss);
   }
 
-  void checkMissingAppend(KeyState state, long append, long value) {
+  private String explainLoss(UnprovenLoss loss) {
+    Finding finding = loss.finding();
+    String append =
+        "transaction %s appended %s to key %s"
+            .formatted(
+                history.getTransaction(finding.other()).id(),
+                history.formatElement(finding.element()),
+                history.formatKey(finding.key()));
+    if (!loss.isKeySwept()) {
+      return "The final sweep did not read every written key: %s, which it never read. A lost write would go unnoticed."
+          .formatted(append);
+    }
+    String reader = history.getTransaction(finding.reader()).id();
+    return isConclusive(finding.reader())
+        ? ("A write was probably lost: %s and was acknowledged, but the final sweep (transaction %s) lacks it."
+                + " No clock measurement proves their order, as happens when a worker or all recorders die; inspect the database or repeat the run.")
+            .formatted(append, reader)
+        : ("A write is lost or delayed: %s and committed, but the final sweep (transaction %s) lacks it."
+                + " No transaction that appends to that key confirmed the loss; inspect the database or repeat the run.")
+            .formatted(append, reader);
+  }
+
+  /** Checks a committed {@code element} that no read of the final sweep returned. */
+  void checkMissingElement(KeyState state, int element) {
+    long append = state.elements.getAppend(element);
     long writer = Append.getRank(append);
+    boolean isAcknowledged = Append.getStatus(append) == Append.OK;
+    boolean isKeySwept = state.sweepReader != KeyState.NONE;
+    long reader = isKeySwept ? state.sweepReader : context.firstSweepRank().get();
+    boolean isProvable = isKeySwept && isConclusive(reader);
     Finding finding =
-        new Finding(AnomalyType.LOST_WRITE, state.key, state.sweepReader, writer, value, 0);
-    if (Append.getStatus(append) != Append.OK) {
+        new Finding(
+            AnomalyType.LOST_WRITE, state.key, reader, writer, state.elements.getValue(element), 0);
+    long commitWitness = isAcknowledged ? writer : state.elements.getReader(element);
+    if (isProvable && !isAcknowledged) {
       indeterminateCandidates.add(finding);
-    } else if (findings.mayKeep(AnomalyType.LOST_WRITE, writer)) {
-      Timing sweep = loadTiming(state.sweepReader);
-      if (endsBefore(writer, sweep.startStamp())) {
+    } else if (isProvable
+        ? findings.mayKeep(AnomalyType.LOST_WRITE, writer)
+        : commitWitness != ElementTable.UNREAD && isFirstUnprovenLoss(finding)) {
+      Timing sweep = loadTiming(reader);
+      boolean isOrdered = endsBefore(commitWitness, sweep.startStamp());
+      if (isProvable && isOrdered) {
         findings.addFinding(finding);
-      } else if (isFirstUnprovenLoss(finding) && seemsToPrecede(loadTiming(writer), sweep)) {
-        recordUnprovenLoss(finding);
+      } else if (isFirstUnprovenLoss(finding)
+          && (isOrdered || seemsToPrecede(loadTiming(commitWitness), sweep))) {
+        recordUnprovenLoss(new UnprovenLoss(finding, isKeySwept));
       }
     }
+  }
+
+  private boolean isConclusive(long reader) {
+    return context.graph().getSweepKinds().isConclusive(reader);
   }
 
   /** Decodes the writer's block only if its range of ends contains {@code time}. */
@@ -105,13 +147,13 @@ public final class LostWriteDetector {
   }
 
   private boolean isFirstUnprovenLoss(Finding finding) {
-    Finding first = firstUnprovenLoss;
-    return first == null || Finding.ORDER.compare(finding, first) < 0;
+    UnprovenLoss first = firstUnprovenLoss;
+    return first == null || Finding.ORDER.compare(finding, first.finding()) < 0;
   }
 
-  private synchronized void recordUnprovenLoss(Finding finding) {
-    if (isFirstUnprovenLoss(finding)) {
-      firstUnprovenLoss = finding;
+  private synchronized void recordUnprovenLoss(UnprovenLoss loss) {
+    if (isFirstUnprovenLoss(loss.finding())) {
+      firstUnprovenLoss = loss;
     }
   }
 

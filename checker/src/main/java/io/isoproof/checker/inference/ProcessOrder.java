@@ -4,6 +4,7 @@ import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.OffHeapLongMap;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
@@ -37,7 +38,7 @@ final class ProcessOrder {
     lastRows.defaultReturnValue(NONE);
     for (int row = 0; row < block.getRowCount(); row++) {
       byte outcome = block.getOutcomes()[row];
-      if (outcome == TransactionBlock.FAIL) {
+      if (outcome == TransactionBlock.FAIL || block.getSweepKind(row) == SweepKind.PINNED) {
         continue;
       }
       long process = block.getProcesses()[row];

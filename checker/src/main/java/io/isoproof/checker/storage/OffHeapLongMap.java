@@ -52,17 +52,15 @@ public final class OffHeapLongMap {
     NativeMemory.putLong(slot + Long.BYTES, value);
   }
 
-  /** Visits the entries whose value has any bit of {@code valueMask}. */
-  public void forEach(long valueMask, EntryConsumer consumer) {
+  public void forEach(EntryConsumer consumer) {
     for (long segment : segments) {
-      scanSegment(segment, getSegmentBytes(), valueMask, consumer);
+      scanSegment(segment, getSegmentBytes(), consumer);
     }
   }
 
-  private static void scanSegment(
-      long address, long byteCount, long valueMask, EntryConsumer consumer) {
+  private static void scanSegment(long address, long byteCount, EntryConsumer consumer) {
     for (long slot = address; slot < address + byteCount; slot += SLOT_BYTES) {
-      if ((getValue(slot) & valueMask) != 0) {
+      if (getValue(slot) != ABSENT) {
         consumer.accept(NativeMemory.getLong(slot), getValue(slot));
       }
     }
@@ -105,7 +103,7 @@ public final class OffHeapLongMap {
     segments = allocateSegments(Math.toIntExact(Math.ceilDiv(capacity, SEGMENT_SLOTS)));
     size = 0;
     for (long segment : oldSegments) {
-      scanSegment(segment, oldSegmentBytes, -1, this::put);
+      scanSegment(segment, oldSegmentBytes, this::put);
       pool.releaseRange(segment, oldSegmentBytes);
     }
   }

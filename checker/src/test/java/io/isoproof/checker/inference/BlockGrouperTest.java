@@ -3,6 +3,7 @@ package io.isoproof.checker.inference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.TransactionBlockBuilder;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ class BlockGrouperTest {
   @Test
   void preservesAppendedValuesOfAnyWidth() {
     long[] values = {0, Integer.MAX_VALUE, 1L << 31, 1L << 32, -1, Long.MIN_VALUE, 5};
-    builder.beginTransaction(Outcome.OK, 0, false, 0, 1);
+    builder.beginTransaction(Outcome.OK, 0, SweepKind.NONE, 0, 1);
     Arrays.stream(values).forEach(value -> builder.addAppend(KEY, value));
 
     assertThat(groupArguments(0)).containsExactly(values);
@@ -31,7 +32,7 @@ class BlockGrouperTest {
   @CsvSource({"0, 0", "3, 1023", "3, 1024", "2097151, 2", "2097152, 2"})
   void preservesReadsOfAnyOffsetAndLength(int offset, int length) {
     long[] list = LongStream.rangeClosed(1, length).toArray();
-    builder.beginTransaction(Outcome.OK, 0, false, 0, 1);
+    builder.beginTransaction(Outcome.OK, 0, SweepKind.NONE, 0, 1);
     builder.addRead(KEY + 1, new long[offset], 0, offset);
     builder.addRead(KEY, list, 0, length);
 
@@ -47,7 +48,7 @@ class BlockGrouperTest {
   @Test
   void keepsOnlyTheAppendsOfTransactionsThatAreNotOk() {
     for (Outcome outcome : new Outcome[] {Outcome.FAIL, Outcome.INDETERMINATE}) {
-      builder.beginTransaction(outcome, 0, false, 0, 1);
+      builder.beginTransaction(outcome, 0, SweepKind.NONE, 0, 1);
       builder.addRead(KEY, new long[] {9}, 0, 1);
       builder.addAppend(KEY, outcome.getCode());
       builder.addReadWithoutResult(KEY);

@@ -63,7 +63,7 @@ class StorageTest {
         map.put((index % 15_000) << 40, index + 1);
         expected.put((index % 15_000) << 40, index + 1);
       }
-      map.forEach(-1, actual::put);
+      map.forEach(actual::put);
 
       assertThat(actual).isEqualTo(expected);
       assertThat(map.get(0)).isEqualTo(15_001);

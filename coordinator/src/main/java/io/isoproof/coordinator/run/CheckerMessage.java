@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface CheckerMessage {
   /**
-   * Input: requests one page of the swept keys that have a committed append which no read of the
-   * sweep returned. It is repeated until answered, and any later input replaces it.
+   * Input: requests one page of the keys with a committed append that some read of the sweep lacks,
+   * or that the sweep has not read. It is repeated until answered, and any later input replaces it.
    *
    * @param batchCounts by worker stream, the batches that the checker must analyze first. They may
    *     decrease in a repetition
@@ -34,9 +34,16 @@ public sealed interface CheckerMessage {
   /**
    * Output: the answer to {@link ListIncompleteKeys}.
    *
+   * @param expectedLengths for each key, the length of its list on a node that lacks nothing
    * @param nextCursor null on the last page
+   * @param hasGaps whether the checker's history has gaps, in which case it lists no keys
    */
-  record IncompleteKeys(long requestId, List<Long> keys, @Nullable Integer nextCursor)
+  record IncompleteKeys(
+      long requestId,
+      List<Long> keys,
+      List<Integer> expectedLengths,
+      @Nullable Integer nextCursor,
+      boolean hasGaps)
       implements CheckerMessage {}
 
   /**

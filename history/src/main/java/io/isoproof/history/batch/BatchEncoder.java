@@ -1,6 +1,7 @@
 package io.isoproof.history.batch;
 
 import io.isoproof.history.ClockSample;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ public final class BatchEncoder {
     int requestStart = writer.getSize();
     request.writeOperations(writer);
     request.writeResults(writer);
-    sweepBytes += request.isSweep() ? writer.getSize() - requestStart : 0;
+    sweepBytes += request.getSweepKind() != SweepKind.NONE ? writer.getSize() - requestStart : 0;
   }
 
   /** Completes an invocation that never reached the database, and so is no transaction. */

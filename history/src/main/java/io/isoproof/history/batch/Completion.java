@@ -26,7 +26,7 @@ public record Completion(
         timing.stream() + ":" + invocation,
         process,
         outcome,
-        request.isSweep(),
+        request.getSweepKind(),
         request.toMicroOperations(),
         timing,
         node,

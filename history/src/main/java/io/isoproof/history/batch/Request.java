@@ -2,6 +2,7 @@ package io.isoproof.history.batch;
 
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.TransactionBlockBuilder;
 import io.isoproof.history.codec.ByteReader;
@@ -20,7 +21,7 @@ import java.util.Objects;
 public final class Request {
   private static final int NO_RESULT = -1;
 
-  private boolean sweep;
+  private SweepKind sweepKind = SweepKind.NONE;
   private int operationCount;
   private boolean[] appendFlags = new boolean[4];
   private long[] keys = new long[4];
@@ -31,9 +32,9 @@ public final class Request {
   private long[] elements = LongArrays.EMPTY_ARRAY;
   private int elementCount;
 
-  /** Removes all micro-operations and sets the sweep flag. */
-  public void reset(boolean sweep) {
-    this.sweep = sweep;
+  /** Removes all micro-operations and sets the sweep kind. */
+  public void reset(SweepKind sweepKind) {
+    this.sweepKind = sweepKind;
     operationCount = 0;
     elementCount = 0;
   }
@@ -55,7 +56,7 @@ public final class Request {
 
   /** Replaces the contents with one row of {@code block}. */
   public void copyRow(TransactionBlock block, int row) {
-    reset(block.getSweepFlags()[row]);
+    reset(block.getSweepKind(row));
     int end = block.getOperationOffsets()[row + 1];
     for (int operation = block.getOperationOffsets()[row]; operation < end; operation++) {
       long key = block.getKeys()[block.getKeyIndexes()[operation]];
@@ -76,7 +77,7 @@ public final class Request {
 
   /** Replaces the contents with those of {@code transaction}. */
   public void copyTransaction(RecordedTransaction transaction) {
-    reset(transaction.sweep());
+    reset(transaction.sweepKind());
     for (MicroOperation operation : transaction.microOperations()) {
       switch (operation) {
         case MicroOperation.Append append -> addAppend(append.key(), append.value());
@@ -113,13 +114,13 @@ public final class Request {
     return List.of(operations);
   }
 
-  public boolean isSweep() {
-    return sweep;
+  public SweepKind getSweepKind() {
+    return sweepKind;
   }
 
   /** Writes everything but the results. */
   public void writeOperations(ByteWriter writer) {
-    writer.writeByte(sweep ? 1 : 0);
+    writer.writeByte(sweepKind.getCode());
     writer.writeUnsigned(operationCount);
     for (int index = 0; index < operationCount; index++) {
       writer.writeByte(appendFlags[index] ? TransactionBlock.APPEND : TransactionBlock.READ);
@@ -132,7 +133,7 @@ public final class Request {
 
   /** Replaces the contents with what {@link #writeOperations} wrote. */
   public void readOperations(ByteReader reader) {
-    reset(reader.readBoundedInt("sweep flag", 1) == 1);
+    reset(SweepKind.fromCode(reader.readBoundedInt("sweep kind", SweepKind.MAX_CODE)));
     for (int remaining = reader.readCount("micro-operation count"); remaining > 0; remaining--) {
       if (reader.readBoundedInt("kind", TransactionBlock.READ) == TransactionBlock.APPEND) {
         addAppend(reader.readSigned(), reader.readSigned());

@@ -55,7 +55,7 @@ final class BlockCodec {
     for (int row = 0; row < block.getRowCount(); row++) {
       long operationCount = (long) offsets[row + 1] - offsets[row];
       writer.writeUnsigned(
-          operationCount << 3 | (block.getSweepFlags()[row] ? 4 : 0) | block.getOutcomes()[row]);
+          operationCount << 4 | block.getSweepKinds()[row] << 2 | block.getOutcomes()[row]);
     }
   }
 
@@ -65,8 +65,8 @@ final class BlockCodec {
     for (int row = 0; row < block.getRowCount(); row++) {
       long header = reader.readUnsigned();
       block.getOutcomes()[row] = (byte) (header & 3);
-      block.getSweepFlags()[row] = (header & 4) != 0;
-      offsets[row + 1] = offsets[row] + (int) (header >>> 3);
+      block.getSweepKinds()[row] = (byte) ((header >>> 2) & 3);
+      offsets[row + 1] = offsets[row] + (int) (header >>> 4);
     }
   }
 

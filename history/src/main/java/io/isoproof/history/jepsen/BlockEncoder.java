@@ -44,7 +44,7 @@ final class BlockEncoder {
     builder.beginTransaction(
         outcome == null ? Outcome.INDETERMINATE : outcome,
         last.process,
-        last.sweep,
+        last.sweepKind,
         invocation == null ? Timing.NO_START : getStartStamp(invocation, last),
         outcome == null
             ? Timing.NO_END

@@ -51,7 +51,7 @@ final class DecodedTransactions extends AbstractList<RecordedTransaction> {
         Long.toString(ids[row]),
         block.getProcesses()[row],
         Outcome.fromCode(block.getOutcomes()[row]),
-        block.getSweepFlags()[row],
+        block.getSweepKind(row),
         listMicroOperations(row),
         new Timing(
             0,

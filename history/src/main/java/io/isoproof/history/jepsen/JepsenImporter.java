@@ -47,7 +47,7 @@ public final class JepsenImporter {
         transaction.id(),
         transaction.process(),
         transaction.outcome(),
-        transaction.sweep(),
+        transaction.sweepKind(),
         transaction.microOperations(),
         new Timing(
             0, timing.startStamp(), endStamp, timing.wallStartMicros(), timing.latencyMicros()),

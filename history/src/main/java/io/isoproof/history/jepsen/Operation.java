@@ -1,6 +1,7 @@
 package io.isoproof.history.jepsen;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class Operation {
   /** Null for an invocation. */
   @Nullable Outcome outcome;
 
-  boolean sweep;
+  SweepKind sweepKind = SweepKind.NONE;
   long process;
   long time;
   long index;
@@ -69,7 +70,7 @@ final class Operation {
     hasValue = false;
     hasTransactionFunction = true;
     outcome = null;
-    sweep = false;
+    sweepKind = SweepKind.NONE;
     process = DEFAULT_PROCESS;
     time = ABSENT;
     index = ABSENT;
@@ -121,7 +122,7 @@ final class Operation {
     copy.microOperationCount = microOperationCount;
     copy.hasValue = hasValue;
     copy.hasTransactionFunction = hasTransactionFunction;
-    copy.sweep = sweep;
+    copy.sweepKind = sweepKind;
     copy.process = process;
     copy.time = time;
     copy.index = index;

@@ -84,8 +84,11 @@ final class OperationFormatter {
     writer.writeString("error", recorded.error());
     writer.writeString("database-transaction-id", recorded.databaseTransactionId());
     writer.writeString("id", recorded.id());
-    if (recorded.sweep()) {
-      writer.writeKeyword("isoproof", "sweep");
+    switch (recorded.sweepKind()) {
+      case NONE -> {}
+      case CONCLUSIVE -> writer.writeKeyword("isoproof", "sweep");
+      case ROUTED -> writer.writeKeyword("isoproof", "routed");
+      case PINNED -> writer.writeKeyword("isoproof", "pinned");
     }
   }
 

@@ -3,6 +3,7 @@ package io.isoproof.history.jepsen;
 import static io.isoproof.history.jepsen.Scanner.packName;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ final class OperationParser {
   private static final long INFO = packName("info");
   private static final long TXN = packName("txn");
   private static final long SWEEP = packName("sweep");
+  private static final long ROUTED = packName("routed");
+  private static final long PINNED = packName("pinned");
   private static final long NEMESIS = packName("nemesis");
   private static final long GAP_MARKER = packName(GAP_MARKER_PROCESS);
 
@@ -120,8 +123,18 @@ final class OperationParser {
         operation.nodeStart = skipDisplayValue();
         operation.nodeEnd = scanner.position;
       }
-      case PHASE -> operation.sweep = scanner.readName() == SWEEP;
+      case PHASE -> operation.sweepKind = parseSweepKind(scanner.readName());
     }
+  }
+
+  private static SweepKind parseSweepKind(long name) {
+    if (name == SWEEP) {
+      return SweepKind.CONCLUSIVE;
+    }
+    if (name == ROUTED) {
+      return SweepKind.ROUTED;
+    }
+    return name == PINNED ? SweepKind.PINNED : SweepKind.NONE;
   }
 
   private @Nullable Outcome parseOutcome() {

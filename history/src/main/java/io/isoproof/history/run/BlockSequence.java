@@ -6,6 +6,7 @@ import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Request;
@@ -341,7 +342,7 @@ final class BlockSequence {
     for (int row = firstLostRow; row < rowCount; row++) {
       target.getOutcomes()[row] = LOST_ROW.outcome().getCode();
       target.getProcesses()[row] = LOST_ROW.process();
-      target.getSweepFlags()[row] = false;
+      target.getSweepKinds()[row] = SweepKind.NONE.getCode();
       target.getEarliestStarts()[row] = Timing.NO_START;
       target.getLatestEnds()[row] = Timing.NO_END;
       target.getWallStartMicros()[row] = Timing.UNKNOWN;

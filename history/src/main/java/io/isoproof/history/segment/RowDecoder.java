@@ -2,6 +2,7 @@ package io.isoproof.history.segment;
 
 import static io.isoproof.history.codec.ByteReader.checkBound;
 
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.codec.Deltas;
@@ -148,7 +149,7 @@ public final class RowDecoder {
     int rowCount = target.getRowCount();
     column = columns.readColumn(rowCount, column);
     byte[] outcomes = target.getOutcomes();
-    boolean[] sweepFlags = target.getSweepFlags();
+    byte[] sweepKinds = target.getSweepKinds();
     int[] offsets = target.getOperationOffsets();
     long offset = 0;
     offsets[0] = 0;
@@ -156,8 +157,11 @@ public final class RowDecoder {
       long header = column[row];
       long outcome = header & RowFormat.OUTCOME_MASK;
       outcomes[row] = (byte) checkBound("outcome", outcome, TransactionBlock.INDETERMINATE);
-      sweepFlags[row] = (header & RowFormat.SWEEP_FLAG) != 0;
-      offset += header >>> RowFormat.OPERATION_COUNT_SHIFT;
+      long sweepKind =
+          Long.signum(header & RowFormat.SWEEP_FLAG) + (header >>> RowFormat.SWEEP_KIND_SHIFT);
+      sweepKinds[row] = (byte) checkBound("sweep kind", sweepKind, SweepKind.MAX_CODE);
+      offset +=
+          (header & ((1L << RowFormat.SWEEP_KIND_SHIFT) - 1)) >>> RowFormat.OPERATION_COUNT_SHIFT;
       offsets[row + 1] = (int) checkBound("micro-operation offset", offset, operationCount);
     }
     checkBound("micro-operation count", operationCount, offset);

@@ -35,7 +35,7 @@ final class RowEncoder {
     builder.beginTransaction(
         completion.outcome(),
         completion.process(),
-        request.isSweep(),
+        request.getSweepKind(),
         timing.startStamp(),
         timing.endStamp());
     request.addOperationsTo(builder);
@@ -70,9 +70,12 @@ final class RowEncoder {
     long[] headers = new long[block.getRowCount()];
     int[] offsets = block.getOperationOffsets();
     for (int row = 0; row < headers.length; row++) {
+      long sweepKind = block.getSweepKinds()[row];
       headers[row] =
           (long) (offsets[row + 1] - offsets[row]) << RowFormat.OPERATION_COUNT_SHIFT
-              | (block.getSweepFlags()[row] ? RowFormat.SWEEP_FLAG : 0)
+              | (sweepKind == 0
+                  ? 0
+                  : RowFormat.SWEEP_FLAG | (sweepKind - 1) << RowFormat.SWEEP_KIND_SHIFT)
               | block.getOutcomes()[row];
     }
     columns.writeColumn(headers, headers.length);

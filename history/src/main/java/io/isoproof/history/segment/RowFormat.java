@@ -8,6 +8,9 @@ final class RowFormat {
   static final int SWEEP_FLAG = 1 << 2;
   static final int OPERATION_COUNT_SHIFT = 3;
 
+  /** With the sweep flag, the bits from here on are the sweep kind's code minus 1. */
+  static final int SWEEP_KIND_SHIFT = 40;
+
   /** The stored kind of a read whose pool offset differs from that of its key's previous read. */
   static final int READ_AT_NEW_OFFSET = 3;
 

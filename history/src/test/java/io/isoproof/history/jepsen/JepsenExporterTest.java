@@ -15,6 +15,7 @@ import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class JepsenExporterTest {
@@ -106,6 +108,15 @@ class JepsenExporterTest {
       assertThat(listTransactions(history))
           .extracting(RecordedTransaction::sweep)
           .containsExactly(false, false, true, false);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"routed, ROUTED", "pinned, PINNED"})
+  void keepsTheSweepKind(String keyword, SweepKind expected) throws IOException {
+    String text = HISTORY.replace("sweep", keyword);
+    try (JepsenHistory history = readText(convertText(text, ExportFilter.ALL, JepsenFormat.EDN))) {
+      assertThat(listTransactions(history).get(2).sweepKind()).isEqualTo(expected);
     }
   }
 

@@ -11,6 +11,7 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.TransactionBlockBuilder;
 import io.isoproof.history.simulation.SimulatedRun;
@@ -67,8 +68,8 @@ class HistoryWriterTest {
   @Test
   void rowsOfSeveralStreamsAreOrderedByTheirSamplesOnly() {
     TransactionBlockBuilder builder = new TransactionBlockBuilder();
-    builder.beginTransaction(Outcome.OK, 0, false, 900, 910);
-    builder.beginTransaction(Outcome.OK, 1, false, 100, 110);
+    builder.beginTransaction(Outcome.OK, 0, SweepKind.NONE, 900, 910);
+    builder.beginTransaction(Outcome.OK, 1, SweepKind.NONE, 100, 110);
     List<ClockSample> samples =
         List.of(new ClockSample(0, 0, 1, 911, 50, 920), new ClockSample(1, 0, 1, 90, 51, 99));
     try (HistoryWriter writer = new HistoryWriter(directory, 1)) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchEncoder;
@@ -41,7 +42,7 @@ class SegmentsTest {
     long[] extremes = {Long.MIN_VALUE, -1, 0, 1, Long.MAX_VALUE};
     for (long first : extremes) {
       for (long second : extremes) {
-        request.reset(false);
+        request.reset(SweepKind.NONE);
         request.addAppend(first, second);
         request.addRead(second);
         request.setResult(1, new long[] {first, second}, 0, 2);
@@ -81,7 +82,7 @@ class SegmentsTest {
 
   @Test
   void sweepReadsWeighWhatTheyOccupyInADecodedBlock() {
-    request.reset(true);
+    request.reset(SweepKind.PINNED);
     request.addRead(1);
     request.setResult(0, new long[1_000], 0, 1_000);
     addCompletion(encoder.addInvocation(request));

@@ -4,6 +4,7 @@ import io.isoproof.history.ClockSample;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchDecoder;
@@ -312,10 +313,13 @@ public final class SimulatedRun {
 
   private Request generateRequest() {
     Request request = new Request();
-    request.reset(random.nextInt(50) == 0);
+    request.reset(
+        random.nextInt(50) == 0
+            ? SweepKind.fromCode(1 + (int) (nextValue % SweepKind.MAX_CODE))
+            : SweepKind.NONE);
     for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
       long key = nextValue / 100 * 8 + random.nextInt(8);
-      if (!request.isSweep() && random.nextBoolean()) {
+      if (request.getSweepKind() == SweepKind.NONE && random.nextBoolean()) {
         request.addAppend(key, nextValue++);
       } else {
         request.addRead(key);

@@ -34,7 +34,7 @@ public record TimedRow(RecordedTransaction transaction, long earliestStart, long
         RecordedTransaction transaction = transactions.get(row);
         request.copyRow(block, row);
         assertEquals(transaction.microOperations(), request.toMicroOperations());
-        assertEquals(transaction.sweep(), block.getSweepFlags()[row]);
+        assertEquals(transaction.sweepKind(), block.getSweepKind(row));
         assertEquals(transaction.process(), block.getProcesses()[row]);
         assertEquals(transaction.outcome().getCode(), block.getOutcomes()[row]);
         assertEquals(transaction.timing().wallStartMicros(), block.getWallStartMicros()[row]);

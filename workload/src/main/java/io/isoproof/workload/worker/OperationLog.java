@@ -3,6 +3,7 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.ClockSampler;
 import io.isoproof.history.batch.Completion;
@@ -217,7 +218,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   }
 
   private void fillRequest(List<MicroOperation> operations, boolean sweep, boolean withResults) {
-    request.reset(sweep);
+    request.reset(sweep ? SweepKind.CONCLUSIVE : SweepKind.NONE);
     for (int index = 0; index < operations.size(); index++) {
       switch (operations.get(index)) {
         case MicroOperation.Append append -> request.addAppend(append.key(), append.value());

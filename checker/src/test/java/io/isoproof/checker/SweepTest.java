@@ -1,0 +1,114 @@
+package io.isoproof.checker;
+
+import static io.isoproof.checker.Histories.ALL_MODELS;
+import static io.isoproof.checker.Histories.MINIMAL_TUNING;
+import static io.isoproof.checker.Histories.findAnomalies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.checker.inference.KeyPage;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.ProofTransaction;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SweepTest {
+  @Test
+  void stalePinnedReadIsNoAnomalyUnderAnyModel() {
+    assertThat(
+            checkHistory(
+                    "@0-1 ax1 ay1", "p1 @2-3 sweep-pinned rx1 ry", "p1 @4-5 sweep-pinned rx ry1")
+                .verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void staleRoutedReadIsAnAnomaly() {
+    assertThat(findAnomalies("@0-1 ax1", "@2-3 sweep-routed rx", "@4-5 sweep-routed rx1"))
+        .containsExactly(AnomalyType.G_SINGLE_ITEM_REALTIME);
+  }
+
+  @Test
+  void pinnedReadsRevealACycle() {
+    assertThat(findAnomalies("ax1 ay1", "ax2 ay2")).doesNotContain(AnomalyType.G0);
+    assertThat(findAnomalies("ax1 ay1", "ax2 ay2", "sweep-pinned rx12", "sweep-pinned ry21"))
+        .contains(AnomalyType.G0);
+  }
+
+  @Test
+  void missingAppendWithoutConfirmationIsUnknown() {
+    CheckResult result = checkHistory("@0-1 ax1", "@2-3 sweep-pinned rx");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(result.proofs()).isEmpty();
+    assertThat(result.reason()).contains("lost or delayed");
+  }
+
+  @Test
+  void proofOfLostWriteQuotesOnlyTheWriterAndTheConfirmation() {
+    CheckResult result =
+        checkHistory("@0-1 ax1", "@0-1 ay1", "@2-3 sweep-pinned rx ry", "@4-5 sweep ax2 rx2");
+
+    assertThat(result.proofs().get(AnomalyType.LOST_WRITE))
+        .flatExtracting(Proof::transactions)
+        .extracting(ProofTransaction::id)
+        .containsExactly("t0", "t3");
+  }
+
+  @Test
+  void confirmationThatReadsTheElementShowsLag() {
+    assertThat(checkHistory("@0-1 ax1", "@2-3 sweep-pinned rx", "@4-5 sweep ax2 rx12").verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void writtenKeyThatTheSweepSkippedIsUnknown() {
+    CheckResult result =
+        checkHistory("@0-1 ax1", "@0-1 ay1", "rz", "rz", "rz", "rz", "@2-3 sweep ry1");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(result.reason()).contains("did not read every written key");
+  }
+
+  @Test
+  void sweepNeedNotReadAKeyWithoutAnEarlierCommit() {
+    assertThat(
+            checkHistory("@0-1 fail aw1", "@0-1 info ax1", "@2-3 sweep ry", "@4-5 az1").verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void listsKeysThatOneNodeLacksOrThatNoNodeWasAskedFor() {
+    HistorySource history =
+        Histories.parseHistory(
+            "ax1 ay1 az1", "ax2", "sweep-pinned rx12 ry1", "sweep-pinned rx1 ry1");
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
+      assertThat(check.listIncompleteKeys(0, 10).orElseThrow().entries())
+          .containsExactly(new KeyPage.Entry('x', 2), new KeyPage.Entry('z', 1));
+    }
+  }
+
+  @Test
+  void listsNoKeysFromAHistoryWithGaps() {
+    HistorySource history =
+        new InMemoryHistory(
+            Histories.parseTransactions("ax1", "sweep-pinned rx"),
+            1,
+            List.of(new Gap("process 1", 2, 2, "The completion on line 2 has no invocation.")));
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS)) {
+      assertThat(check.listIncompleteKeys(0, 10)).isEmpty();
+    }
+  }
+
+  /** Returns the result, whose verdict must be the same if every key is archived. */
+  private static CheckResult checkHistory(String... lines) {
+    CheckResult result = Checker.check(Histories.parseHistory(lines), ALL_MODELS);
+    HistorySource split = new InMemoryHistory(Histories.parseTransactions(lines), 1, List.of());
+    assertThat(Histories.checkWithTuning(split, ALL_MODELS, MINIMAL_TUNING).reason())
+        .isEqualTo(result.reason());
+    return result;
+  }
+}
