@@ -38,7 +38,8 @@ class LiveReplayTest {
       history.refresh();
       assertThat(history.tryPublishBatches(replay.readBatchCounts())).isTrue();
       assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
-      List<Long> incompleteKeys = check.listIncompleteKeys(0, Integer.MAX_VALUE).orElseThrow().listKeys();
+      List<Long> incompleteKeys =
+          check.listIncompleteKeys(0, Integer.MAX_VALUE).orElseThrow().listKeys();
       replay.replaySeal();
 
       CheckResult result = check.awaitResult();

@@ -119,7 +119,7 @@ public final class LostWriteDetector {
       if (isProvable && isOrdered) {
         findings.addFinding(finding);
       } else if (isFirstUnprovenLoss(finding)
-          && (isOrdered || seemsToPrecede(loadTiming(commitWitness), sweep))) {
+          && (isOrdered || precedesByWallClock(loadTiming(commitWitness), sweep))) {
         recordUnprovenLoss(new UnprovenLoss(finding, isKeySwept));
       }
     }
@@ -135,7 +135,7 @@ public final class LostWriteDetector {
     return range.maxEnd() < time || (range.minEnd() < time && loadTiming(writer).endStamp() < time);
   }
 
-  private static boolean seemsToPrecede(Timing writer, Timing sweep) {
+  private static boolean precedesByWallClock(Timing writer, Timing sweep) {
     if (writer.wallStartMicros() == Timing.UNKNOWN || sweep.wallStartMicros() == Timing.UNKNOWN) {
       return false;
     }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
   @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
+  @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(FaultRecord.class),
   @JsonSubTypes.Type(MetricsSample.class)
 })
@@ -35,6 +36,7 @@ public sealed interface ControlRecord
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
         ControlRecord.RereadsEnded,
+        ConvergenceSampled,
         FaultRecord,
         MetricsSample {
 

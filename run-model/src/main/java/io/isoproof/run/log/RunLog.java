@@ -35,6 +35,7 @@ public final class RunLog {
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
   private @Nullable SweepEnded sweep;
   private @Nullable RereadsEnded rereads;
+  private @Nullable ConvergenceSampled convergence;
   private long workloadMillis;
 
   /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
@@ -97,6 +98,7 @@ public final class RunLog {
       }
       case SweepEnded end -> sweep = end;
       case RereadsEnded end -> rereads = end;
+      case ConvergenceSampled sampled -> convergence = sampled;
     }
   }
 
@@ -143,6 +145,10 @@ public final class RunLog {
 
   public Optional<SweepEnded> findSweep() {
     return Optional.ofNullable(sweep);
+  }
+
+  public Optional<ConvergenceSampled> findConvergence() {
+    return Optional.ofNullable(convergence);
   }
 
   public Optional<RereadsEnded> findRereads() {
