@@ -11,7 +11,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,6 +23,8 @@ import picocli.CommandLine.Parameters;
     hidden = true,
     description = "Checks a run's history while it is recorded.")
 final class FollowCommand implements Callable<Integer> {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
   @Parameters(index = "0", paramLabel = "RUN")
   Path directory = Path.of("");
 
@@ -41,6 +45,7 @@ final class FollowCommand implements Callable<Integer> {
             .withScratchDirectory(scratchDirectory);
     RunFollower follower = new RunFollower(directory, options, FollowCommand::printMessage);
     Thread.ofPlatform().daemon().name("follower").start(() -> runFollower(follower));
+    Thread.ofPlatform().daemon().name("progress").start(() -> printProgress(follower));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       // Requests arrive after the workload, when the run waits only for the checker.
       CpuPriority.restoreProcess();
@@ -57,6 +62,13 @@ final class FollowCommand implements Callable<Integer> {
       e.printStackTrace(System.err);
     } finally {
       Runtime.getRuntime().halt(ExitCode.INTERNAL_ERROR);
+    }
+  }
+
+  private static void printProgress(RunFollower follower) {
+    while (true) {
+      printMessage(new CheckerMessage.Progress(follower.getAnalyzedCount()));
+      LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());
     }
   }
 

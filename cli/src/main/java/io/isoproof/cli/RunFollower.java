@@ -56,6 +56,7 @@ final class RunFollower {
   private final BlockingQueue<CheckerMessage> requests = new LinkedBlockingQueue<>();
   private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
   private @Nullable IncompleteKeys lastKeys;
+  private volatile long analyzedCount;
   private int warmUpCount;
   private long nextWarmUpNanos = System.nanoTime();
 
@@ -65,6 +66,10 @@ final class RunFollower {
     this.output = output;
     history = RunHistory.follow(directory);
     check = new LiveCheck(history, this.options);
+  }
+
+  long getAnalyzedCount() {
+    return analyzedCount;
   }
 
   void submitRequest(CheckerMessage request) {
@@ -95,6 +100,7 @@ final class RunFollower {
         history.tryPublishBatches(Map.of());
       }
       Duration pause = check.analyzeNewBlocks();
+      analyzedCount = history.getTransactionCount();
       if (request == null && requests.isEmpty() && isWarmUpDue()) {
         warmUpReporting();
       }

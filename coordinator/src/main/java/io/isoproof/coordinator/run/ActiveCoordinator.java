@@ -10,7 +10,6 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.Keywords;
@@ -202,9 +201,7 @@ final class ActiveCoordinator {
         phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
     server.publishStatus(status);
     host.printStatus(status);
-    if (status.sample() != null
-        && status.phase().compareTo(RunPhase.SEALING) < 0
-        && progressThrottle.tryAcquire()) {
+    if (status.checkerLag() != null && progressThrottle.tryAcquire()) {
       messageSink.accept(status.formatProgress());
     }
   }

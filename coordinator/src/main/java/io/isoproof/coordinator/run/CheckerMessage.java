@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(CheckerMessage.ListIncompleteKeys.class),
   @JsonSubTypes.Type(CheckerMessage.IncompleteKeys.class),
   @JsonSubTypes.Type(CheckerMessage.FinishCheck.class),
+  @JsonSubTypes.Type(CheckerMessage.Progress.class),
   @JsonSubTypes.Type(CheckerMessage.AnomalyProven.class),
   @JsonSubTypes.Type(CheckerMessage.CheckFinished.class)
 })
@@ -54,6 +55,9 @@ public sealed interface CheckerMessage {
    */
   record FinishCheck(boolean sealed, List<ControlRecord> unacknowledgedRecords)
       implements CheckerMessage {}
+
+  /** Output, once a second: the number of transactions that are analyzed. */
+  record Progress(long analyzedCount) implements CheckerMessage {}
 
   /** Output: the first proof of an anomaly type. */
   record AnomalyProven(String anomalyType) implements CheckerMessage {}

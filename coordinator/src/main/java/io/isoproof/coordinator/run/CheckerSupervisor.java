@@ -9,6 +9,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.CheckerLag;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,8 @@ final class CheckerSupervisor {
   private CheckerMessage.@Nullable IncompleteKeys incompleteKeys;
   private long keyRequestId;
   private int startCount;
+  private long analyzedCount;
+  private final CheckerLagTracker lagTracker = new CheckerLagTracker();
 
   CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
     this.context = context;
@@ -67,6 +70,10 @@ final class CheckerSupervisor {
 
   List<String> listAnomalyTypes() {
     return List.copyOf(anomalyTypes);
+  }
+
+  CheckerLag measureLag(long recordedTotal) {
+    return lagTracker.measureLag(recordedTotal, analyzedCount, context.getClockMillis());
   }
 
   Optional<AgentSession> findReadyAgent() {
@@ -120,6 +127,8 @@ final class CheckerSupervisor {
       } else if (message instanceof CheckerMessage.IncompleteKeys page
           && page.requestId() == keyRequestId) {
         incompleteKeys = page;
+      } else if (message instanceof CheckerMessage.Progress progress) {
+        analyzedCount = progress.analyzedCount();
       }
     }
   }
@@ -217,6 +226,7 @@ final class CheckerSupervisor {
       boolean awaitsRecorders,
       Duration timeout,
       int maxStartCount) {
+    lagTracker.startRequest(context.getClockMillis());
     Throttle resendThrottle = context.createThrottle(Duration.ofSeconds(1));
     long catchUpDeadlineMillis = context.getClockMillis() + CATCH_UP_TIMEOUT.toMillis();
     context
@@ -235,6 +245,7 @@ final class CheckerSupervisor {
                   && !awaitsRecorders;
             },
             timeout);
+    lagTracker.finishRequest();
   }
 
   private void sendMessage(CheckerMessage message) {

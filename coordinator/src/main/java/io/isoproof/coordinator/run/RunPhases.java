@@ -4,10 +4,12 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.CheckerLag;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
@@ -69,9 +71,15 @@ final class RunPhases {
         context.getConfiguration().duration().toMillis(),
         context.fleet().listReadyAgents().size(),
         sampler.getLastSample(),
+        outcome == null ? measureCheckerLag() : null,
         faults.getFaultLog().listOpenFaults(),
         checker.listAnomalyTypes(),
         outcome);
+  }
+
+  private @Nullable CheckerLag measureCheckerLag() {
+    MetricsSample sample = sampler.getLastSample();
+    return sample == null ? null : checker.measureLag(sample.recordedTotal());
   }
 
   /**

@@ -59,6 +59,10 @@ public final class MetricsEndpoint implements AutoCloseable {
           state,
           status.faults().stream().filter(fault -> fault.state() == state).count());
     }
+    if (status.checkerLag() != null) {
+      gauges.addSample("checker_lag_seconds", status.checkerLag().millis() / 1e3);
+      gauges.addSample("checker_lag_transactions", status.checkerLag().transactionCount());
+    }
     if (status.sample() != null) {
       addMeasurements(gauges, status.sample());
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A run's current state.
  *
  * @param elapsedMillis the time since the workload started, of {@code durationMillis}
+ * @param checkerLag null before the workload and after the verdict
  * @param faults the faults that are intended, applied or stuck
  * @param anomalyTypes the types that the live checker has proven so far
  * @param outcome null until the run has finished
@@ -27,6 +28,7 @@ public record RunStatus(
     long durationMillis,
     int agentCount,
     @Nullable MetricsSample sample,
+    @Nullable CheckerLag checkerLag,
     List<FaultRecord> faults,
     List<String> anomalyTypes,
     @Nullable RunOutcome outcome) {
@@ -40,6 +42,7 @@ public record RunStatus(
         0,
         manifest.configuration().duration().toMillis(),
         0,
+        null,
         null,
         List.of(),
         List.of(),
@@ -88,7 +91,7 @@ public record RunStatus(
         phase == RunPhase.RUNNING
             ? "%d/%d s".formatted(elapsedMillis / 1000, durationMillis / 1000)
             : phase.toString());
-    if (sample != null) {
+    if (sample != null && phase != RunPhase.SEALING && phase != RunPhase.CHECKING) {
       long transactionCount = sample.okCount() + sample.failCount() + sample.indeterminateCount();
       line.add(
           String.format(Locale.ROOT, "%,.0f txn/s", sample.computeRate())
@@ -110,6 +113,9 @@ public record RunStatus(
       if (activeCount < sample.recorders().size()) {
         line.add("%d of %d recorders active".formatted(activeCount, sample.recorders().size()));
       }
+    }
+    if (checkerLag != null) {
+      line.add(checkerLag.formatLag());
     }
     for (FaultRecord fault : faults) {
       line.add(

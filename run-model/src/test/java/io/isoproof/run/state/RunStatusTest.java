@@ -16,7 +16,7 @@ class RunStatusTest {
         new MetricsSample(
             0, 5_000, 1_000, okCount, 0, 0, 900, latency, latency, List.of(recorders), List.of());
     return new RunStatus(
-        "run", RunPhase.RUNNING, 1, 5_000, 30_000, 1, sample, List.of(), List.of(), null);
+        "run", RunPhase.RUNNING, 1, 5_000, 30_000, 1, sample, null, List.of(), List.of(), null);
   }
 
   @Test
@@ -29,6 +29,15 @@ class RunStatusTest {
   void progressOmitsWhatAnIntervalWithoutTransactionsCannotMeasure() {
     assertThat(createStatus(0, Latency.UNMEASURED).formatProgress())
         .isEqualTo("5/30 s | 0 txn/s | 900 recorded");
+  }
+
+  @Test
+  void progressShowsTheCheckerLagUntilTheVerdict() {
+    CheckerLag lag = new CheckerLag(95_400, 4_700_000);
+    RunStatus status =
+        new RunStatus("run", RunPhase.CHECKING, 1, 0, 0, 1, null, lag, List.of(), List.of(), null);
+
+    assertThat(status.formatProgress()).isEqualTo("checking | checker 95 s behind (4,700,000 txn)");
   }
 
   @Test
