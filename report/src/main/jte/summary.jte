@@ -35,8 +35,8 @@
     <ul class="scroll">
       @for(FaultRecord fault : Limits.truncateRows(stuckFaults))
         !{var view = new FaultView(fault, page.axis());}
-        <li><strong>${view.formatLabel()}</strong> may still be active: ${view.formatDetail()}. To undo it, run
-          <code class="command">${fault.undoCommand()}</code></li>
+        <li><strong>${view.formatLabel()}</strong> is not healed: ${view.formatDetail()}.
+          @if(fault.undoCommand() != null)To undo it, run <code class="command">${fault.undoCommand()}</code>@endif</li>
       @endfor
     </ul>
     @template.omittedRows(rowCount = stuckFaults.size())

@@ -3,6 +3,7 @@ package io.isoproof.api;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Connects Isoproof to one kind of database. Implementations are stateless, and are listed in
@@ -15,6 +16,14 @@ public interface DatabasePlugin {
   /** Returns the options that a test file may set. Any other option is rejected. */
   default List<PluginOption> getOptions() {
     return List.of();
+  }
+
+  /**
+   * Returns the names of the local options that only {@link #createLauncher} uses. On a fleet each
+   * agent has its own values, so a test file's are dropped.
+   */
+  default Set<String> getLauncherOptionNames() {
+    return Set.of();
   }
 
   /** Returns the consistency model to check when the test file names none. */

@@ -40,11 +40,11 @@ public final class Formats {
   }
 
   static String describeStuckFault(FaultRecord fault) {
-    return "Fault %d, %s, is stuck: %s. To undo it, run: %s"
+    return "Fault %d, %s, is stuck: %s.%s"
         .formatted(
             fault.id(),
             fault.specification().formatDescription(),
             fault.detail(),
-            fault.undoCommand());
+            fault.undoCommand() == null ? "" : " To undo it, run: " + fault.undoCommand());
   }
 }

@@ -138,7 +138,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               LATENCIES,
               LATENCIES,
-              null);
+              null,
+              false);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param invocationTotal the highest run-wide total of recorded invocations that the process saw
  * @param recordedCount this stream's transactions whose completion a majority has acknowledged
  * @param lastError the latest error of the plugin since the previous line
+ * @param recordingStalled whether a batch has awaited a majority since before the previous line
  */
 public record WorkerStatus(
     int streamId,
@@ -24,7 +25,8 @@ public record WorkerStatus(
     long invocationTotal,
     String transactionLatencies,
     String recordingLatencies,
-    @Nullable String lastError) {
+    @Nullable String lastError,
+    boolean recordingStalled) {
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;
   }

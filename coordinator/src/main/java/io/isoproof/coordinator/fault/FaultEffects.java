@@ -2,6 +2,7 @@ package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.run.log.FaultRecord;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,17 @@ public interface FaultEffects {
 
   /** Asks an agent to heal its part of a fault. Calls {@code onReply} once. */
   void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply);
+
+  /**
+   * Returns the command that heals every fault on the machine of {@code agent}, once that is dead.
+   */
+  String formatHealCommand(String agent);
+
+  /**
+   * Returns, by agent, why a target of {@code fault} has not passed a readiness check that began at
+   * or after {@code sinceMillis}. Each call may start such checks.
+   */
+  SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis);
 
   /**
    * The outcome of a request.

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One coordinator's faults. A fault is sent to agents only after its intent is durable, and counts
@@ -17,15 +19,20 @@ import java.util.TreeMap;
  * <p>Performs no I/O of its own. Owned by one thread.
  */
 public final class FaultLog {
+  /** A longer interval between timer calls is a stall of the coordinator, not of the database. */
+  private static final long MAX_TIMER_INTERVAL_MILLIS = 1_000;
+
   private final FaultEffects effects;
   private final long healTimeoutMillis;
   private final List<OpenFault> openFaults = new ArrayList<>();
   private final SortedMap<Integer, OpenFault> plannedFaults = new TreeMap<>();
+  private long lastTimerMillis;
 
   /** Starts to heal every one of the predecessors' {@code loggedFaults} that is not yet healed. */
   public FaultLog(FaultEffects effects, Duration healTimeout, List<FaultRecord> loggedFaults) {
     this.effects = effects;
     this.healTimeoutMillis = healTimeout.toMillis();
+    lastTimerMillis = effects.getClockMillis();
     for (FaultRecord fault : loggedFaults) {
       if (fault.state() != FaultState.HEALED) {
         OpenFault adopted = new OpenFault(effects, healTimeoutMillis, fault);
@@ -67,6 +74,15 @@ public final class FaultLog {
     fault.startFault(scheduledMillis, durationMillis);
   }
 
+  /** Logs the fault of {@code intent} as without effect, and never applies it. */
+  public void skipFault(FaultRecord intent, String reason) {
+    plannedFaults.remove(intent.id());
+    long timeMillis = effects.getWallTimeMillis();
+    effects.appendRecord(
+        intent.toApplied(timeMillis, 0, null, false, "not applied: " + reason).toHealed(timeMillis),
+        () -> {});
+  }
+
   /**
    * Ends every fault early. One that is only planned, or whose intent is not yet durable, is never
    * applied.
@@ -79,7 +95,17 @@ public final class FaultLog {
 
   /** Acts on expired timers. Call it several times a second. */
   public void processTimers() {
-    openFaults.forEach(OpenFault::processTimers);
+    long intervalMillis =
+        Math.min(MAX_TIMER_INTERVAL_MILLIS, effects.getClockMillis() - lastTimerMillis);
+    lastTimerMillis = effects.getClockMillis();
+    // Readiness can need a quorum, which another fault may prevent.
+    boolean clusterHasFault =
+        openFaults.stream()
+            .anyMatch(
+                fault ->
+                    fault.isActive()
+                        && fault.getRecord().specification().role() == TargetRole.DATABASE);
+    openFaults.forEach(fault -> fault.processTimers(clusterHasFault ? 0 : intervalMillis));
     openFaults.removeIf(fault -> fault.getRecord().state() == FaultState.HEALED);
   }
 
@@ -88,8 +114,17 @@ public final class FaultLog {
     return openFaults.stream().map(OpenFault::getRecord).toList();
   }
 
-  /** Returns whether every fault is healed or reported as stuck. */
-  public boolean isSettled() {
-    return listOpenFaults().stream().allMatch(fault -> fault.state() == FaultState.STUCK);
+  /**
+   * Returns whether every fault is healed, is stuck, or awaits only agents that are {@code exempt}.
+   */
+  public boolean isSettled(Predicate<String> exempt) {
+    return openFaults.stream().allMatch(fault -> fault.isSettled(exempt));
+  }
+
+  /** Reports every fault that is not yet healed as stuck, because the log is about to end. */
+  public void reportOpenFaultsAsStuck() {
+    healAllFaults();
+    processTimers();
+    openFaults.forEach(OpenFault::reportAsStuck);
   }
 }

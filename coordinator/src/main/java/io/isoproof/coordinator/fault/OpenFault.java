@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.fault;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
@@ -10,12 +11,16 @@ import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The steps of one fault until it is healed. Owned by the thread of its {@link FaultLog}. */
+/**
+ * The steps of one fault until it is healed: every agent has undone it, and every database node
+ * that it targeted is ready again. Owned by the thread of its {@link FaultLog}.
+ */
 final class OpenFault {
   /** How long after a fault's end an agent heals it without a request. */
   static final long LEASE_MARGIN_MILLIS = 10_000;
@@ -38,6 +43,15 @@ final class OpenFault {
   private Runnable onIntentDurable = () -> {};
   private boolean intentDurable;
   private boolean applyRequested;
+  private boolean healRequested;
+
+  /** When the last agent confirmed that it has undone the fault. */
+  private @Nullable Long undoMillis;
+
+  private SortedMap<String, String> unreadyTargetsByAgent = new TreeMap<>();
+
+  /** The time since {@link #undoMillis} in which the cluster had no other fault. */
+  private long recoveryMillis;
 
   OpenFault(FaultEffects effects, long healTimeoutMillis, FaultRecord record) {
     this.effects = effects;
@@ -137,37 +151,65 @@ final class OpenFault {
     if (!applyRequested) {
       return "not applied: the fault ended before a majority of recorders logged its intent";
     }
-    return applyProblems.isEmpty()
-        ? null
-        : formatProblem(
-            applyProblems.firstKey(), applyProblems.firstEntry().getValue(), applyProblems.size());
+    return applyProblems.isEmpty() ? null : formatProblems(applyProblems);
   }
 
   void startHealing() {
     healStartMillis = Math.min(healStartMillis, effects.getClockMillis());
   }
 
-  void processTimers() {
+  /** Returns whether the fault may be in effect, and is not yet reported as stuck. */
+  boolean isActive() {
+    return !unhealedAgents.isEmpty() && record.state() != FaultState.STUCK;
+  }
+
+  /** Returns whether the fault is stuck, or its heal awaits only agents that are {@code exempt}. */
+  boolean isSettled(Predicate<String> exempt) {
+    Set<String> awaitedAgents =
+        unhealedAgents.isEmpty() ? unreadyTargetsByAgent.keySet() : unhealedAgents.keySet();
+    return record.state() == FaultState.STUCK
+        || (!awaitedAgents.isEmpty() && awaitedAgents.stream().allMatch(exempt));
+  }
+
+  /**
+   * Acts on expired timers.
+   *
+   * @param faultFreeMillis the time since the previous call in which no database fault was active
+   */
+  void processTimers(long faultFreeMillis) {
     long nowMillis = effects.getClockMillis();
     if (nowMillis < healStartMillis) {
       return;
     }
     if (unhealedAgents.isEmpty()) {
       logEffect();
-      logRecord(record.toHealed(effects.getWallTimeMillis()));
+      pollReadiness(faultFreeMillis);
       return;
     }
     if (nowMillis >= retryMillis) {
       retryMillis = nowMillis + RETRY_INTERVAL_MILLIS;
       unhealedAgents.keySet().forEach(this::requestHeal);
     }
-    if (nowMillis >= healStartMillis + healTimeoutMillis && record.state() != FaultState.STUCK) {
-      logEffect();
-      logStuck();
+    if (nowMillis >= healStartMillis + healTimeoutMillis) {
+      reportAsStuck();
+    }
+  }
+
+  private void pollReadiness(long faultFreeMillis) {
+    undoMillis = requireNonNullElse(undoMillis, effects.getClockMillis());
+    if (healRequested && record.specification().role() == TargetRole.DATABASE) {
+      unreadyTargetsByAgent = effects.pollUnreadyTargets(record, undoMillis);
+    }
+    recoveryMillis += faultFreeMillis;
+    if (unreadyTargetsByAgent.isEmpty()) {
+      logRecord(record.toHealed(effects.getWallTimeMillis()));
+    } else if (recoveryMillis >= healTimeoutMillis) {
+      reportAsStuck();
     }
   }
 
   private void requestHeal(String agent) {
+    healRequested = true;
     if (healingAgents.add(agent)) {
       effects.healFault(agent, record, reply -> handleHealReply(agent, reply));
     }
@@ -182,27 +224,32 @@ final class OpenFault {
     }
   }
 
-  private void logStuck() {
-    String undoCommand =
-        unhealedAgents.entrySet().stream()
-            .map(
-                entry ->
-                    requireNonNullElse(
-                            entry.getValue().undoCommand(), "isoproof heal AGENT_DIRECTORY")
-                        + "  # on "
-                        + entry.getKey())
-            .collect(Collectors.joining("\n"));
+  /** Logs what the heal still awaits, unless the fault is already reported as stuck. */
+  void reportAsStuck() {
+    if (record.state() == FaultState.STUCK) {
+      return;
+    }
+    logEffect();
+    SortedMap<String, String> problems = new TreeMap<>(unreadyTargetsByAgent);
+    StringJoiner undoCommands = new StringJoiner("\n");
+    unhealedAgents.forEach(
+        (agent, reply) -> {
+          problems.put(agent, reply.detail());
+          undoCommands.add(
+              requireNonNullElseGet(reply.undoCommand(), () -> effects.formatHealCommand(agent))
+                  + "  # on "
+                  + agent);
+        });
     logRecord(
         record.toStuck(
-            formatProblem(
-                unhealedAgents.firstKey(),
-                unhealedAgents.firstEntry().getValue().detail(),
-                unhealedAgents.size()),
-            undoCommand));
+            formatProblems(problems), unhealedAgents.isEmpty() ? null : undoCommands.toString()));
   }
 
-  private static String formatProblem(String agent, String detail, int agentCount) {
-    return agent + (agentCount > 1 ? " (first of " + agentCount + " agents): " : ": ") + detail;
+  private static String formatProblems(SortedMap<String, String> detailsByAgent) {
+    int agentCount = detailsByAgent.size();
+    return detailsByAgent.firstKey()
+        + (agentCount > 1 ? " (first of " + agentCount + " agents): " : ": ")
+        + detailsByAgent.firstEntry().getValue();
   }
 
   private void logRecord(FaultRecord newRecord) {

@@ -60,6 +60,10 @@ public final class AgentSession {
     invalidateOpenRun();
   }
 
+  void closeConnection() {
+    connection.close();
+  }
+
   /** Makes the next {@link #openRun} send its request again. */
   void invalidateOpenRun() {
     runState = RunState.CLOSED;

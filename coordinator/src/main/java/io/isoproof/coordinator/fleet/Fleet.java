@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.agent.RunDirectory;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentDescription;
@@ -32,6 +34,11 @@ public final class Fleet {
 
   private static final int MAX_REPORT_INTERVAL_SECONDS = 3;
 
+  /** How long a report may be overdue before the agent's work also goes to others. */
+  private static final long REPORT_DELAY_TOLERANCE_MILLIS = 1_000;
+
+  private static final Duration UNRESPONSIVE_AGENT_TIMEOUT = Duration.ofSeconds(2);
+
   private final EventLoop loop;
   private final Consumer<String> messageSink;
   private final long creationMillis;
@@ -42,11 +49,13 @@ public final class Fleet {
       new ArrayList<>();
   private @Nullable RunAssignment run;
   private int epoch;
+  private long lastReportMillis;
 
   public Fleet(EventLoop loop, Consumer<String> messageSink) {
     this.loop = loop;
     this.messageSink = messageSink;
     creationMillis = loop.getClockMillis();
+    lastReportMillis = creationMillis;
     loop.addPeriodicTask(Duration.ofMillis(100), this::openRunOnAgents);
   }
 
@@ -92,6 +101,7 @@ public final class Fleet {
     AgentSession agent = agentsByConnection.get(connection);
     if (agent != null) {
       agent.updateStatus(report.status());
+      lastReportMillis = agent.getLastContactMillis();
       reportListeners.forEach(listener -> listener.accept(agent, report));
     }
   }
@@ -117,10 +127,7 @@ public final class Fleet {
     RunAssignment assignment = run;
     if (assignment != null) {
       boolean hasEpoch = epoch > 0;
-      int reportIntervalSeconds =
-          Math.min(
-              MAX_REPORT_INTERVAL_SECONDS,
-              Math.ceilDiv(agentsByName.size(), TARGET_REPORTS_PER_SECOND));
+      int reportIntervalSeconds = computeReportIntervalSeconds();
       for (AgentSession agent : agentsByName.values()) {
         agent.openRun(
             new AgentRequest.OpenRun(
@@ -160,7 +167,25 @@ public final class Fleet {
     run = null;
     Map<AgentSession, CompletableFuture<List<FaultStatus>>> replies = new LinkedHashMap<>();
     listReadyAgents().forEach(agent -> replies.put(agent, agent.sendRequest(request)));
+    Map<AgentSession, Long> contactMillisByUnresponsiveAgent = new LinkedHashMap<>();
+    replies.keySet().stream()
+        .filter(agent -> !isAgentResponsive(agent.getName()))
+        .forEach(
+            agent -> contactMillisByUnresponsiveAgent.put(agent, agent.getLastContactMillis()));
     replies.keySet().forEach(AgentSession::invalidateOpenRun);
+    // Closing a dead machine's connection fails its requests, so that no later step waits for it.
+    loop.runUntil(
+        () -> {
+          contactMillisByUnresponsiveAgent
+              .entrySet()
+              .removeIf(
+                  entry ->
+                      entry.getKey().getLastContactMillis() > entry.getValue()
+                          || requireNonNull(replies.get(entry.getKey())).isDone());
+          return contactMillisByUnresponsiveAgent.isEmpty();
+        },
+        UNRESPONSIVE_AGENT_TIMEOUT);
+    contactMillisByUnresponsiveAgent.keySet().forEach(AgentSession::closeConnection);
     loop.runUntil(
         () -> replies.values().stream().allMatch(Future::isDone), AgentSession.REQUEST_TIMEOUT);
     List<String> problems = new ArrayList<>();
@@ -205,6 +230,30 @@ public final class Fleet {
 
   public Optional<AgentSession> findReadyAgent(String name) {
     return findConnectedAgent(name).filter(AgentSession::isReady);
+  }
+
+  private int computeReportIntervalSeconds() {
+    return Math.min(
+        MAX_REPORT_INTERVAL_SECONDS, Math.ceilDiv(agentsByName.size(), TARGET_REPORTS_PER_SECOND));
+  }
+
+  /**
+   * Returns whether the agent is ready and its report is not overdue. A dead machine's connection
+   * stays open for much longer. The delay is measured against the other agents' reports, so a stall
+   * of the coordinator or of its network does not count.
+   */
+  public boolean isAgentResponsive(String name) {
+    AgentSession agent = agentsByName.get(name);
+    return agent != null
+        && agent.isReady()
+        && lastReportMillis - agent.getLastContactMillis()
+            <= 1_000L * computeReportIntervalSeconds() + REPORT_DELAY_TOLERANCE_MILLIS;
+  }
+
+  /** Returns whether the agent is responsive, and reports that the process runs. */
+  public boolean isProcessRunning(String agentName, String processName) {
+    return isAgentResponsive(agentName)
+        && requireNonNull(agentsByName.get(agentName)).isRunning(processName);
   }
 
   /** Returns whether the agent is unreachable, and has not reported for {@code timeout}. */

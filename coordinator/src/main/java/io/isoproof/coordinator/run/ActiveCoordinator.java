@@ -32,6 +32,9 @@ final class ActiveCoordinator {
   private static final Duration STATUS_PERIOD = Duration.ofMillis(500);
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
 
+  /** Twice the longest interval at which an agent dials. */
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
+
   private final CoordinatorHost host;
   private final RunManifest manifest;
   private final Consumer<String> messageSink;
@@ -185,10 +188,12 @@ final class ActiveCoordinator {
     // Workers are placed on the agents that are ready, so all of them get time to become so.
     loop.runUntil(
         () ->
-            fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady)
-                && context.getPlacement().recorders().stream()
-                    .allMatch(recorder -> fleet.findReadyAgent(recorder.agent()).isPresent()),
-        context.getTimeouts().agent());
+            context.getPlacement().recorders().stream()
+                .allMatch(recorder -> fleet.findConnectedAgent(recorder.agent()).isPresent()),
+        RECONNECTION_TIMEOUT);
+    loop.runUntil(
+        () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
+        log.findRunStart().isPresent() ? RECONNECTION_TIMEOUT : context.getTimeouts().agent());
     return log;
   }
 

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 
 /**
  * This coordinator's control stream. No caller has to wait for a write. Owned by the event loop.
@@ -21,13 +22,17 @@ final class ControlLog {
   /** A record stays queued for the whole run; the waits that depend on it have the deadlines. */
   private static final Duration APPEND_TIMEOUT = Duration.ofDays(1);
 
+  private static final long STALL_TIMEOUT_MILLIS = 1_000;
+
   private final EventLoop loop;
   private final ControlClient client;
   private final SortedMap<Long, ControlRecord> unacknowledgedRecords = new TreeMap<>();
+  private long progressMillis;
   private long recordCount;
   private int requestCount;
   private int epoch;
   private boolean closed;
+  private boolean workerStreamsClosed;
 
   ControlLog(EventLoop loop, ControlClient client) {
     this.loop = loop;
@@ -38,12 +43,18 @@ final class ControlLog {
   ControlClient.Takeover acquireEpoch(Duration timeout) throws ExecutionException {
     ControlClient.Takeover takeover = awaitResult(client.acquireEpoch(timeout), timeout);
     epoch = takeover.epoch();
+    workerStreamsClosed = takeover.workerStreamsClosed();
     return takeover;
   }
 
   /** Returns 0 unless {@link #acquireEpoch} has succeeded. */
   int getEpoch() {
     return epoch;
+  }
+
+  /** Returns whether a predecessor began the seal, after which no worker can record. */
+  boolean areWorkerStreamsClosed() {
+    return workerStreamsClosed;
   }
 
   /** Returns an ID that no coordinator of this run has used. */
@@ -63,6 +74,9 @@ final class ControlLog {
     if (epoch == 0 || closed) {
       return;
     }
+    if (unacknowledgedRecords.isEmpty()) {
+      progressMillis = loop.getClockMillis();
+    }
     long index = recordCount++;
     unacknowledgedRecords.put(index, record);
 
@@ -70,9 +84,22 @@ final class ControlLog {
         client.appendRecord(record.encodeJson(), APPEND_TIMEOUT),
         _ -> {
           unacknowledgedRecords.remove(index);
+          progressMillis = loop.getClockMillis();
           onDurable.run();
         },
         ControlLog::throwIfFenced);
+  }
+
+  /** Returns a condition that holds once a majority has acknowledged every record so far. */
+  BooleanSupplier createDurabilityCondition() {
+    long endIndex = recordCount;
+    return () -> unacknowledgedRecords.headMap(endIndex).isEmpty();
+  }
+
+  /** Returns whether the recorders have stopped acknowledging this stream. */
+  boolean isStalled() {
+    return !unacknowledgedRecords.isEmpty()
+        && loop.getClockMillis() - progressMillis > STALL_TIMEOUT_MILLIS;
   }
 
   /** Returns the records that the history may lack, for the results to include them anyway. */

@@ -25,7 +25,7 @@ final class ExitCounts {
     reportedCounts.clear();
     for (ProcessExited exit : exits) {
       // A hung process is stopped on request, so its agent does not count that exit.
-      if (!HangDetector.isHang(exit)) {
+      if (!exit.hung()) {
         reportedCounts.merge(new ProcessKey(exit.agent(), exit.name()), 1, Integer::sum);
       }
     }

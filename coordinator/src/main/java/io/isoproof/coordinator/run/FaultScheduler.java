@@ -7,16 +7,20 @@ import io.isoproof.coordinator.fault.FaultTranslator;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,6 +42,7 @@ final class FaultScheduler {
   private static final long PRIMARY_TIMEOUT_MILLIS = 500;
 
   private final RunContext context;
+  private final RecorderSupervisor recorders;
   private final FleetFaultEffects effects;
   private final FaultLog faultLog;
   private final Supplier<Map<String, String>> movableProcessAgents;
@@ -48,18 +53,22 @@ final class FaultScheduler {
   private int nextIndex;
 
   /**
-   * Creates a scheduler that starts by healing the open ones among {@code loggedFaults}.
+   * Creates a scheduler that starts by healing the open faults of {@code predecessorLog}.
    *
    * @param movableProcessAgents returns the current agent of each worker process and the checker
    */
   FaultScheduler(
       RunContext context,
-      List<FaultRecord> loggedFaults,
+      RunLog predecessorLog,
+      NodeSupervisor nodes,
+      RecorderSupervisor recorders,
       Supplier<Map<String, String>> movableProcessAgents) {
     this.context = context;
     planningThrottle = context.createThrottle(PLANNING_INTERVAL);
     this.movableProcessAgents = movableProcessAgents;
-    effects = new FleetFaultEffects(context);
+    this.recorders = recorders;
+    List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
+    effects = new FleetFaultEffects(context, nodes, predecessorLog);
     faultLog = new FaultLog(effects, context.getTimeouts().heal(), loggedFaults);
     schedule = context.getConfiguration().generateSchedule();
     processNames = context.getConfiguration().listProcessNames();
@@ -69,6 +78,14 @@ final class FaultScheduler {
 
   FaultLog getFaultLog() {
     return faultLog;
+  }
+
+  /** Returns whether {@code processName} is a target of a fault that is not healed. */
+  boolean hasOpenFault(String processName) {
+    return faultLog.listOpenFaults().stream()
+        .map(FaultRecord::specification)
+        .anyMatch(
+            fault -> fault.role() != TargetRole.AGENT && fault.targets().contains(processName));
   }
 
   /** Starts the faults that are due. One that ended while no coordinator was active is skipped. */
@@ -98,8 +115,46 @@ final class FaultScheduler {
   }
 
   private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
+    if (wouldStopRecording(fault.intent().specification())) {
+      String reason = "with the recorders that are not active, its targets would be a majority";
+      context.printMessage("fault %d is not applied: %s".formatted(fault.intent().id(), reason));
+      faultLog.skipFault(fault.intent(), reason);
+      return;
+    }
     effects.addParts(fault.intent().id(), fault.partsByAgent());
     faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
+  }
+
+  /** Returns whether a fault on a minority of the recorders would leave no majority active. */
+  private boolean wouldStopRecording(FaultSpecification fault) {
+    int minorityCount = (context.getPlacement().recorders().size() - 1) / 2;
+    return fault.role() == TargetRole.RECORDER
+        && fault.targets().size() <= minorityCount
+        && Stream.concat(listDownProcesses(fault.role()).stream(), fault.targets().stream())
+                .distinct()
+                .count()
+            > minorityCount;
+  }
+
+  /** Returns the nodes or recorders that do not run, or that a fault suspends. */
+  private Set<String> listDownProcesses(TargetRole role) {
+    Set<String> names = new LinkedHashSet<>();
+    List<Placement.Location> locations =
+        role == TargetRole.DATABASE ? context.getPlacement().nodes() : List.of();
+    if (role == TargetRole.RECORDER) {
+      locations = context.getPlacement().recorders();
+      recorders
+          .listRecorders(status -> !RecorderSupervisor.isActive(status))
+          .forEach(recorder -> names.add(recorder.name()));
+    }
+    locations.stream()
+        .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
+        .forEach(location -> names.add(location.name()));
+    faultLog.listOpenFaults().stream()
+        .map(FaultRecord::specification)
+        .filter(open -> open.role() == role && open.kind().suspendsProcess())
+        .forEach(open -> names.addAll(open.targets()));
+    return names;
   }
 
   /**
@@ -161,6 +216,14 @@ final class FaultScheduler {
     if (selector == TargetSelector.NAMED) {
       return fault;
     }
+    if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
+      return fault.withTargets(
+          selector,
+          Stream.concat(listDownProcesses(fault.role()).stream(), fault.targets().stream())
+              .distinct()
+              .limit(fault.targets().size())
+              .toList());
+    }
     if (selector == TargetSelector.PRIMARIES) {
       if (!primaries.isEmpty()) {
         return fault.withTargets(selector, primaries);
@@ -178,7 +241,7 @@ final class FaultScheduler {
   }
 
   private Map<String, Fault> splitFault(FaultSpecification fault) {
-    Predicate<String> isReachable = agent -> context.fleet().findReadyAgent(agent).isPresent();
+    Predicate<String> isReachable = context.fleet()::isAgentResponsive;
     if (fault.role() == TargetRole.AGENT || fault.role() == TargetRole.COORDINATOR) {
       // Each target ends its own process.
       return fault.targets().stream()

@@ -4,17 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fault.FaultEffects;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.TargetRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -22,10 +26,14 @@ import java.util.function.Consumer;
 final class FleetFaultEffects implements FaultEffects {
 
   private final RunContext context;
+  private final NodeSupervisor nodes;
+  private final Map<String, String> loggedDirectoriesByAgent;
   private final Map<Integer, Map<String, Fault>> partsByFaultId = new HashMap<>();
 
-  FleetFaultEffects(RunContext context) {
+  FleetFaultEffects(RunContext context, NodeSupervisor nodes, RunLog predecessorLog) {
     this.context = context;
+    this.nodes = nodes;
+    loggedDirectoriesByAgent = new HashMap<>(predecessorLog.getDirectoriesByAgent());
   }
 
   /** Stores each agent's part of a fault until the fault is applied. */
@@ -55,6 +63,7 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public void appendRecord(FaultRecord fault, Runnable onDurable) {
+    fault.agents().forEach(this::logDirectory);
     context.log().appendRecord(fault, onDurable);
     if (fault.state() != FaultState.INTENDED) {
       partsByFaultId.remove(fault.id());
@@ -70,6 +79,37 @@ final class FleetFaultEffects implements FaultEffects {
           "fault %d %s: %s%s"
               .formatted(fault.id(), state, fault.specification().formatDescription(), detail));
     }
+  }
+
+  private void logDirectory(String agentName) {
+    context
+        .fleet()
+        .findConnectedAgent(agentName)
+        .map(agent -> agent.getDescription().directory())
+        .filter(directory -> !directory.equals(loggedDirectoriesByAgent.put(agentName, directory)))
+        .ifPresent(
+            directory ->
+                context
+                    .log()
+                    .appendRecord(
+                        new ControlRecord.AgentLocated(getWallTimeMillis(), agentName, directory)));
+  }
+
+  @Override
+  public String formatHealCommand(String agent) {
+    String runDirectory = context.host().getRunDirectory().toString();
+    return Commands.quoteArguments(
+        List.of(
+            "isoproof",
+            "heal",
+            context.host().getManifest().usesFleet()
+                ? loggedDirectoriesByAgent.getOrDefault(agent, runDirectory)
+                : runDirectory));
+  }
+
+  @Override
+  public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
+    return nodes.pollUnreadyNodes(fault.specification().targets(), sinceMillis);
   }
 
   @Override

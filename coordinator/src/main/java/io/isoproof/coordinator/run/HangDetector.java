@@ -24,8 +24,6 @@ final class HangDetector {
   /** By default 2 minutes, because a shorter pause costs less than a restart. */
   private static final int AGENT_TIMEOUT_MULTIPLE = 8;
 
-  private static final String REASON_SUFFIX = " without CPU use";
-
   private record Activity(long cpuMillis, long clockMillis) {}
 
   private final RunContext context;
@@ -33,10 +31,6 @@ final class HangDetector {
 
   HangDetector(RunContext context) {
     this.context = context;
-  }
-
-  static boolean isHang(ControlRecord.ProcessExited exit) {
-    return exit.reason().endsWith(REASON_SUFFIX);
   }
 
   void processReport(AgentSession agent, CoordinatorRequest.Report report) {
@@ -53,7 +47,7 @@ final class HangDetector {
         activities.put(process.name(), new Activity(process.cpuMillis(), nowMillis));
       } else if (nowMillis - last.clockMillis() > timeout.toMillis()) {
         activities.remove(process.name());
-        String reason = "stopped after " + Quantities.formatDuration(timeout) + REASON_SUFFIX;
+        String reason = "stopped after " + Quantities.formatDuration(timeout) + " without CPU use";
         context.printMessage(process.name() + " is " + reason);
         context
             .log()
@@ -63,7 +57,8 @@ final class HangDetector {
                     ExitMonitor.convertRole(process.role()),
                     process.name(),
                     agent.getName(),
-                    reason));
+                    reason,
+                    true));
         agent.postRequest(new AgentRequest.StopProcess(process.name(), Duration.ZERO));
       }
     }

@@ -1,17 +1,27 @@
 package io.isoproof.coordinator.run;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunFile;
-import io.isoproof.api.Node;
 import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.placement.Placement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Starts the managed database nodes, and restarts those that exit. Owned by the event loop.
@@ -20,15 +30,26 @@ import java.util.function.BooleanSupplier;
  * that it acknowledged, and the verdict would blame the database for their loss.
  */
 final class NodeSupervisor {
+  private static final Duration SET_UP_RETRY_INTERVAL = Duration.ofMillis(250);
+
   private final RunContext context;
   private final ExitMonitor exitMonitor;
   private final Map<Placement.Location, Throttle> restartThrottles = new LinkedHashMap<>();
+  private final Map<String, Placement.Location> locationsByName = new HashMap<>();
+  private final Map<String, ReadinessProbe> probesByName = new LinkedHashMap<>();
   private boolean databaseSetUp;
 
   NodeSupervisor(RunContext context, ExitMonitor exitMonitor, boolean databaseSetUp) {
     this.context = context;
     this.exitMonitor = exitMonitor;
     this.databaseSetUp = databaseSetUp;
+    context
+        .database()
+        .getAssignment()
+        .cluster()
+        .nodes()
+        .forEach(node -> probesByName.put(node.name(), new ReadinessProbe(context, node)));
+    context.getPlacement().nodes().forEach(node -> locationsByName.put(node.name(), node));
     context
         .getPlacement()
         .nodes()
@@ -43,7 +64,11 @@ final class NodeSupervisor {
 
   private void reconcileNode(Placement.Location node, Throttle throttle) {
     AgentSession agent = context.fleet().findReadyAgent(node.agent()).orElse(null);
-    if (agent == null || !agent.needsStart(node.name()) || !throttle.tryAcquire()) {
+    // Without the log, a node that has lost its data cannot be told from a new one.
+    if (context.log().getEpoch() == 0
+        || agent == null
+        || !agent.needsStart(node.name())
+        || !throttle.tryAcquire()) {
       return;
     }
     if (!databaseSetUp || agent.findProcess(node.name()).isPresent()) {
@@ -73,62 +98,103 @@ final class NodeSupervisor {
   }
 
   /**
-   * Waits until each node accepts connections, except those that cannot be started.
+   * Returns, by agent, why one of {@code nodeNames} has not been ready since {@code sinceMillis}.
+   * Lost nodes are exempt.
+   */
+  SortedMap<String, String> pollUnreadyNodes(List<String> nodeNames, long sinceMillis) {
+    SortedMap<String, String> problems = new TreeMap<>();
+    for (String name : nodeNames) {
+      ReadinessProbe probe = getProbe(name);
+      if (!isLost(name) && !probe.pollReadiness(sinceMillis)) {
+        problems.merge(
+            requireNonNull(locationsByName.get(name)).agent(),
+            probe.describeFailure() + " is not ready again",
+            (first, next) -> first + "; " + next);
+      }
+    }
+    return problems;
+  }
+
+  /**
+   * Waits until each node accepts connections, except lost and {@code exempt} ones.
    *
    * @param abortCondition ends the wait early
    * @return a description of the nodes that are not ready, if any
    */
-  Optional<String> awaitReadiness(Duration timeout, BooleanSupplier abortCondition) {
-    LinkedHashMap<Node, RepeatedAttempt> pending = new LinkedHashMap<>();
-    for (Node node : context.database().getAssignment().cluster().nodes()) {
-      pending.put(
-          node,
-          new RepeatedAttempt(
-              context, () -> context.database().checkReadiness(node), !databaseSetUp));
-    }
+  Optional<String> awaitReadiness(
+      Duration timeout, Predicate<String> exempt, BooleanSupplier abortCondition) {
+    long startMillis = context.getClockMillis();
+    List<String> pending = new ArrayList<>(probesByName.keySet());
     context
         .loop()
         .runUntil(
             () -> {
-              pending
-                  .entrySet()
-                  .removeIf(entry -> isLost(entry.getKey()) || entry.getValue().pollSuccess());
+              pending.removeIf(
+                  name ->
+                      isLost(name)
+                          || exempt.test(name)
+                          || getProbe(name).pollReadiness(startMillis));
+              if (!databaseSetUp) {
+                pending.forEach(
+                    name ->
+                        getProbe(name)
+                            .findLastError()
+                            .ifPresent(NodeSupervisor::rejectConfigurationError));
+              }
               return pending.isEmpty() || abortCondition.getAsBoolean();
             },
             timeout);
-    return Optional.ofNullable(pending.firstEntry())
+    return pending.stream()
+        .findFirst()
         .map(
-            first ->
-                "%d database nodes did not accept connections, such as %s at %s (last error: %s)"
-                    .formatted(
-                        pending.size(),
-                        first.getKey().name(),
-                        first.getKey().formatAddress(),
-                        first.getValue().getLastError()));
+            name ->
+                "%d database nodes did not accept connections, such as %s"
+                    .formatted(pending.size(), getProbe(name).describeFailure()));
   }
 
   /** Forms the cluster and creates the run's tables. Returns the failure, if any. */
   Optional<String> setUpDatabase(Duration timeout, BooleanSupplier abortCondition) {
-    RepeatedAttempt setUp = new RepeatedAttempt(context, context.database()::setUpDatabase, true);
-    context
-        .loop()
-        .runUntil(
-            () -> {
-              databaseSetUp = setUp.pollSuccess();
-              return databaseSetUp || abortCondition.getAsBoolean();
-            },
-            timeout);
-    return databaseSetUp
-        ? Optional.empty()
-        : Optional.of(
-            "the database set-up did not finish (last error: " + setUp.getLastError() + ")");
+    long deadlineMillis = context.getClockMillis() + timeout.toMillis();
+    BooleanSupplier expired =
+        () -> abortCondition.getAsBoolean() || context.getClockMillis() >= deadlineMillis;
+    String lastError = "none";
+    while (!expired.getAsBoolean()) {
+      CompletableFuture<Boolean> attempt = context.database().setUpDatabase();
+      context.loop().runUntil(() -> attempt.isDone() || expired.getAsBoolean(), timeout);
+      if (attempt.state() == Future.State.SUCCESS) {
+        databaseSetUp = true;
+        return Optional.empty();
+      }
+      if (attempt.state() == Future.State.FAILED) {
+        rejectConfigurationError(attempt.exceptionNow());
+        lastError = EventLoop.describeError(attempt.exceptionNow());
+        context.loop().runUntil(expired, SET_UP_RETRY_INTERVAL);
+      }
+    }
+    return Optional.of("the database set-up did not finish (last error: " + lastError + ")");
   }
 
-  private boolean isLost(Node node) {
-    if (!context.getConfiguration().database().managesNodes()) {
-      return false;
+  /** A plugin reports a mistake such as a wrong password as an {@link IllegalArgumentException}. */
+  private static void rejectConfigurationError(Throwable error) {
+    if (error instanceof IllegalArgumentException) {
+      throw new ConfigurationException("database: " + EventLoop.describeError(error));
     }
-    Placement.Location location = context.getPlacement().nodes().get(node.index());
-    return !restartThrottles.containsKey(location) || context.isAgentLost(location.agent());
+  }
+
+  private ReadinessProbe getProbe(String nodeName) {
+    return requireNonNull(probesByName.get(nodeName));
+  }
+
+  /** Returns whether the node's machine is lost, or has lost the node's data. */
+  boolean isLost(String nodeName) {
+    Placement.Location location = locationsByName.get(nodeName);
+    return location != null
+        && (!restartThrottles.containsKey(location) || context.isAgentLost(location.agent()));
+  }
+
+  /** Returns whether the node is managed by an agent that does not respond. */
+  boolean isOnUnresponsiveAgent(String nodeName) {
+    Placement.Location location = locationsByName.get(nodeName);
+    return location != null && !context.fleet().isAgentResponsive(location.agent());
   }
 }

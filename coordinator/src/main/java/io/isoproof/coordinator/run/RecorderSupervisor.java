@@ -23,10 +23,14 @@ final class RecorderSupervisor {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
+  /** How long a full disk may take to get free space again. */
+  private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(20);
+
   private final RunContext context;
   private final ControlClient client;
   private final ExitMonitor exitMonitor;
   private final List<Placement.Location> locations;
+  private final List<SpaceShortage> shortages;
   private List<RecorderStatus> statuses;
   private long lastMajorityMillis;
   private boolean polling;
@@ -38,6 +42,9 @@ final class RecorderSupervisor {
     lastMajorityMillis = context.getClockMillis();
     this.exitMonitor = exitMonitor;
     locations = context.getPlacement().recorders();
+    long maxBytes = context.getConfiguration().recording().maxBytes();
+    shortages =
+        locations.stream().map(_ -> new SpaceShortage(maxBytes, FULL_DISK_TIMEOUT)).toList();
     statuses =
         IntStream.range(0, locations.size()).mapToObj(RecorderStatus::createUnreachable).toList();
     IntStream.range(0, locations.size())
@@ -83,6 +90,9 @@ final class RecorderSupervisor {
             newStatuses -> {
               polling = false;
               statuses = newStatuses;
+              statuses.forEach(
+                  status ->
+                      shortages.get(status.index()).addStatus(status, context.getClockMillis()));
               pollCount++;
               if (hasMajority()) {
                 lastMajorityMillis = context.getClockMillis();
@@ -119,6 +129,10 @@ final class RecorderSupervisor {
     return holdsForMajority(RecorderSupervisor::isActive);
   }
 
+  boolean acceptsWorkers() {
+    return holdsForMajority(status -> isActive(status) && !status.full());
+  }
+
   /** Returns whether a majority can no longer be expected to return. */
   boolean isMajorityLost() {
     return holdsForMajority(status -> status.state() == RecorderStatus.State.MAJORITY_LOST)
@@ -132,17 +146,23 @@ final class RecorderSupervisor {
     if (isMajorityLost()) {
       return Optional.of("a majority of the recorders is lost: " + formatStates());
     }
-    return findSpaceShortage(RecorderStatus::full);
+    return findSpaceShortage(SpaceShortage::endsRecording);
   }
 
   /** Returns why the workload must end. Low space still leaves room for the final sweep. */
   Optional<String> findWorkloadStopReason() {
-    return findRecordingFailure().or(() -> findSpaceShortage(RecorderStatus::lowSpace));
+    return findRecordingFailure().or(() -> findSpaceShortage(SpaceShortage::endsWorkload));
   }
 
-  private Optional<String> findSpaceShortage(Predicate<RecorderStatus> lacksSpace) {
-    return statuses.stream().anyMatch(lacksSpace)
-            && !holdsForMajority(status -> isActive(status) && !lacksSpace.test(status))
+  /** Returns whether the test's {@code recording.max-size} leaves no space on a majority. */
+  boolean isAtSizeLimit() {
+    return findSpaceShortage(SpaceShortage::isAtSizeLimit).isPresent();
+  }
+
+  private Optional<String> findSpaceShortage(Predicate<SpaceShortage> lacksSpace) {
+    return shortages.stream().anyMatch(lacksSpace)
+            && !holdsForMajority(
+                status -> isActive(status) && !lacksSpace.test(shortages.get(status.index())))
         ? Optional.of("the recorders are out of disk space")
         : Optional.empty();
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class RunPhases {
   private final MetricsSampler sampler;
   private RunPhase phase;
 
+  /** Whether the sweep failed for a lack of recorders, workers or a checker, which may return. */
+  private boolean sweepPrevented;
+
   RunPhases(
       RunContext context,
       RunLog predecessorLog,
@@ -58,8 +62,19 @@ final class RunPhases {
         new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());
     checker = new CheckerSupervisor(context, recorders, exitMonitor);
     faults =
-        new FaultScheduler(context, predecessorLog.getLoggedFaults(), this::locateMovableProcesses);
+        new FaultScheduler(context, predecessorLog, nodes, recorders, this::locateMovableProcesses);
     sampler = new MetricsSampler(context, metrics, recorders);
+    context
+        .loop()
+        .addPeriodicTask(
+            RunContext.RECONCILE_PERIOD,
+            () -> workers.moveCutOffProcesses(this::isRecordingStallExpected));
+  }
+
+  private boolean isRecordingStallExpected(String workerName) {
+    return context.log().isStalled()
+        || !recorders.acceptsWorkers()
+        || faults.hasOpenFault(workerName);
   }
 
   RunStatus createStatus(@Nullable RunOutcome outcome) {
@@ -91,6 +106,8 @@ final class RunPhases {
     boolean hasEpoch = context.log().getEpoch() > 0;
     if (hasEpoch) {
       recordHistory();
+      awaitHeals(context::isAgentLost);
+      faults.getFaultLog().reportOpenFaultsAsStuck();
     }
     long sealStartMillis = context.getClockMillis();
     boolean sealed = hasEpoch && sealHistory();
@@ -142,12 +159,25 @@ final class RunPhases {
     }
     healFaults(earlyEnd.orElse(null));
     if (workloadStarted && context.getConfiguration().durability()) {
-      ControlRecord.SweepEnded sweep = predecessorLog.findSweep().orElseGet(this::sweepKeys);
-      if (sweep.failure() == null
-          && phase == RunPhase.SWEEPING
-          && predecessorLog.findRereads().isEmpty()) {
-        rereadKeys();
-      }
+      finishSweep();
+    }
+  }
+
+  /** Runs the sweep and its rereads, except a step that a predecessor completed. */
+  private void finishSweep() {
+    if (context.log().areWorkerStreamsClosed()) {
+      return;
+    }
+    boolean swept = predecessorLog.findSweep().filter(end -> end.failure() == null).isPresent();
+    if (swept && predecessorLog.findRereads().filter(end -> end.failure() == null).isPresent()) {
+      return;
+    }
+    if (phase == RunPhase.SEALING) {
+      phase = RunPhase.HEALING;
+    }
+    if (swept || sweepKeys().failure() == null) {
+      enterPhase(RunPhase.SWEEPING, null);
+      rereadKeys();
     }
   }
 
@@ -161,7 +191,9 @@ final class RunPhases {
         };
     context.printMessage("waiting for the database");
     Optional<String> failure =
-        nodes.awaitReadiness(timeout, aborted).or(() -> nodes.setUpDatabase(timeout, aborted));
+        nodes
+            .awaitReadiness(timeout, _ -> false, aborted)
+            .or(() -> nodes.setUpDatabase(timeout, aborted));
     if (failure.isEmpty()) {
       context
           .loop()
@@ -177,6 +209,7 @@ final class RunPhases {
               context.getTimeouts().agent());
       if (findEarlyEnd().isEmpty()) {
         enterPhase(RunPhase.RUNNING, null);
+        awaitDurableLog(); // Otherwise a successor would set up a database that has data.
       }
     }
     return phase == RunPhase.RUNNING ? Optional.empty() : findEarlyEnd().or(() -> failure);
@@ -215,10 +248,24 @@ final class RunPhases {
     enterPhase(RunPhase.HEALING, earlyEnd);
     workers.stopWorkload();
     faults.getFaultLog().healAllFaults();
+    awaitHeals(agent -> !context.fleet().isAgentResponsive(agent));
+    awaitIdleWorkers();
+  }
+
+  /** Undoing a fault and its nodes' readiness each have {@code timeouts.heal}. */
+  private void awaitHeals(Predicate<String> exemptAgents) {
     context
         .loop()
-        .runUntil(faults.getFaultLog()::isSettled, context.getTimeouts().heal().plus(GRACE_PERIOD));
-    awaitIdleWorkers();
+        .runUntil(
+            () -> faults.getFaultLog().isSettled(exemptAgents),
+            context.getTimeouts().heal().multipliedBy(2).plus(GRACE_PERIOD));
+  }
+
+  /** Returns whether the sweep does not wait for the node: it is stuck, or its machine is lost. */
+  private boolean isNodeExempt(String nodeName) {
+    return nodes.isLost(nodeName)
+        || nodes.isOnUnresponsiveAgent(nodeName)
+        || faults.hasOpenFault(nodeName);
   }
 
   private void awaitIdleWorkers() {
@@ -233,7 +280,7 @@ final class RunPhases {
   private ControlRecord.SweepEnded sweepKeys() {
     BooleanSupplier recordingFailed = () -> recorders.findRecordingFailure().isPresent();
     nodes
-        .awaitReadiness(GRACE_PERIOD, recordingFailed)
+        .awaitReadiness(GRACE_PERIOD, this::isNodeExempt, recordingFailed)
         .filter(_ -> !recordingFailed.getAsBoolean())
         .ifPresent(context::printMessage);
     FinalSweep sweep = new FinalSweep(context, workers, recorders);
@@ -248,7 +295,7 @@ final class RunPhases {
         new ControlRecord.SweepEnded(
             context.getWallTimeMillis(), durationMillis, failure.orElse(null));
     context.log().appendRecord(end);
-    printOutcome("the final sweep", durationMillis, failure);
+    endSweepStep("the final sweep", durationMillis, failure);
     return end;
   }
 
@@ -263,10 +310,16 @@ final class RunPhases {
         .appendRecord(
             new ControlRecord.RereadsEnded(
                 context.getWallTimeMillis(), durationMillis, failure.orElse(null)));
-    printOutcome("the search for missing appends", durationMillis, failure);
+    endSweepStep("the search for missing appends", durationMillis, failure);
   }
 
-  private void printOutcome(String step, long durationMillis, Optional<String> failure) {
+  private void endSweepStep(String step, long durationMillis, Optional<String> failure) {
+    sweepPrevented =
+        failure.isPresent()
+            && !recorders.isAtSizeLimit()
+            && (!recorders.acceptsWorkers()
+                || !workers.canAnyRecord()
+                || checker.findReadyAgent().isEmpty());
     context.printMessage(
         step
             + failure
@@ -284,6 +337,11 @@ final class RunPhases {
       context.printMessage("cannot seal the history: " + recorders.formatStates());
       return false;
     }
+    if (sweepPrevented && checker.listAnomalyTypes().isEmpty()) {
+      context.printMessage("the history stays unsealed, so that 'isoproof heal' can sweep it");
+      awaitDurableLog();
+      return false;
+    }
     try {
       context.log().sealRun(timeout);
       return true;
@@ -291,6 +349,13 @@ final class RunPhases {
       context.printMessage("cannot seal the history: " + EventLoop.describeError(e));
       return false;
     }
+  }
+
+  private void awaitDurableLog() {
+    context
+        .loop()
+        .runUntil(
+            context.log().createDurabilityCondition(), context.getTimeouts().recorderMajority());
   }
 
   /** Logs {@code next}, unless a predecessor has already passed that phase. */

@@ -29,6 +29,11 @@ record RunPlanner(
     Consumer<String> messageSink) {
 
   RunDescription planRun(int portsPerNode) {
+    for (String name : manifest.localSettings().ignoredOptionNames()) {
+      messageSink.accept(
+          "warning: database.options.%s has no effect on a fleet. Set it in each agent's database-options"
+              .formatted(name));
+    }
     List<AgentDescription> agents = awaitAgents();
     rejectOtherRun(agents);
     agents.stream()

@@ -30,6 +30,10 @@ final class WorkerSlot {
   private @Nullable WorkerRequest lastRequest;
   private long statusMillis;
   private long progressMillis;
+
+  /** When the process last recorded, or had a known reason not to. */
+  private long recordingMillis;
+
   private int streamId = -1;
   private boolean awaitingLog;
 
@@ -122,12 +126,30 @@ final class WorkerSlot {
             > status.okCount() + status.sweptKeyCount()) {
       progressMillis = statusMillis;
     }
+    if (status == null || !newStatus.recordingStalled()) {
+      resetRecordingStall();
+    }
     if (targetRate > 0) {
       long count =
           newStatus.countTransactions() - (status == null ? 0 : status.countTransactions());
       scheduleMillis = Math.min((double) statusMillis, scheduleMillis + 1_000 * count / targetRate);
     }
     status = newStatus;
+  }
+
+  void resetRecordingStall() {
+    recordingMillis = context.getClockMillis();
+  }
+
+  /** Returns for how long the process has reported that no batch is acknowledged. */
+  long getRecordingStallMillis() {
+    return isResponsive() ? statusMillis - recordingMillis : 0;
+  }
+
+  /** Makes the next incarnation start on any agent. The current one is stopped when it reports. */
+  void abandonAgent() {
+    agentName = null;
+    status = null;
   }
 
   void resetLag() {
@@ -147,7 +169,12 @@ final class WorkerSlot {
   boolean isResponsive() {
     return status != null
         && context.getClockMillis() - statusMillis < SILENCE_TIMEOUT_MILLIS
-        && findReadyAgent().filter(agent -> agent.isRunning(name)).isPresent();
+        && agentName != null
+        && context.fleet().isProcessRunning(agentName, name);
+  }
+
+  boolean canRecord() {
+    return status != null && isResponsive() && !status.recordingStalled();
   }
 
   boolean isIdle() {

@@ -12,16 +12,25 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
- * Keeps every worker process running: restarts one that exits, and moves one whose agent is lost.
- * Owned by the event loop.
+ * Keeps every worker process running: restarts one that exits, and moves one whose agent is lost or
+ * is cut off from the recorders. Owned by the event loop.
  */
 final class WorkerSupervisor {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a process may fail to record while the coordinator can. */
+  private static final long RECORDING_STALL_TIMEOUT_MILLIS = 5_000;
+
+  /** After this time, an agent that was cut off gets workers again if no other agent can. */
+  private static final long CUT_OFF_RETRY_MILLIS = 120_000;
 
   private enum Mode {
     WAITING,
@@ -36,6 +45,7 @@ final class WorkerSupervisor {
   private final WorkloadMetrics metrics;
   private final List<WorkerSlot> processes = new ArrayList<>();
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
+  private final Map<String, Long> cutOffMillisByAgent = new HashMap<>();
   private Mode mode = Mode.WAITING;
   private long invocationTotal;
 
@@ -74,6 +84,10 @@ final class WorkerSupervisor {
     return processes.stream().filter(WorkerSlot::isResponsive).count() / (double) processes.size();
   }
 
+  boolean canAnyRecord() {
+    return processes.stream().anyMatch(WorkerSlot::canRecord);
+  }
+
   /** Returns whether every process that responds has recorded all of its completions. */
   boolean areAllIdle() {
     return processes.stream().filter(WorkerSlot::isResponsive).allMatch(WorkerSlot::isIdle);
@@ -102,7 +116,67 @@ final class WorkerSupervisor {
                             new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT))));
   }
 
+  /**
+   * Moves the processes of each agent that is cut off from the recorders, if another can run them.
+   *
+   * @param isStallExpected tells by its name whether a process has another reason not to record
+   */
+  void moveCutOffProcesses(Predicate<String> isStallExpected) {
+    for (WorkerSlot process : processes) {
+      if (process.getRecordingStallMillis() > 0 && isStallExpected.test(process.getName())) {
+        process.resetRecordingStall();
+      } else if (mode != Mode.CLOSED
+          && process.getRecordingStallMillis() > RECORDING_STALL_TIMEOUT_MILLIS) {
+        process.resetRecordingStall();
+        process.findAgentName().ifPresent(this::evacuateAgent);
+      }
+    }
+  }
+
+  private void evacuateAgent(String agent) {
+    if (cutOffMillisByAgent.put(agent, context.getClockMillis()) == null) {
+      context.printMessage("the workers on " + agent + " are cut off from the recorders");
+    }
+    if (!listEligibleAgents().isEmpty()) {
+      processes.stream()
+          .filter(process -> process.findAgentName().filter(agent::equals).isPresent())
+          .forEach(WorkerSlot::abandonAgent);
+    }
+  }
+
+  private List<AgentDescription> listWorkerAgents(Predicate<String> condition) {
+    return context.fleet().listReadyAgents().stream()
+        .map(AgentSession::getDescription)
+        .filter(
+            agent ->
+                agent.roles().contains(Role.WORKER)
+                    && context.fleet().isAgentResponsive(agent.name())
+                    && condition.test(agent.name()))
+        .toList();
+  }
+
+  /** Returns the agents that were never cut off, or else those that were not recently. */
+  private List<AgentDescription> listEligibleAgents() {
+    List<AgentDescription> agents =
+        listWorkerAgents(name -> !cutOffMillisByAgent.containsKey(name));
+    long retryMillis = context.getClockMillis() - CUT_OFF_RETRY_MILLIS;
+    return agents.isEmpty()
+        ? listWorkerAgents(
+            name -> cutOffMillisByAgent.getOrDefault(name, retryMillis) <= retryMillis)
+        : agents;
+  }
+
+  private boolean isOnUnresponsiveAgent(WorkerSlot process) {
+    return process.findAgentName().filter(context.fleet()::isAgentResponsive).isEmpty();
+  }
+
   private void startMissingProcesses() {
+    // Any process can do the sweep's tasks, so they wait for a dead machine only if it has all.
+    if (mode == Mode.STOPPED
+        && processes.stream().allMatch(this::isOnUnresponsiveAgent)
+        && !listEligibleAgents().isEmpty()) {
+      processes.forEach(WorkerSlot::abandonAgent);
+    }
     List<WorkerSlot> missing =
         processes.stream()
             .filter(process -> mode != Mode.CLOSED && process.tryAcquireRestart())
@@ -120,10 +194,10 @@ final class WorkerSupervisor {
   }
 
   private PlacementPlanner createPlanner() {
+    List<AgentDescription> agents = listEligibleAgents();
     PlacementPlanner planner =
         new PlacementPlanner(
-            context.getConfiguration(),
-            context.fleet().listReadyAgents().stream().map(AgentSession::getDescription).toList());
+            context.getConfiguration(), agents.isEmpty() ? listWorkerAgents(_ -> true) : agents);
     planner.addPlacement(context.getPlacement());
     processes.forEach(
         process -> process.findAgentName().ifPresent(agent -> planner.addLoad(agent, Role.WORKER)));
@@ -158,7 +232,7 @@ final class WorkerSupervisor {
         process.updateStatus(status);
         enforceMode(process, status.phase());
       } else {
-        // The process was replaced while its agent was unreachable.
+        // The process was replaced while its agent was unreachable or cut off.
         agent.postRequest(new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT));
       }
     }

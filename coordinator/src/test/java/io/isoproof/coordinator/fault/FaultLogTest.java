@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +124,16 @@ class FaultLogTest {
     public void appendRecord(FaultRecord fault, Runnable onDurable) {
       records.add(fault);
       acknowledgements.add(onDurable);
+    }
+
+    @Override
+    public String formatHealCommand(String agent) {
+      return "isoproof heal /var/lib/" + agent;
+    }
+
+    @Override
+    public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
+      return new TreeMap<>();
     }
 
     @Override

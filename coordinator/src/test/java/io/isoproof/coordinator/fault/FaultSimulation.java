@@ -71,7 +71,7 @@ final class FaultSimulation {
     faultLog.healAllFaults();
     long deadlineMillis =
         clock.getNowMillis() + SimulatedCoordinator.HEAL_TIMEOUT.toMillis() + 1_000;
-    while (!faultLog.isSettled()) {
+    while (!faultLog.isSettled(_ -> false)) {
       assertThat(clock.getNowMillis())
           .as("time until every fault is healed or stuck")
           .isLessThan(deadlineMillis);

@@ -13,6 +13,8 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -99,6 +101,16 @@ final class SimulatedCoordinator implements FaultEffects {
   @Override
   public void appendRecord(FaultRecord fault, Runnable onDurable) {
     controlStreams.appendRecord(epoch, fault, whileRunning(onDurable));
+  }
+
+  @Override
+  public String formatHealCommand(String agent) {
+    return "isoproof heal /var/lib/" + agent;
+  }
+
+  @Override
+  public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
+    return new TreeMap<>();
   }
 
   @Override

@@ -30,7 +30,8 @@ class ExitCountsTest {
 
   @Test
   void loggedHangDoesNotHideALaterExit() {
-    successor.setLoggedExits(List.of(createExit("stopped after 2m without CPU use")));
+    successor.setLoggedExits(
+        List.of(new ProcessExited(0, TargetRole.WORKER, "w1", "a1", "any text", true)));
     assertThat(successor.takeNewExitCount("a1", "w1", 1)).isOne();
   }
 

@@ -30,7 +30,8 @@ class WorkloadMetricsTest {
             0,
             histogram,
             histogram,
-            null),
+            null,
+            false),
         nowMillis);
   }
 

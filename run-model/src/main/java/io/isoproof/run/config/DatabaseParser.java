@@ -96,6 +96,13 @@ final class DatabaseParser {
     return values;
   }
 
+  /** Returns the names of the options that the test file sets and that only agents use. */
+  List<String> listLauncherOptionNames() {
+    return parseLocalOptions().keySet().stream()
+        .filter(plugin.getLauncherOptionNames()::contains)
+        .toList();
+  }
+
   Map<String, String> parseLocalOptions() {
     return parseOptions(
         PluginOption.Scope.LOCAL,

@@ -140,6 +140,18 @@ final class FaultsParser {
 
   private FaultSpecification parseTarget(YamlValue target, FaultSpecification specification) {
     TargetRole role = specification.role();
+    if (target.isMapping()) {
+      String key = TargetSelector.MINORITY.toString();
+      List<String> names =
+          target.asMapping(List.of(key)).requireValue(key).asList().stream()
+              .map(name -> name.asChoice(listNames(role)))
+              .distinct()
+              .toList();
+      if (names.isEmpty() || names.size() > Math.max(1, (listNames(role).size() - 1) / 2)) {
+        throw target.createError(names + " is not a minority of " + listNames(role) + ".");
+      }
+      return specification.withTargets(TargetSelector.MINORITY, names);
+    }
     List<TargetSelector> selectors =
         SELECTORS.stream()
             .filter(selector -> role == TargetRole.DATABASE || selector != TargetSelector.PRIMARIES)

@@ -38,11 +38,16 @@ public final class ScheduleFormatter {
           entry.add("offset: " + Quantities.formatMillis(specification.offsetMillis()));
       case CRASH, RESTART, PAUSE -> {}
     }
-    entry.add(
-        "target: "
-            + (specification.selector() == TargetSelector.NAMED
-                ? specification.targets()
-                : specification.selector()));
+    entry.add("target: " + formatTarget(specification));
     return entry.toString();
+  }
+
+  private static String formatTarget(FaultSpecification fault) {
+    if (fault.targets().isEmpty()) {
+      return fault.selector().toString();
+    }
+    return fault.selector() == TargetSelector.NAMED
+        ? fault.targets().toString()
+        : "{%s: %s}".formatted(fault.selector(), fault.targets());
   }
 }

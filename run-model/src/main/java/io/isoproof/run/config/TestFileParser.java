@@ -112,11 +112,16 @@ public final class TestFileParser {
     FleetSection fleet =
         fleetSection.entries().isEmpty() ? null : parseFleet(fleetSection, baseDirectory);
     String defaultName = absoluteFile.getFileName().toString().replaceFirst("\\.ya?ml$", "");
+    Map<String, String> localOptions = databaseParser.parseLocalOptions();
+    List<String> ignoredOptionNames =
+        fleet == null ? List.of() : databaseParser.listLauncherOptionNames();
+    ignoredOptionNames.forEach(localOptions::remove);
     return new TestFile(
         parseConfiguration(root, databaseParser, defaultName, fleet != null),
         new LocalSettings(
             databaseParser.getPluginJars(),
-            databaseParser.parseLocalOptions(),
+            localOptions,
+            ignoredOptionNames,
             databaseParser.parseSecretSources(),
             databaseParser.usesHostNetwork(),
             fleet,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(ControlRecord.CoordinatorStarted.class),
   @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
+  @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControlRecord
     permits ControlRecord.CoordinatorStarted,
         ControlRecord.PhaseStarted,
+        ControlRecord.AgentLocated,
         ControlRecord.WorkerAssigned,
         ControlRecord.ProcessExited,
         ControlRecord.SweepEnded,
@@ -63,6 +65,9 @@ public sealed interface ControlRecord
   record PhaseStarted(long timeMillis, RunPhase phase, @Nullable String reason)
       implements ControlRecord {}
 
+  /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
+  record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}
+
   /**
    * Reserves a stream for a new incarnation of a worker process, before that process starts.
    *
@@ -73,9 +78,19 @@ public sealed interface ControlRecord
       long timeMillis, int processIndex, int streamId, String agent, long previousRecordedCount)
       implements ControlRecord {}
 
-  /** A process exited, or its agent became unreachable, and no fault of the schedule caused it. */
-  record ProcessExited(long timeMillis, TargetRole role, String name, String agent, String reason)
-      implements ControlRecord {}
+  /**
+   * A process exited, or its agent became unreachable, and no fault of the schedule caused it.
+   *
+   * @param hung whether the coordinator stopped the process because it hung
+   */
+  record ProcessExited(
+      long timeMillis, TargetRole role, String name, String agent, String reason, boolean hung)
+      implements ControlRecord {
+    public ProcessExited(
+        long timeMillis, TargetRole role, String name, String agent, String reason) {
+      this(timeMillis, role, name, agent, reason, false);
+    }
+  }
 
   /**
    * The end of the final sweep.

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param timing null unless an agent confirmed an effect, and in the oldest histories
  * @param effective whether an agent confirmed an effect
  * @param detail why the fault had no effect or only a partial one, or why it is stuck
- * @param undoCommand for a stuck fault, the command that undoes it
+ * @param undoCommand for a stuck fault, the command that undoes it; null if it is undone, but a
+ *     node is not ready again
  */
 public record FaultRecord(
     int id,
@@ -96,7 +97,7 @@ public record FaultRecord(
         null);
   }
 
-  public FaultRecord toStuck(String reason, String command) {
+  public FaultRecord toStuck(String reason, @Nullable String command) {
     return new FaultRecord(
         id,
         specification,

@@ -8,7 +8,10 @@ public enum FaultState {
   /** Logged. The fault is applied only after a majority of recorders has this record. */
   INTENDED,
   APPLIED,
-  /** Every agent involved confirmed that the fault is undone and can no longer be applied. */
+  /**
+   * Every agent involved confirmed that the fault is undone and can no longer be applied, and each
+   * database node that it targeted is ready again, unless its machine is lost.
+   */
   HEALED,
   /** Healing failed or was not confirmed in time. It is retried until the run ends. */
   STUCK;

@@ -28,6 +28,7 @@ public final class RunLog {
 
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
+  private final Map<String, String> directoriesByAgent = new HashMap<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
   private final List<MetricsSample> samples = new ArrayList<>();
@@ -85,6 +86,8 @@ public final class RunLog {
       case FaultRecord fault -> faultsById.put(fault.id(), fault);
       case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
       case PhaseStarted phase -> phases.add(phase);
+      case ControlRecord.AgentLocated location ->
+          directoriesByAgent.put(location.agent(), location.directory());
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case ProcessExited exit -> processExits.add(exit);
       case MetricsSample sample -> {
@@ -118,6 +121,10 @@ public final class RunLog {
 
   public RunPhase getLastPhase() {
     return phases.isEmpty() ? RunPhase.STARTING : phases.getLast().phase();
+  }
+
+  public Map<String, String> getDirectoriesByAgent() {
+    return Collections.unmodifiableMap(directoriesByAgent);
   }
 
   public List<WorkerAssigned> getWorkerAssignments() {

@@ -26,7 +26,9 @@ public final class ScheduleGenerator {
 
   /**
    * Returns the faults that start within {@code runDuration}, in start order. Targets are resolved
-   * to names, except primaries and the processes of roles that {@code processNames} lacks.
+   * to names, except primaries and the processes of roles that {@code processNames} lacks. A
+   * minority keeps its selector, because processes that are down when it starts replace some of its
+   * names.
    */
   public static List<ScheduledFault> generateSchedule(
       ScheduleOptions options,
@@ -76,7 +78,7 @@ public final class ScheduleGenerator {
 
   private FaultSpecification resolveTargets(FaultSpecification specification) {
     TargetSelector selector = specification.selector();
-    if (selector == TargetSelector.NAMED) {
+    if (!specification.targets().isEmpty()) {
       return specification;
     }
     if (selector == TargetSelector.ANY) {
@@ -86,7 +88,8 @@ public final class ScheduleGenerator {
     return selector == TargetSelector.PRIMARIES || candidates == null
         ? specification.withTargets(selector, List.of())
         : specification.withTargets(
-            TargetSelector.NAMED, selector.selectTargets(candidates, random));
+            selector == TargetSelector.MINORITY ? selector : TargetSelector.NAMED,
+            selector.selectTargets(candidates, random));
   }
 
   private TargetSelector drawSelector(FaultSpecification specification) {

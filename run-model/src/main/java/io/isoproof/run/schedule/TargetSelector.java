@@ -9,7 +9,9 @@ import java.util.Random;
 /** How a fault chooses among the processes of its role. */
 public enum TargetSelector {
   ONE,
-  /** The largest minority, and at least one process. */
+  /**
+   * The largest minority, and at least one process. Those that are already down count toward it.
+   */
   MINORITY,
   /** The smallest majority. */
   MAJORITY,

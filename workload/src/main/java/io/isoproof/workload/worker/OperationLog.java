@@ -52,6 +52,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private final AtomicBoolean flushRequested = new AtomicBoolean();
   private List<CountDownLatch> openBatchLatches = new ArrayList<>();
   private long completionCount;
+  private long lastPolledSequence = -1;
   private volatile long recordedCompletionCount;
   private volatile long invocationTotal;
 
@@ -78,6 +79,13 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   long getRecordedCompletionCount() {
     return recordedCompletionCount;
+  }
+
+  /** Returns whether the oldest unacknowledged batch is the same as at the previous call. */
+  synchronized boolean pollStall() {
+    long previousSequence = lastPolledSequence;
+    lastPolledSequence = sentBatches.isEmpty() ? -1 : sentBatches.getFirst().sequence();
+    return previousSequence >= 0 && previousSequence == lastPolledSequence;
   }
 
   WriterStatistics takeStatistics() {

@@ -147,6 +147,7 @@ public final class WorkerProcess implements AutoCloseable {
             context.log.getInvocationTotal(),
             Histograms.encodeHistogram(metrics.takeLatencies()),
             Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
-            metrics.takeLastError()));
+            metrics.takeLastError(),
+            context.log.pollStall()));
   }
 }

@@ -4,6 +4,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,6 +18,10 @@ public final class CommonOptions {
   public static final String DATABASE = "database";
   public static final String USER = "user";
   public static final String PASSWORD = "password";
+
+  /** The options that only the launchers use. */
+  public static final Set<String> LAUNCHER_OPTION_NAMES =
+      Set.of(INSTALLATION_DIRECTORY, SERVER_ARGUMENTS);
 
   private CommonOptions() {}
 

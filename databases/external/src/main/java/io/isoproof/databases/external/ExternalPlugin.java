@@ -7,6 +7,7 @@ import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Runs transactions through a client program, and nodes through configured shell commands. */
 public final class ExternalPlugin implements DatabasePlugin {
@@ -48,6 +49,12 @@ public final class ExternalPlugin implements DatabasePlugin {
         PluginOption.ofLocal(STOP_COMMAND, "Stops a service", null),
         PluginOption.ofLocal(WIPE_COMMAND, "Deletes a node's data before it is initialized", null),
         PluginOption.ofLocal(LOG_FILES, "A node's log files, separated by commas", ""));
+  }
+
+  @Override
+  public Set<String> getLauncherOptionNames() {
+    return Set.of(
+        INITIALIZE_COMMAND, START_COMMAND, PID_COMMAND, STOP_COMMAND, WIPE_COMMAND, LOG_FILES);
   }
 
   @Override

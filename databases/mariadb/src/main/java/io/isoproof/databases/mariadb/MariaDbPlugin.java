@@ -12,6 +12,7 @@ import io.isoproof.databases.jdbc.SqlOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Tests MariaDB's InnoDB tables. Two or more nodes form a Galera cluster. */
 public final class MariaDbPlugin implements DatabasePlugin {
@@ -63,6 +64,11 @@ public final class MariaDbPlugin implements DatabasePlugin {
   @Override
   public int getPortCount() {
     return MariaDbLauncher.PORT_COUNT;
+  }
+
+  @Override
+  public Set<String> getLauncherOptionNames() {
+    return CommonOptions.LAUNCHER_OPTION_NAMES;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.isoproof.api.PluginOption;
 import io.isoproof.databases.common.CommonOptions;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Tests MongoDB's multi-document transactions. Each key is one document with an array. */
 public final class MongoDbPlugin implements DatabasePlugin {
@@ -46,6 +47,11 @@ public final class MongoDbPlugin implements DatabasePlugin {
         PluginOption.ofText(CACHE_SIZE, "Each node's WiredTiger cache", "512"),
         PluginOption.ofText(
             AUTHENTICATION_DATABASE, "The database that defines the user", "admin"));
+  }
+
+  @Override
+  public Set<String> getLauncherOptionNames() {
+    return CommonOptions.LAUNCHER_OPTION_NAMES;
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.isoproof.databases.jdbc.SqlOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Tests PostgreSQL and compatible servers. It starts one primary with streaming replicas. */
 public final class PostgreSqlPlugin implements DatabasePlugin {
@@ -38,6 +39,11 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
       case "repeatable-read" -> "snapshot-isolation";
       default -> "read-committed";
     };
+  }
+
+  @Override
+  public Set<String> getLauncherOptionNames() {
+    return CommonOptions.LAUNCHER_OPTION_NAMES;
   }
 
   @Override
