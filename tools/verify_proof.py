@@ -168,10 +168,12 @@ class Verifier:
             holds = edge.to == target.rank and self.is_valid_edge(edge, source, target)
             require(holds, f"{edge.kind} edge from {source.rank} to {edge.to} does not hold")
         kinds, successors = [edge.kind for edge in claim.edges], self.derive_successors(members, claim)
+        observers = [self.get_commit_observer(member) for member in members if member.outcome != "ok"]
+        cycle_class = max(classify_cycle(kinds), int(not all(observer.sweep for observer in observers)))
         for walk in (walk for member in members for walk in find_closed_walks(successors, member.rank)):
-            require(len(walk) >= len(kinds) or classify_cycle(walk) > classify_cycle(kinds), f"not minimal: {walk}")
+            require(len(walk) >= len(kinds) or classify_cycle(walk) > cycle_class, f"not minimal: {walk}")
         suffix = "-realtime" if "realtime" in kinds else "-process" if "process" in kinds else ""
-        return CYCLE_CLASSES[classify_cycle(kinds)] + suffix
+        return CYCLE_CLASSES[cycle_class] + suffix
 
     def is_valid_writer_claim(self, claim, read):
         writer, element, elements = self.get_entry("transaction", claim.writer), claim.element, read.elements
@@ -197,6 +199,8 @@ class Verifier:
         read = self.get_read(**vars(claim.read))
         if claim.kind == "internal":
             return not read.is_consistent
+        if claim.kind == "missed-own-append":
+            return claim.element in read.earlier_appends and claim.element not in read.elements
         if claim.kind == "future-read":
             return claim.element in (set(read.reader.appends[read.key]) - read.earlier_appends) & set(read.elements)
         if claim.kind == "duplicate-elements":

@@ -14,11 +14,14 @@ import java.util.Set;
  *
  * @param forbiddenTypes the types that make the history invalid
  * @param searchedTypes those, and the types that only the verdicts for other models need
+ * @param needsAllWriteCycles whether a verdict can depend on G0 alone. Otherwise, G1c or {@code
+ *     incompatible-order} may be reported instead
  * @param models the requested models
  */
 record AnomalyPolicy(
     Set<AnomalyType> forbiddenTypes,
     Set<AnomalyType> searchedTypes,
+    boolean needsAllWriteCycles,
     Collection<ConsistencyModel> models) {
   private static final int FORBIDDEN_EXAMPLE_COUNT = 8;
   private static final int PERMITTED_EXAMPLE_COUNT = 2;
@@ -30,10 +33,21 @@ record AnomalyPolicy(
     options
         .extraAnomalyTypes()
         .forEach(type -> forbidden.addAll(CycleTypes.listIncludedTypes(type)));
+    if (forbidden.contains(AnomalyType.G1C)) {
+      // A key without one order has no wr or rw edges, so it could hide a forbidden cycle.
+      forbidden.add(AnomalyType.INCOMPATIBLE_ORDER);
+    }
     return new AnomalyPolicy(
         forbidden,
         options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden,
+        options.allModels()
+            || options.extraAnomalyTypes().stream().anyMatch(AnomalyType::isCycle)
+            || options.models().stream().anyMatch(model -> !model.forbids(AnomalyType.G1C)),
         options.models());
+  }
+
+  boolean permitsDirtyReads() {
+    return !forbiddenTypes.contains(AnomalyType.G1A);
   }
 
   OrderScope findWidestScope() {

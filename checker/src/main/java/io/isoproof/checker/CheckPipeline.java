@@ -11,6 +11,7 @@ import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -55,6 +56,7 @@ final class CheckPipeline implements AutoCloseable {
     InferenceSettings settings =
         new InferenceSettings(
             policy.findWidestScope(),
+            policy.permitsDirtyReads(),
             partitionCount,
             budget.getInferenceHeapBytes(),
             budget.getActiveKeyBytes(pool.getWorkerCount()),
@@ -66,7 +68,10 @@ final class CheckPipeline implements AutoCloseable {
     search = new CycleSearch(graph, timeline, pool, policy.searchedTypes(), tuning.visitsPerPage());
     collector =
         new ProofCollector(
-            policy, inference, search, new ProofFactory(history, inference, timeline, pool));
+            policy,
+            inference,
+            search,
+            new ProofFactory(history, inference, timeline, pool, policy.permitsDirtyReads()));
   }
 
   /** Analyzes the remaining blocks and returns the result. */
@@ -74,6 +79,11 @@ final class CheckPipeline implements AutoCloseable {
     inference.consumeBlocks();
     inference.finishHistory();
     searchGraph();
+    if (policy.needsAllWriteCycles() && (search.mayHaveWriteCycles() || hasUnorderedKey())) {
+      inference.linkCommittedWriters();
+      inference.publishGraph();
+      search.updateWriteCycles();
+    }
     List<Gap> gaps = history.getGaps();
     CheckResult result =
         ResultFactory.createResult(
@@ -130,6 +140,10 @@ final class CheckPipeline implements AutoCloseable {
   public void close() {
     pool.close();
     storage.close();
+  }
+
+  private boolean hasUnorderedKey() {
+    return !inference.getFindings().listFindings(AnomalyType.INCOMPATIBLE_ORDER).isEmpty();
   }
 
   private void searchGraph() {

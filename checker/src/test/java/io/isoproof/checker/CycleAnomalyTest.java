@@ -95,7 +95,10 @@ class CycleAnomalyTest {
 
   @Test
   void findsCycleOfIndeterminateTransactionsOnly() {
-    assertThat(findAnomalies("rx12", "ry12", "info ax1 ay2", "info ax2 ay1")).containsExactly(G0);
+    assertThat(findAnomalies("rx12", "ry12", "info ax1 ay2", "info ax2 ay1"))
+        .containsExactly(AnomalyType.G1C);
+    assertThat(findAnomalies("info ax1 ay2", "info ax2 ay1", "sweep rx12 ry12"))
+        .containsExactly(G0);
   }
 
   @Test
@@ -110,29 +113,26 @@ class CycleAnomalyTest {
 
   @Test
   void lateIncompatibleReadRetractsEdgesOfItsKey() {
-    assertThat(findAnomalies("ax1 ay2", "ax2 ay1", "rx12 ry12", "rx ry1", "rx21"))
-        .containsExactly(INCOMPATIBLE_ORDER);
+    assertThat(findAnomalies("ax1 ay1", "fail ax2", "rx1 ry", "rx ry1", "rx2"))
+        .containsExactly(AnomalyType.G1A, INCOMPATIBLE_ORDER);
   }
 
   @Test
   void retractionKeepsSameEdgeFromAnotherKey() {
-    assertThat(findAnomalies("ax1 az1 ay2", "ax2 az2 ay1", "rx12 ry12 rz12", "rx21"))
-        .containsExactly(INCOMPATIBLE_ORDER, G0);
+    assertThat(findAnomalies("ax1 az1 ay1", "fail ax2", "rx1 rz1 ry", "rx2"))
+        .containsExactly(AnomalyType.G1A, INCOMPATIBLE_ORDER, G_SINGLE_ITEM);
   }
 
   @Test
   void citesConflictingReadsOfKeyThatWouldGiveShorterCycle() {
     CheckResult result =
         Checker.check(
-            Histories.parseHistory(
-                "@3-4 ay4 ry64 az1", "@1-2 ax2", "ay6 az2 ax7", "rx72 rz12", "ry46"),
+            Histories.parseHistory("ax1 ay1 rw1", "rx1 az1", "rz1 ry1 aw1", "fail ay2", "ry2"),
             Histories.ALL_MODELS);
-
-    assertThat(result.proofs()).containsOnlyKeys(INCOMPATIBLE_ORDER, AnomalyType.G0_REALTIME);
     assertThat(
-            ((Claim.Cycle) result.proofs().get(AnomalyType.G0_REALTIME).getFirst().claim())
+            ((Claim.Cycle) result.proofs().get(AnomalyType.G1C).getFirst().claim())
                 .conflictingReads())
-        .containsExactly(new ReadReference(0, 1), new ReadReference(4, 0));
+        .containsExactly(new ReadReference(2, 1), new ReadReference(4, 0));
   }
 
   @Test

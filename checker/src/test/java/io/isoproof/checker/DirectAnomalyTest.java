@@ -15,6 +15,7 @@ import static io.isoproof.proof.AnomalyType.LOST_UPDATE;
 import static io.isoproof.proof.AnomalyType.LOST_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.proof.AnomalyType;
 import org.junit.jupiter.api.Test;
 
 class DirectAnomalyTest {
@@ -66,7 +67,7 @@ class DirectAnomalyTest {
 
   @Test
   void readThatContradictsItsTransactionIsInternal() {
-    assertThat(findAnomalies("ax1 rx")).containsExactly(INTERNAL);
+    assertThat(findAnomalies("ax1 rx")).containsExactly(INTERNAL, AnomalyType.MISSED_OWN_APPEND);
     assertThat(findAnomalies("ax1", "rx rx rx1")).contains(INTERNAL);
   }
 
@@ -80,7 +81,7 @@ class DirectAnomalyTest {
   void repeatedElementIsFoundInCompatibleAndIncompatibleReads() {
     assertThat(findAnomalies("ax1", "rx11")).containsExactly(DUPLICATE_ELEMENTS);
     assertThat(findAnomalies("ax1", "ax2", "rx1", "rx22"))
-        .containsExactly(DUPLICATE_ELEMENTS, INCOMPATIBLE_ORDER);
+        .containsExactly(DUPLICATE_ELEMENTS, INCOMPATIBLE_ORDER, G0);
   }
 
   @Test
@@ -98,7 +99,7 @@ class DirectAnomalyTest {
   void appendThatSweepLacksIsLostWrite() {
     assertThat(findAnomalies("@0-1 ax1", "@2-3 sweep rx")).contains(LOST_WRITE);
     assertThat(findAnomalies("@0-1 ax1", "rx1", "ax2", "@2-3 sweep rx2"))
-        .containsExactly(LOST_WRITE, INCOMPATIBLE_ORDER);
+        .containsExactly(LOST_WRITE, INCOMPATIBLE_ORDER, G0);
   }
 
   @Test

@@ -55,12 +55,15 @@ final class Histories {
   }
 
   /** Returns the anomaly types, which must be the same in one block and in a block for each row. */
-  static Set<AnomalyType> findAnomalies(String... lines) {
-    Set<AnomalyType> types = Checker.check(parseHistory(lines), ALL_MODELS).proofs().keySet();
+  static Set<AnomalyType> findAnomalies(CheckOptions options, String... lines) {
+    Set<AnomalyType> types = Checker.check(parseHistory(lines), options).proofs().keySet();
     HistorySource split = new InMemoryHistory(parseTransactions(lines), 1, List.of());
-    assertThat(checkWithTuning(split, ALL_MODELS, MINIMAL_TUNING).proofs().keySet())
-        .isEqualTo(types);
+    assertThat(checkWithTuning(split, options, MINIMAL_TUNING).proofs().keySet()).isEqualTo(types);
     return types;
+  }
+
+  static Set<AnomalyType> findAnomalies(String... lines) {
+    return findAnomalies(ALL_MODELS, lines);
   }
 
   private static RecordedTransaction parseTransaction(int index, String line) {

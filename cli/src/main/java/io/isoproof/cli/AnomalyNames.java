@@ -58,6 +58,7 @@ final class AnomalyNames {
     return switch (type) {
       case DIRTY_UPDATE, INCOMPATIBLE_ORDER -> general == AnomalyType.G1A;
       case LOST_UPDATE -> isSpecialCase(AnomalyType.G2_ITEM, general);
+
       case FUTURE_READ -> isSpecialCase(AnomalyType.G1C, general);
       default ->
           type.isCycle()

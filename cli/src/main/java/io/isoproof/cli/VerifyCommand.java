@@ -84,6 +84,9 @@ final class VerifyCommand implements Callable<Integer> {
       } else if (proof.type() == AnomalyType.GARBAGE_READ) {
         scope = " if no transaction appended the element; pass --history to confirm that";
       }
+      if (proof.type() == AnomalyType.LOST_WRITE && proof.assumesCommittedReads()) {
+        scope = " if the database forbids dirty reads" + scope;
+      }
       output.println(file + ": " + proof.type() + " holds" + scope);
       if (explain) {
         output.println(ProofExplainer.explainProof(proof).toPlainText());

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The table of anomalies. Names and meanings are those of Elle (Kingsbury and Alvaro, VLDB 2020),
- * which follows Adya's "Weak Consistency"; {@code garbage-read} and {@code lost-write} are
- * additions. {@link #toString} returns the external name.
+ * which follows Adya's "Weak Consistency"; {@code garbage-read}, {@code missed-own-append} and
+ * {@code lost-write} are additions. {@link #toString} returns the external name.
  */
 public enum AnomalyType {
   GARBAGE_READ("garbage-read", "A read returned an element that no transaction appended."),
@@ -25,6 +25,8 @@ public enum AnomalyType {
   INCOMPATIBLE_ORDER(
       "incompatible-order", "No single order of a key's appends explains its reads."),
   INTERNAL("internal", "A read contradicts an earlier operation of its own transaction."),
+  MISSED_OWN_APPEND(
+      "missed-own-append", "A read lacks an element that its own transaction appended before it."),
   LOST_UPDATE(
       "lost-update", "Two transactions read the same version of a key, and both appended to it."),
 
@@ -81,6 +83,11 @@ public enum AnomalyType {
 
   public boolean isCycle() {
     return cycleClass != null;
+  }
+
+  /** Returns whether this is G0, in any order scope. */
+  public boolean isWriteCycle() {
+    return cycleClass == CycleClass.G0;
   }
 
   /** Returns the class of a type for which {@link #isCycle} is true. */

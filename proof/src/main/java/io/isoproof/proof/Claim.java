@@ -17,6 +17,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Claim.IntermediateRead.class, name = "intermediate-read"),
   @JsonSubTypes.Type(value = Claim.DirtyUpdate.class, name = "dirty-update"),
   @JsonSubTypes.Type(value = Claim.Internal.class, name = "internal"),
+  @JsonSubTypes.Type(value = Claim.MissedOwnAppend.class, name = "missed-own-append"),
   @JsonSubTypes.Type(value = Claim.FutureRead.class, name = "future-read"),
   @JsonSubTypes.Type(value = Claim.DuplicateElements.class, name = "duplicate-elements"),
   @JsonSubTypes.Type(value = Claim.IncompatibleOrder.class, name = "incompatible-order"),
@@ -26,7 +27,20 @@ import java.util.List;
   @JsonSubTypes.Type(value = Claim.LostUpdate.class, name = "lost-update")
 })
 public sealed interface Claim {
-  /** Returns the type of anomaly that this claim establishes if it holds. */
+  /**
+   * Returns the type of anomaly that this claim establishes if it holds.
+   *
+   * @param assumesCommittedReads whether a commit witness could be a dirty read. A write cycle then
+   *     violates only the models that forbid dirty reads, as G1c does
+   */
+  default AnomalyType classifyAnomaly(boolean assumesCommittedReads) {
+    AnomalyType type = classifyAnomaly();
+    return assumesCommittedReads && type.isWriteCycle()
+        ? AnomalyType.ofCycle(CycleClass.G1C, type.getOrderScope())
+        : type;
+  }
+
+  /** Returns the type that this claim establishes if no commit witness is a dirty read. */
   default AnomalyType classifyAnomaly() {
     return switch (this) {
       case Cycle cycle -> AnomalyType.ofCycle(cycle.classifyEdges(), cycle.findOrderScope());
@@ -34,6 +48,7 @@ public sealed interface Claim {
       case IntermediateRead _ -> AnomalyType.G1B;
       case DirtyUpdate _ -> AnomalyType.DIRTY_UPDATE;
       case Internal _ -> AnomalyType.INTERNAL;
+      case MissedOwnAppend _ -> AnomalyType.MISSED_OWN_APPEND;
       case FutureRead _ -> AnomalyType.FUTURE_READ;
       case DuplicateElements _ -> AnomalyType.DUPLICATE_ELEMENTS;
       case IncompatibleOrder _, ReorderedAppends _ -> AnomalyType.INCOMPATIBLE_ORDER;
@@ -116,6 +131,9 @@ public sealed interface Claim {
    * since then; or, with no previous read, it does not end with the transaction's earlier appends.
    */
   record Internal(ReadReference read) implements Claim {}
+
+  /** {@code read} lacks an {@code element} that its own transaction appended before it. */
+  record MissedOwnAppend(ReadReference read, String element) implements Claim {}
 
   /** {@code read} contains an {@code element} that its own transaction appends afterwards. */
   record FutureRead(ReadReference read, String element) implements Claim {}

@@ -106,7 +106,7 @@ public enum ConsistencyModel {
    */
   public boolean forbids(AnomalyType type) {
     return switch (type) {
-      case GARBAGE_READ, DUPLICATE_ELEMENTS -> true;
+      case GARBAGE_READ, DUPLICATE_ELEMENTS, MISSED_OWN_APPEND -> true;
       case G1A, G1B, DIRTY_UPDATE, FUTURE_READ, INCOMPATIBLE_ORDER -> implies(READ_COMMITTED);
       case LOST_UPDATE -> implies(REPEATABLE_READ) || implies(CONSISTENT_VIEW);
       case INTERNAL -> implies(SNAPSHOT_ISOLATION);

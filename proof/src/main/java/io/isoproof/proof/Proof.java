@@ -1,6 +1,8 @@
 package io.isoproof.proof;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One anomaly with everything needed to check it. {@link ProofAssembler} creates instances.
@@ -13,4 +15,23 @@ public record Proof(
     Claim claim,
     List<ProofTransaction> transactions,
     List<CommitWitness> commitWitnesses,
-    List<ClockWitness> clockWitnesses) {}
+    List<ClockWitness> clockWitnesses) {
+  /**
+   * Returns whether a commit witness is a read outside the final sweep. Where dirty reads are
+   * permitted, such a read can return an append that is rolled back later.
+   */
+  public boolean assumesCommittedReads() {
+    return assumesCommittedReads(transactions, commitWitnesses);
+  }
+
+  static boolean assumesCommittedReads(
+      List<ProofTransaction> transactions, List<CommitWitness> commitWitnesses) {
+    Set<Long> sweepRanks =
+        transactions.stream()
+            .filter(ProofTransaction::sweep)
+            .map(ProofTransaction::rank)
+            .collect(Collectors.toSet());
+    return commitWitnesses.stream()
+        .anyMatch(witness -> !sweepRanks.contains(witness.read().transaction()));
+  }
+}

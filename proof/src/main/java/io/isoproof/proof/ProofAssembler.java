@@ -43,10 +43,11 @@ public final class ProofAssembler {
     Set<Long> ranks = new LinkedHashSet<>(committedRanks);
     ranks.addAll(listOtherRanks(claim));
     commitWitnesses.forEach(witness -> ranks.add(witness.read().transaction()));
+    List<ProofTransaction> quoted = ranks.stream().map(this::getTransaction).toList();
     return new Proof(
-        claim.classifyAnomaly(),
+        claim.classifyAnomaly(Proof.assumesCommittedReads(quoted, commitWitnesses)),
         claim,
-        ranks.stream().map(this::getTransaction).toList(),
+        quoted,
         commitWitnesses,
         findClockWitnesses(claim, commitWitnesses));
   }
@@ -77,6 +78,7 @@ public final class ProofAssembler {
       case Claim.DirtyUpdate(var read, long failedWriter, _, long writer, _) ->
           List.of(failedWriter, writer, read.transaction());
       case Claim.Internal(var read) -> List.of(read.transaction());
+      case Claim.MissedOwnAppend(var read, _) -> List.of(read.transaction());
       case Claim.FutureRead(var read, _) -> List.of(read.transaction());
       case Claim.DuplicateElements(var read, _) -> List.of(read.transaction());
       case Claim.GarbageRead(var read, _) -> List.of(read.transaction());

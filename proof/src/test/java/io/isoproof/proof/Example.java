@@ -23,6 +23,10 @@ public record Example(
   private static final ReadReference READ_OF_0 = new ReadReference(0, 0);
   private static final ReadReference READ_OF_1 = new ReadReference(1, 0);
   private static final ReadReference READ_OF_2 = new ReadReference(2, 0);
+  private static final Claim WRITE_CYCLE =
+      createCycle(
+          new WriteWrite(0, 1, "7", "1", "2", READ_OF_2),
+          new WriteWrite(1, 0, "8", "2", "1", new ReadReference(2, 1)));
 
   private Example(String typeName, Claim claim, String history, String... refutingHistories) {
     this(typeName, claim, history, List.of(refutingHistories));
@@ -32,9 +36,7 @@ public record Example(
     return List.of(
         new Example(
             "G0",
-            createCycle(
-                new WriteWrite(0, 1, "7", "1", "2", READ_OF_2),
-                new WriteWrite(1, 0, "8", "2", "1", new ReadReference(2, 1))),
+            WRITE_CYCLE,
             "a71 a81; a72 a82; r712 r82",
             "a71 a81; a72 a82; r712 r812",
             "a71 a81; a72 a82; r712 r8",
@@ -135,6 +137,24 @@ public record Example(
             "r71 a73 r7123",
             "r712 a73 r7123",
             "r81 a73 r7123"),
+        new Example(
+            "missed-own-append",
+            new Claim.MissedOwnAppend(new ReadReference(0, 1), "1"),
+            "a71 r72",
+            "a71 r712",
+            "a81 r72",
+            "a73 r73 a71",
+            "info a71 r72"),
+        new Example(
+            "G1c",
+            WRITE_CYCLE,
+            "info a71 a81; a72 a82; r712 r82",
+            "info a71 a81; a72 a82; r72 r82"),
+        new Example(
+            "G0",
+            WRITE_CYCLE,
+            "info a71 a81; a72 a82; sweep r712 r82",
+            "info a71 a81; a72 a82; sweep r72 r82"),
         new Example(
             "future-read", new Claim.FutureRead(READ_OF_0, "1"), "r71 a71", "r71 a72", "r7 a71"),
         new Example(

@@ -49,7 +49,8 @@ record AnomalyTemplate(List<Step> steps, List<long[]> finalLists) {
               createOk(createAppend(1)),
               createOk(createAppend(2)),
               createOk(createRead(2, 1)));
-      case INTERNAL -> ofSingleKey(new long[] {1}, createOk(createAppend(1), createRead()));
+      case INTERNAL, MISSED_OWN_APPEND ->
+          ofSingleKey(new long[] {1}, createOk(createAppend(1), createRead()));
       case LOST_UPDATE ->
           ofSingleKey(
               new long[] {1, 2},

@@ -4,9 +4,11 @@ import io.isoproof.checker.inference.ElementPools;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyView;
 import io.isoproof.history.MicroOperation;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.CommitWitness;
 import io.isoproof.proof.ReadReference;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -19,11 +21,7 @@ final class CommitWitnessFinder {
   private final Inference inference;
   private final int workerIndex;
   private final TransactionBlock block = new TransactionBlock();
-
-  /** Selects a reader of an appended element, given the one with the lowest rank. */
-  private interface ReaderSelector {
-    OptionalLong selectReader(MicroOperation.Append append, long firstReader);
-  }
+  private int decodedBlockIndex = -1;
 
   CommitWitnessFinder(TransactionCache history, Inference inference, int workerIndex) {
     this.history = history;
@@ -32,27 +30,35 @@ final class CommitWitnessFinder {
   }
 
   /** Returns a read of one of the appends of {@code writer}. */
-  Optional<CommitWitness> findWitness(long writer) {
-    return selectWitness(writer, (_, firstReader) -> OptionalLong.of(firstReader));
+  Optional<CommitWitness> findWitness(long writer, boolean prefersSweep) {
+    Optional<CommitWitness> inSweep =
+        prefersSweep ? selectWitness(writer, true, OptionalLong.empty()) : Optional.empty();
+    return inSweep.or(() -> selectWitness(writer, false, OptionalLong.empty()));
   }
 
   /** Returns such a read by a transaction that ended before {@code successor} started. */
-  Optional<CommitWitness> findWitnessBefore(long writer, long successor) {
+  Optional<CommitWitness> findWitnessBefore(long writer, long successor, boolean requiresSweep) {
     int blockIndex = history.findBlockIndex(successor);
-    history.readBlock(blockIndex, block);
+    decodeBlock(blockIndex);
     long start = block.getEarliestStarts()[(int) (successor - history.getBlockBase(blockIndex))];
-    return selectWitness(
-        writer, (append, firstReader) -> findReaderBefore(append, firstReader, start));
+    return selectWitness(writer, requiresSweep, OptionalLong.of(start));
   }
 
-  private Optional<CommitWitness> selectWitness(long writer, ReaderSelector selector) {
+  private Optional<CommitWitness> selectWitness(
+      long writer, boolean requiresSweep, OptionalLong endLimit) {
     LoadedTransaction transaction = history.loadTransaction(writer);
     for (long key : transaction.getKeys()) {
       KeyView view = inference.loadKey(workerIndex, key);
       for (long value : transaction.getAppends(key)) {
         OptionalLong reader = view.findReader(value);
-        if (reader.isPresent()) {
-          reader = selector.selectReader(new MicroOperation.Append(key, value), reader.getAsLong());
+        if (reader.isEmpty() || (requiresSweep && !view.isAnySwept(LongList.of(value)))) {
+          continue;
+        }
+        if (requiresSweep || endLimit.isPresent()) {
+          long firstRank = requiresSweep ? inference.getFirstSweepRank() : reader.getAsLong();
+          reader =
+              scanForReader(
+                  new MicroOperation.Append(key, value), firstRank, requiresSweep, endLimit);
         }
         if (reader.isPresent()) {
           ReadReference reference =
@@ -67,23 +73,31 @@ final class CommitWitnessFinder {
     return Optional.empty();
   }
 
-  private OptionalLong findReaderBefore(MicroOperation.Append append, long firstReader, long time) {
-    for (int index = history.findBlockIndex(firstReader);
-        index < history.getBlockCount();
-        index++) {
-      if (inference.getEndRanges().loadRange(index).minEnd() >= time) {
+  private OptionalLong scanForReader(
+      MicroOperation.Append append, long firstRank, boolean requiresSweep, OptionalLong endLimit) {
+    for (int index = history.findBlockIndex(firstRank); index < history.getBlockCount(); index++) {
+      if (endLimit.isPresent()
+          && inference.getEndRanges().loadRange(index).minEnd() >= endLimit.getAsLong()) {
         continue;
       }
-      history.readBlock(index, block);
+      decodeBlock(index);
       for (int row = 0; row < block.getRowCount(); row++) {
         if (block.getOutcomes()[row] == TransactionBlock.OK
-            && block.getLatestEnds()[row] < time
+            && (!requiresSweep || block.getSweepKind(row) != SweepKind.NONE)
+            && (endLimit.isEmpty() || block.getLatestEnds()[row] < endLimit.getAsLong())
             && readsElement(row, append)) {
           return OptionalLong.of(history.getBlockBase(index) + row);
         }
       }
     }
     return OptionalLong.empty();
+  }
+
+  private void decodeBlock(int blockIndex) {
+    if (blockIndex != decodedBlockIndex) {
+      history.readBlock(blockIndex, block);
+      decodedBlockIndex = blockIndex;
+    }
   }
 
   private boolean readsElement(int row, MicroOperation.Append append) {

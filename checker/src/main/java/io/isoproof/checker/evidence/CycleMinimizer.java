@@ -23,8 +23,12 @@ final class CycleMinimizer {
   /** Takes a shortest cycle of the narrowest type. */
   private Claim.Cycle minimizeAmong(List<LoadedTransaction> transactions, AnomalyType widestType) {
 
-    InducedSubgraph subgraph = new InducedSubgraph(transactions, relation);
+    InducedSubgraph whole = new InducedSubgraph(transactions, relation);
+    InducedSubgraph committed =
+        new InducedSubgraph(
+            transactions.stream().filter(relation::hasCertainlyCommitted).toList(), relation);
     for (AnomalyType type : CycleTypes.listIncludedTypes(widestType)) {
+      InducedSubgraph subgraph = type.isWriteCycle() ? committed : whole;
       LongList cycle = subgraph.findShortestCycle(type);
       if (!cycle.isEmpty()) {
         return subgraph.createClaim(type, cycle);

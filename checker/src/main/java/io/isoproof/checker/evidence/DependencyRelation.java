@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.KeyView;
 import io.isoproof.checker.search.CycleAutomaton;
 import io.isoproof.proof.Edge;
+import io.isoproof.proof.ReadReference;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -30,7 +32,7 @@ final class DependencyRelation {
   private final TransactionCache history;
   private final Timeline timeline;
   private final LongFunction<KeyView> keyLoader;
-  private final Map<Long, Optional<VersionOrder>> orders = new HashMap<>();
+  private final Map<Long, List<VersionOrder>> orders = new HashMap<>();
 
   /**
    * One reason why a transaction precedes another.
@@ -47,12 +49,14 @@ final class DependencyRelation {
   }
 
   /** The index of each element in the longest read. */
-  private record VersionOrder(KeyView key, Long2IntMap indexes) {
-    static VersionOrder fromKey(KeyView key) {
+  private record VersionOrder(
+      boolean isUnique, Long2IntMap indexes, IntFunction<ReadReference> witnessFinder) {
+    static VersionOrder fromRead(
+        boolean isUnique, LongList values, IntFunction<ReadReference> witnessFinder) {
       Long2IntMap indexes = new Long2IntOpenHashMap();
       indexes.defaultReturnValue(UNREAD);
-      key.getVersionOrder().forEach((long value) -> indexes.put(value, indexes.size()));
-      return new VersionOrder(key, indexes);
+      values.forEach((long value) -> indexes.putIfAbsent(value, indexes.size()));
+      return new VersionOrder(isUnique, indexes, witnessFinder);
     }
 
     long findFirst(LongList appends) {
@@ -83,7 +87,7 @@ final class DependencyRelation {
       if (to.getKeys().contains(key)) {
         orders
             .computeIfAbsent(key, this::loadOrder)
-            .ifPresent(order -> addDataDependencies(from, to, key, order, dependencies));
+            .forEach(order -> addDataDependencies(from, to, key, order, dependencies));
       }
     }
     long source = from.getRank();
@@ -100,9 +104,32 @@ final class DependencyRelation {
     return dependencies;
   }
 
-  private Optional<VersionOrder> loadOrder(long key) {
+  /** Returns whether {@code transaction} committed even if reads are dirty. */
+  boolean hasCertainlyCommitted(LoadedTransaction transaction) {
+    return transaction.isOk()
+        || transaction.getKeys().stream()
+            .anyMatch(key -> keyLoader.apply(key).isAnySwept(transaction.getAppends(key)));
+  }
+
+  private List<VersionOrder> loadOrder(long key) {
     KeyView view = keyLoader.apply(key);
-    return view.isOrdered() ? Optional.of(VersionOrder.fromKey(view)) : Optional.empty();
+    if (view.isOrdered()) {
+      return List.of(
+          VersionOrder.fromRead(
+              true,
+              view.getVersionOrder(),
+              length ->
+                  history
+                      .loadTransaction(view.findWitness(length))
+                      .findRead(key, read -> read.values().size() >= length)
+                      .reference()));
+    }
+    return view.listWriteOrderReaders()
+        .longStream()
+        .mapToObj(history::loadTransaction)
+        .flatMap(reader -> reader.getReads(key).stream())
+        .map(read -> VersionOrder.fromRead(false, read.values(), _ -> read.reference()))
+        .toList();
   }
 
   private void addDataDependencies(
@@ -113,6 +140,11 @@ final class DependencyRelation {
       List<Dependency> dependencies) {
     if (!from.getAppends(key).isEmpty()) {
       findWriteWrite(from, to, key, order).ifPresent(dependencies::add);
+    }
+    if (!order.isUnique()) {
+      return;
+    }
+    if (!from.getAppends(key).isEmpty()) {
       findWriteRead(from, to, key, order).ifPresent(dependencies::add);
     }
     if (!to.getAppends(key).isEmpty()) {
@@ -138,10 +170,7 @@ final class DependencyRelation {
                 history.formatKey(key),
                 history.formatElement(earlier),
                 history.formatElement(later),
-                history
-                    .loadTransaction(order.key().findWitness(witnessLength))
-                    .findRead(key, read -> read.values().size() >= witnessLength)
-                    .reference());
+                order.witnessFinder().apply(witnessLength));
     return earlierIndex < laterIndex
         ? Optional.of(new Dependency(EdgeKind.WRITE_WRITE, factory))
         : Optional.empty();

@@ -32,6 +32,7 @@ final class DirectClaims {
       case G1B -> createIntermediateRead();
       case DIRTY_UPDATE -> createDirtyUpdate();
       case INTERNAL -> createInternal();
+      case MISSED_OWN_APPEND -> createMissedOwnAppend();
       case FUTURE_READ -> new Claim.FutureRead(findReadWithElement().reference(), formatElement());
       case DUPLICATE_ELEMENTS ->
           new Claim.DuplicateElements(
@@ -110,6 +111,14 @@ final class DirectClaims {
       index++;
     }
     return new Claim.Internal(reads.get(index).reference());
+  }
+
+  private Claim createMissedOwnAppend() {
+    int ordinal = reader.getAppends(key).indexOf(value);
+    ObservedRead read =
+        reader.findRead(
+            key, each -> each.earlierAppendCount() > ordinal && !each.values().contains(value));
+    return new Claim.MissedOwnAppend(read.reference(), formatElement());
   }
 
   private Optional<Claim> findIncompatibleReads() {

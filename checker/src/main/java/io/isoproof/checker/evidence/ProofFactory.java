@@ -30,9 +30,15 @@ public final class ProofFactory {
   private final Inference inference;
   private final Timeline timeline;
   private final WorkerPool pool;
+  private final boolean permitsDirtyReads;
 
   public ProofFactory(
-      HistorySource history, Inference inference, Timeline timeline, WorkerPool pool) {
+      HistorySource history,
+      Inference inference,
+      Timeline timeline,
+      WorkerPool pool,
+      boolean permitsDirtyReads) {
+    this.permitsDirtyReads = permitsDirtyReads;
     this.history = new TransactionCache(history, inference);
     this.inference = inference;
     this.timeline = timeline;
@@ -71,7 +77,7 @@ public final class ProofFactory {
    */
   public boolean hasCommittedBeforeSweep(Finding lostWrite) {
     return new CommitWitnessFinder(history, inference, 0)
-        .findWitnessBefore(lostWrite.other(), lostWrite.reader())
+        .findWitnessBefore(lostWrite.other(), lostWrite.reader(), permitsDirtyReads)
         .isPresent();
   }
 
@@ -113,10 +119,13 @@ public final class ProofFactory {
 
   private Proof proveClaim(int workerIndex, Claim claim) {
     CommitWitnessFinder finder = new CommitWitnessFinder(history, inference, workerIndex);
+    // A write cycle is G0 only with witnesses in the sweep, whose transactions are large.
+    boolean prefersSweep = claim.classifyAnomaly().isWriteCycle();
     LongFunction<Optional<CommitWitness>> witnesses =
         claim instanceof Claim.LostWrite lostWrite
-            ? rank -> finder.findWitnessBefore(rank, lostWrite.read().transaction())
-            : finder::findWitness;
+            ? rank ->
+                finder.findWitnessBefore(rank, lostWrite.read().transaction(), permitsDirtyReads)
+            : rank -> finder.findWitness(rank, prefersSweep);
     Proof proof =
         new ProofAssembler(history)
             .assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());

@@ -25,6 +25,7 @@ public final class DependencyGraph {
   private final RankSet indeterminateRanks = new RankSet();
   private final SweepKinds sweepKinds = new SweepKinds();
   private final RankSet observedRanks = new RankSet();
+  private final RankSet sweptRanks = new RankSet();
   private long transactionCount;
 
   /** Creates an empty graph with {@code 2^pageShift} vertices in a page, at most 65,536. */
@@ -88,6 +89,19 @@ public final class DependencyGraph {
     return observedRanks;
   }
 
+  /**
+   * Returns the indeterminate transactions of which the final sweep is known to have read an
+   * append.
+   */
+  public RankSet getSweptRanks() {
+    return sweptRanks;
+  }
+
+  /** Returns whether a vertex with edges could have been rolled back, if reads are dirty. */
+  public boolean mayHaveAborted(long vertex) {
+    return indeterminateRanks.contains(vertex) && !sweptRanks.contains(vertex);
+  }
+
   /** Adds vertices without edges. No transaction may be added after an auxiliary vertex. */
   public void growTo(long newTransactionCount, long auxiliaryCount) {
     transactionCount = newTransactionCount;
@@ -98,6 +112,7 @@ public final class DependencyGraph {
     indeterminateRanks.ensureCapacity(vertexCount);
     sweepKinds.ensureCapacity(vertexCount);
     observedRanks.ensureCapacity(vertexCount);
+    sweptRanks.ensureCapacity(vertexCount);
   }
 
   /** Queues the removal of one copy of an edge that was added and flushed. */

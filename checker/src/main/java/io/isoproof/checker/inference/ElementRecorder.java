@@ -28,6 +28,11 @@ final class ElementRecorder {
   private int divergentLength;
   private final BitSet divergentElements = new BitSet();
 
+  /** Its node in {@link DivergentReads}, which ends before the first repeated element. */
+  private int divergentNode;
+
+  private boolean hasDuplicate;
+
   private long readCount;
 
   private long committedAppendCount;
@@ -132,6 +137,8 @@ final class ElementRecorder {
       divergentOffset = offset;
       divergentLength = 0;
       divergentElements.clear();
+      divergentNode = DivergentReads.ROOT;
+      hasDuplicate = false;
     }
     for (; divergentLength < length; divergentLength++) {
       long value = pool[offset + divergentLength];
@@ -139,6 +146,9 @@ final class ElementRecorder {
       markRead(state, element, rank);
       if (divergentElements.get(element)) {
         findings.addFinding(AnomalyType.DUPLICATE_ELEMENTS, state, rank, 0, value);
+        hasDuplicate = true;
+      } else if (!hasDuplicate) {
+        divergentNode = DivergentReads.extendRead(state, divergentNode, value, rank);
       }
       divergentElements.set(element);
     }

@@ -3,6 +3,9 @@ package io.isoproof.checker.inference;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /**
@@ -15,6 +18,9 @@ final class GroupAnalyzer {
   private final FindingSampler findings;
   private final ElementRecorder recorder;
   private final DependencyResolver resolver;
+
+  /** The elements that the current transaction has appended to the key so far. */
+  private final LongArrayList ownAppends = new LongArrayList();
 
   GroupAnalyzer(FindingSampler findings, ElementRecorder recorder, DependencyResolver resolver) {
     this.findings = findings;
@@ -60,8 +66,10 @@ final class GroupAnalyzer {
     while (lastAppend >= from && OperationHeader.isRead(block.getHeader(lastAppend))) {
       lastAppend--;
     }
+    ownAppends.clear();
     int ordinal = 0;
     int previousRead = NONE;
+    boolean isConsistent = true;
     for (int operation = from; operation < to; operation++) {
       int header = block.getHeader(operation);
       long argument = block.getArgument(operation);
@@ -71,10 +79,15 @@ final class GroupAnalyzer {
           checkLostUpdate(state, rank, TransactionBlock.getReadLength(argument));
         }
         if (!isInternallyConsistent(block, from, previousRead, operation)) {
+          isConsistent = false;
           findings.addFinding(AnomalyType.INTERNAL, state, rank, 0, operation - from);
+        }
+        if (!isConsistent && ordinal > 0 && findings.mayKeep(AnomalyType.MISSED_OWN_APPEND, rank)) {
+          checkOwnAppends(state, rank, block.elements, argument);
         }
         previousRead = operation;
       } else {
+        ownAppends.add(argument);
         long append =
             Append.pack(
                 rank, OperationHeader.getOutcome(header), ordinal++, operation < lastAppend);
@@ -84,6 +97,20 @@ final class GroupAnalyzer {
         }
       }
     }
+  }
+
+  private void checkOwnAppends(KeyState state, long rank, long[] pool, long range) {
+    LongSet values =
+        new LongOpenHashSet(
+            pool,
+            TransactionBlock.getReadLength(range) == 0 ? 0 : TransactionBlock.getReadOffset(range),
+            TransactionBlock.getReadLength(range));
+    ownAppends
+        .longStream()
+        .filter(value -> !values.contains(value))
+        .findFirst()
+        .ifPresent(
+            value -> findings.addFinding(AnomalyType.MISSED_OWN_APPEND, state, rank, 0, value));
   }
 
   private void checkLostUpdate(KeyState state, long rank, int length) {

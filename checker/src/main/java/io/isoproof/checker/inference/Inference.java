@@ -4,6 +4,7 @@ import io.isoproof.checker.CheckStatistics;
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
+import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -57,6 +59,9 @@ public final class Inference {
   private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
   private final List<KeyFinisher> finishers = new ArrayList<>();
   private int decodedBlockCount;
+
+  /** The number of transactions that {@link #markSweptWriters} has covered. */
+  private long markedCount;
 
   private long blockBytes = 6 << 20;
 
@@ -136,10 +141,11 @@ public final class Inference {
 
   /** Draws the conclusions that need the whole history. No block may follow. */
   public void finishHistory() {
+    if (settings.permitsDirtyReads()) {
+      markSweptWriters();
+    }
     spareBlocks.clear();
-    int groupSize = Math.max(MIN_FINISH_GROUP_SIZE, 2 * pool.getWorkerCount());
-    for (List<KeyPartition> group :
-        partitions.stream().gather(Gatherers.windowFixed(groupSize)).toList()) {
+    for (List<KeyPartition> group : listPartitionGroups()) {
       offloadLateEdges();
       finishers.addAll(pool.mapInputs(group, this::finishPartition));
     }
@@ -152,6 +158,52 @@ public final class Inference {
     for (int index = 0; index < vertices.size(); index++) {
       vertices.get(index).addEdges(getAnalyzedCount() + index, workers.get(0).edges);
     }
+  }
+
+  /**
+   * Completes the ww edges among the transactions that committed even if reads are dirty. It visits
+   * every key of a finished history twice.
+   */
+  public void linkCommittedWriters() {
+    markSweptWriters();
+    visitAllKeys(
+        (worker, state) ->
+            new CommittedWriteOrder(state, graph.getSweptRanks()).addEdges(worker.edges));
+  }
+
+  private RankSet getCommittedRanks() {
+    return settings.permitsDirtyReads() ? graph.getSweptRanks() : graph.getObservedRanks();
+  }
+
+  private void markSweptWriters() {
+    if (markedCount < getAnalyzedCount()
+        && hasSweepBegun()
+        && graph.getObservedRanks().countRanks() > 0) {
+      visitAllKeys(
+          (_, state) -> CommittedWriteOrder.markSweptWriters(state, graph.getSweptRanks()));
+      markedCount = getAnalyzedCount();
+    }
+  }
+
+  private void visitAllKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
+    for (List<KeyPartition> group : listPartitionGroups()) {
+      offloadLateEdges();
+      pool.runTasks(
+          group.stream()
+              .<WorkerPool.Task>map(
+                  partition ->
+                      index -> {
+                        InferenceWorker worker = workers.get(index);
+                        partition.visitAllKeys(
+                            worker.archive, state -> visitor.accept(worker, state));
+                      })
+              .toList());
+    }
+  }
+
+  private List<List<KeyPartition>> listPartitionGroups() {
+    int groupSize = Math.max(MIN_FINISH_GROUP_SIZE, 2 * pool.getWorkerCount());
+    return partitions.stream().gather(Gatherers.windowFixed(groupSize)).toList();
   }
 
   /** Makes everything that was inferred visible in the graph and the timeline. */
@@ -167,12 +219,20 @@ public final class Inference {
     return endRanges;
   }
 
+  /** Returns the lowest rank in the final sweep, which must have begun. */
+  public long getFirstSweepRank() {
+    return context.firstSweepRank().get();
+  }
+
   public boolean hasSweepBegun() {
     return context.firstSweepRank().get() < getAnalyzedCount();
   }
 
   /** Lists whole partitions from {@code cursor} on, until it has {@code pageSize} keys. */
   public KeyPage listIncompleteKeys(int cursor, int pageSize) {
+    if (settings.permitsDirtyReads() && cursor == 0) {
+      markSweptWriters();
+    }
     Map<Long, Integer> keys = new TreeMap<>();
     int from = hasSweepBegun() ? cursor : partitions.size();
     while (from < partitions.size() && keys.size() < pageSize) {
@@ -180,8 +240,7 @@ public final class Inference {
       pool.mapInputs(
               partitions.subList(from, to),
               (worker, partition) ->
-                  partition.listIncompleteKeys(
-                      graph.getObservedRanks(), workers.get(worker).archive))
+                  partition.listIncompleteKeys(getCommittedRanks(), workers.get(worker).archive))
           .forEach(
               entries -> entries.forEach(entry -> keys.put(entry.key(), entry.expectedLength())));
       from = to;
@@ -191,7 +250,7 @@ public final class Inference {
         int partition = BlockGrouper.findPartition(key, partitions.size());
         if (partition >= cursor && partition < from) {
           keys.computeIfAbsent(
-              key, _ -> loadKey(0, key).computeExpectedLength(graph.getObservedRanks()));
+              key, _ -> loadKey(0, key).computeExpectedLength(getCommittedRanks()));
           keys.merge(key, 1, Integer::sum);
         }
       }
@@ -212,7 +271,10 @@ public final class Inference {
     for (MicroOperation operation : invocation.microOperations()) {
       if (operation instanceof MicroOperation.Append(long key, long value)) {
         KeyView view = loadKey(0, key);
-        observed |= view.findReader(value).isPresent();
+        observed |=
+            settings.permitsDirtyReads()
+                ? !view.isMissingFromSweep(value)
+                : view.findReader(value).isPresent();
         if (view.isMissingFromSweep(value)) {
           keys.add(key);
         }
@@ -232,7 +294,8 @@ public final class Inference {
   /** Returns what is known about {@code key}. Workers may call this in phases of other stages. */
   public KeyView loadKey(int workerIndex, long key) {
     KeyPartition partition = partitions.get(BlockGrouper.findPartition(key, partitions.size()));
-    return new KeyView(partition.loadKey(key, workers.get(workerIndex).archive));
+    return new KeyView(
+        partition.loadKey(key, workers.get(workerIndex).archive), graph.getSweptRanks());
   }
 
   /** Returns buffers that other stages may overwrite until inference continues. */

@@ -3,9 +3,11 @@ package io.isoproof.checker.inference;
 import io.isoproof.proof.OrderScope;
 
 /**
- * Parameters of inference. Only {@code orderScope} can change a verdict.
+ * Parameters of inference. Only {@code orderScope} and {@code permitsDirtyReads} can change a
+ * verdict.
  *
  * @param orderScope the order edges that the search will need
+ * @param permitsDirtyReads whether only the final sweep shows that a missing append had committed
  * @param heapBudgetBytes the heap for decoded blocks and queued edges
  * @param activeKeyBytes the heap for active keys
  * @param idleRanks the initial number of ranks without an operation after which a key is archived
@@ -16,6 +18,7 @@ import io.isoproof.proof.OrderScope;
  */
 public record InferenceSettings(
     OrderScope orderScope,
+    boolean permitsDirtyReads,
     int partitionCount,
     long heapBudgetBytes,
     long activeKeyBytes,

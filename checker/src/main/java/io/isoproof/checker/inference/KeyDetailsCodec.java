@@ -32,11 +32,18 @@ final class KeyDetailsCodec {
             + state.tailReaders.size()
             + state.waitingReads.size()
             + state.updaters.size();
-    writer.beginRecord(FIXED_FIELD_COUNT + entryCount * MAX_FIELDS_PER_ENTRY);
+    DivergentReads divergentReads = state.divergentReads;
+    writer.beginRecord(
+        FIXED_FIELD_COUNT
+            + (divergentReads == null ? 0 : divergentReads.countFields())
+            + entryCount * MAX_FIELDS_PER_ENTRY);
     writer.writeUnsigned(
         (long) state.resolvedLength << 2 | (state.interleaved ? 2 : 0) | (state.ordered ? 1 : 0));
     if (!state.ordered) {
-      writer.writeUnsigned(state.conflictingReader);
+      writer.writeUnsigned(state.conflictingReader << 1 | (divergentReads == null ? 0 : 1));
+      if (divergentReads != null) {
+        divergentReads.writeTo(writer);
+      }
     }
     writer.writeSigned(state.sweepReader);
     writer.writeUnsigned(state.sweptLength);
@@ -56,7 +63,11 @@ final class KeyDetailsCodec {
     state.resolvedLength = flags >>> 2;
     state.interleaved = (flags & 2) != 0;
     state.ordered = (flags & 1) != 0;
-    state.conflictingReader = state.ordered ? KeyState.NONE : reader.readUnsigned();
+    if (!state.ordered) {
+      long readerAndFlag = reader.readUnsigned();
+      state.conflictingReader = readerAndFlag >>> 1;
+      state.divergentReads = (readerAndFlag & 1) == 0 ? null : DivergentReads.readFrom(reader);
+    }
     state.sweepReader = reader.readSigned();
     state.sweptLength = reader.readCount();
     state.shortestSweptLength = reader.readCount();

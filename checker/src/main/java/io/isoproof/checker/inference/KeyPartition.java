@@ -109,6 +109,19 @@ final class KeyPartition {
     return keys;
   }
 
+  /** Passes the state of every key to {@code visitor}, which must not modify or keep it. */
+  void visitAllKeys(KeyArchive archive, Consumer<KeyState> visitor) {
+    activeStates.forEach(visitor);
+    KeyState state = new KeyState();
+    archivedKeys.forEach(
+        (key, handle) -> {
+          if (!activeKeys.containsKey(key)) {
+            archive.loadKey(key, handle, state);
+            visitor.accept(state);
+          }
+        });
+  }
+
   /** Returns the state of a key for reading. Any thread may call this while none modifies. */
   KeyState loadKey(long key, KeyArchive archive) {
     KeyState state = activeKeys.get(key);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that later operations on one key can depend on. Instances are reused for other keys.
@@ -47,11 +48,17 @@ final class KeyState {
    */
   long workloadRead;
 
-  /** False once reads were incompatible or repeated an element. The key then gives no edges. */
+  /**
+   * False once reads were incompatible or repeated an element. Only {@link CommittedWriteOrder}
+   * then gives edges.
+   */
   boolean ordered;
 
   /** The rank of the transaction whose read ended {@link #ordered}. */
   long conflictingReader;
+
+  /** The reads that are no prefix of the version order, if there are any. */
+  @Nullable DivergentReads divergentReads;
 
   /** Whether some writer's consecutive appends are not consecutive in the version order. */
   boolean interleaved;
@@ -112,6 +119,7 @@ final class KeyState {
     witness = NONE;
     workloadRead = 0;
     ordered = true;
+    divergentReads = null;
     interleaved = false;
     resolvedLength = 0;
     lastWriter = NONE;
@@ -179,6 +187,7 @@ final class KeyState {
 
   long estimateBytes() {
     return FIXED_BYTES
+        + (divergentReads == null ? 0 : divergentReads.estimateBytes())
         + (long) elements.getCapacity() * BYTES_PER_ELEMENT
         + ((long) waitingReads.elements().length + tailReaders.elements().length) * Long.BYTES;
   }

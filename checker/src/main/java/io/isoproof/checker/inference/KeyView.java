@@ -3,6 +3,7 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.graph.RankSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
@@ -10,7 +11,10 @@ import java.util.stream.LongStream;
 public final class KeyView {
   private final KeyState state;
 
-  KeyView(KeyState state) {
+  private final RankSet sweptRanks;
+
+  KeyView(KeyState state, RankSet sweptRanks) {
+    this.sweptRanks = sweptRanks;
     this.state = state;
   }
 
@@ -24,6 +28,20 @@ public final class KeyView {
     return state.ordered
         ? LongList.of()
         : LongArrayList.toList(LongStream.of(state.witness, state.conflictingReader).distinct());
+  }
+
+  /** Returns the ranks of the transactions whose reads give the ww edges of an unordered key. */
+  public LongList listWriteOrderReaders() {
+    return new CommittedWriteOrder(state, sweptRanks).listReaders();
+  }
+
+  /** Returns whether a read of the final sweep returned one of {@code values}. */
+  public boolean isAnySwept(LongList values) {
+    BitSet swept = state.collectSweptElements();
+    return values
+        .longStream()
+        .mapToInt(state.elements::findElement)
+        .anyMatch(element -> element >= 0 && swept.get(element));
   }
 
   /** Returns the longest read of an ordered key. */

@@ -102,6 +102,11 @@ public final class LostWriteDetector {
     long append = state.elements.getAppend(element);
     long writer = Append.getRank(append);
     boolean isAcknowledged = Append.getStatus(append) == Append.OK;
+    if (!isAcknowledged
+        && context.settings().permitsDirtyReads()
+        && context.graph().mayHaveAborted(writer)) {
+      return;
+    }
     boolean isKeySwept = state.sweepReader != KeyState.NONE;
     long reader = isKeySwept ? state.sweepReader : context.firstSweepRank().get();
     boolean isProvable = isKeySwept && isConclusive(reader);

@@ -62,6 +62,11 @@ public final class CycleAutomaton {
         && (node >= startNode || type.getCycleClass() == CycleClass.G_SINGLE);
   }
 
+  /** Returns whether the type is forbidden even where reads may be dirty. */
+  boolean requiresCertainCommits() {
+    return type.isWriteCycle();
+  }
+
   boolean usesRealtime() {
     return type.getOrderScope() == OrderScope.REALTIME;
   }

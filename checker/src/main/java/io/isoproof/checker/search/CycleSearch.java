@@ -70,9 +70,27 @@ public final class CycleSearch {
 
   /** Searches the pages that are new or that a change affects. */
   public void updatePages() {
+    updatePages(_ -> false);
+  }
+
+  /** Returns whether more certain commits could reveal a G0 cycle among the present edges. */
+  public boolean mayHaveWriteCycles() {
+    return results.stream().anyMatch(PageResult::hasSearchedWriteCycles);
+  }
+
+  /** Like {@link #updatePages()}, after more transactions have proved to be committed. */
+  public void updateWriteCycles() {
+    updatePages(PageResult::hasSearchedWriteCycles);
+  }
+
+  private void updatePages(Predicate<PageResult> isOutdated) {
     List<Integer> pageIndexes =
         IntStream.range(0, graph.getPageCount())
-            .filter(page -> page >= results.size() || results.get(page).isStale(graph, timeline))
+            .filter(
+                page ->
+                    page >= results.size()
+                        || isOutdated.test(results.get(page))
+                        || results.get(page).isStale(graph, timeline))
             .boxed()
             .toList();
     List<PageResult> updated =

@@ -219,6 +219,9 @@ final class DepthFirstSearch {
   }
 
   private boolean isInSubgraph(long vertex) {
+    if (automaton.requiresCertainCommits() && graph.mayHaveAborted(vertex)) {
+      return false;
+    }
     return vertex >= root
         ? !indeterminateOnly || indeterminateRanks.contains(vertex)
         : !indeterminateOnly && indeterminateRanks.contains(vertex);

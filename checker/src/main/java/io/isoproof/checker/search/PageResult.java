@@ -18,6 +18,7 @@ final class PageResult {
   private final Set<AnomalyType> undecidedTypes = EnumSet.noneOf(AnomalyType.class);
   private final int fullTimePageCount;
   private final long versionSum;
+  private boolean hasSearchedWriteCycles;
   private int minPage;
   private int maxPage;
 
@@ -38,6 +39,7 @@ final class PageResult {
       if (acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
         continue;
       }
+      hasSearchedWriteCycles |= type.isWriteCycle();
       switch (search.searchPages(type, IntList.of(pageIndex), visitBudget, _ -> false)) {
         case ACYCLIC -> acyclicTypes.add(type);
         case CYCLIC -> cyclicTypes.add(type);
@@ -47,6 +49,11 @@ final class PageResult {
     }
     fullTimePageCount = timeline.getFullPageCount();
     versionSum = sumVersions(graph, timeline);
+  }
+
+  /** Returns false if an acyclic wider graph rules out G0, whichever transactions committed. */
+  boolean hasSearchedWriteCycles() {
+    return hasSearchedWriteCycles;
   }
 
   boolean isCyclic(AnomalyType type) {

@@ -66,6 +66,7 @@ record RankedSubgraph(
         long source = Adjacency.getSource(edge, vertex);
         int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
         if (nextState != CycleAutomaton.REJECTED
+            && !(automaton.requiresCertainCommits() && graph.mayHaveAborted(source))
             && (source >= minRank || graph.getIndeterminateRanks().contains(source))) {
           predecessors.add(CycleAutomaton.packNode(source, nextState));
         }

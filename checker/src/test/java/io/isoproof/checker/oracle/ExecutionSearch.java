@@ -50,26 +50,30 @@ final class ExecutionSearch {
     return false;
   }
 
-  /** As in Elle, the levels below snapshot isolation let a read miss its transaction's appends. */
   private boolean canCommitNext(RecordedTransaction next) {
-    return switch (level) {
-      case "serializable" -> readsFromSnapshot(next, commitOrder);
-      case "snapshot-isolation" ->
-          streamPrefixes(commitOrder)
-              .anyMatch(
-                  snapshot ->
-                      containsPredecessors(snapshot, next)
-                          && !hasWriteConflict(next, snapshot)
-                          && readsFromSnapshot(next, snapshot));
-      case "repeatable-read" -> matchesAllReads(next, this::readsLatestVersion);
-      case "read-committed" ->
-          matchesAllReads(
-              next,
-              (read, ownAppends) ->
-                  readsLatestVersion(read, ownAppends) || readsCommittedVersion(read));
-      case "read-uncommitted" -> true;
-      default -> throw new IllegalArgumentException("no definition of " + level);
-    };
+    return matchesAllReads(next, ExecutionSearch::containsOwnAppends)
+        && switch (level) {
+          case "serializable" -> readsFromSnapshot(next, commitOrder);
+          case "snapshot-isolation" ->
+              streamPrefixes(commitOrder)
+                  .anyMatch(
+                      snapshot ->
+                          containsPredecessors(snapshot, next)
+                              && !hasWriteConflict(next, snapshot)
+                              && readsFromSnapshot(next, snapshot));
+          case "repeatable-read" -> matchesAllReads(next, this::readsLatestVersion);
+          case "read-committed" ->
+              matchesAllReads(
+                  next,
+                  (read, ownAppends) ->
+                      readsLatestVersion(read, ownAppends) || readsCommittedVersion(read));
+          case "read-uncommitted" -> true;
+          default -> throw new IllegalArgumentException("no definition of " + level);
+        };
+  }
+
+  private static boolean containsOwnAppends(Read read, List<Append> ownAppends) {
+    return read.values().containsAll(computeList(read.key(), List.of(), ownAppends));
   }
 
   private boolean containsPredecessors(
@@ -101,8 +105,7 @@ final class ExecutionSearch {
   }
 
   private boolean readsLatestVersion(Read read, List<Append> ownAppends) {
-    return streamPrefixes(ownAppends)
-        .anyMatch(visible -> read.values().equals(computeList(read.key(), commitOrder, visible)));
+    return read.values().equals(computeList(read.key(), commitOrder, ownAppends));
   }
 
   private boolean readsCommittedVersion(Read read) {
@@ -110,11 +113,23 @@ final class ExecutionSearch {
         .anyMatch(visible -> read.values().equals(computeList(read.key(), visible, List.of())));
   }
 
-  /** Returns whether the read, without its uncommitted elements, is a prefix of the final list. */
+  /**
+   * Returns whether the read, without its uncommitted elements, has the writers of a prefix of the
+   * final list. Read-uncommitted orders transactions, and not the appends within one.
+   */
   private boolean followsCommitOrder(Read read) {
-    List<Long> finalList = computeList(read.key(), commitOrder, List.of());
-    return streamPrefixes(finalList)
-        .anyMatch(read.values().stream().filter(finalList::contains).toList()::equals);
+    return streamPrefixes(listWriters(read.key(), computeList(read.key(), commitOrder, List.of())))
+        .anyMatch(listWriters(read.key(), read.values())::equals);
+  }
+
+  private List<RecordedTransaction> listWriters(long key, List<Long> values) {
+    return values.stream()
+        .flatMap(
+            value ->
+                commitOrder.stream()
+                    .filter(
+                        writer -> streamAppends(writer).anyMatch(new Append(key, value)::equals)))
+        .toList();
   }
 
   /** Tests each read of an ok transaction, together with the transaction's earlier appends. */

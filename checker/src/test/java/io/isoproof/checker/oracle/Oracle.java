@@ -25,14 +25,14 @@ record Oracle(List<RecordedTransaction> history) {
    * @param requireCertainty whether to exclude an append that is in a read which may follow the
    *     sweep's start
    */
-  boolean hasLostWrite(boolean requireCertainty) {
+  boolean hasLostWrite(ConsistencyModel model, boolean requireCertainty) {
     for (RecordedTransaction sweep : history.stream().filter(RecordedTransaction::sweep).toList()) {
       List<RecordedTransaction> finalReaders =
           requireCertainty
               ? history.stream().filter(reader -> !endsBefore(reader, sweep)).toList()
               : List.of(sweep);
       if (history.stream()
-          .filter(writer -> isConfirmedBefore(writer, sweep))
+          .filter(writer -> isConfirmedBefore(writer, sweep, model))
           .flatMap(Oracle::streamAppends)
           .anyMatch(
               append ->
@@ -51,7 +51,7 @@ record Oracle(List<RecordedTransaction> history) {
       streamAppends(writer)
           .filter(
               append ->
-                  isKnownCommitted(writer)
+                  isKnownCommitted(writer, ConsistencyModel.SNAPSHOT_ISOLATION)
                       && !isObserved(append)
                       && !readsKey(writer, append.key()))
           .map(Append::key)
@@ -84,7 +84,7 @@ record Oracle(List<RecordedTransaction> history) {
       return new ExecutionSearch(model.toString(), committed).findExecution();
     }
     RecordedTransaction transaction = history.get(index);
-    return (!isKnownCommitted(transaction) && searchOutcomes(model, index + 1, committed))
+    return (!isKnownCommitted(transaction, model) && searchOutcomes(model, index + 1, committed))
         || (transaction.outcome() != Outcome.FAIL
             && searchOutcomes(
                 model,
@@ -105,13 +105,23 @@ record Oracle(List<RecordedTransaction> history) {
                     == read.values().size());
   }
 
-  private boolean isKnownCommitted(RecordedTransaction transaction) {
+  private boolean isKnownCommitted(RecordedTransaction transaction, ConsistencyModel model) {
     return transaction.outcome() == Outcome.OK
         || (transaction.outcome() == Outcome.INDETERMINATE
-            && streamAppends(transaction).anyMatch(this::isObserved));
+            && history.stream()
+                .filter(reader -> readsCommittedData(reader, model))
+                .anyMatch(
+                    reader ->
+                        streamAppends(transaction).anyMatch(append -> observes(reader, append))));
   }
 
-  private boolean isConfirmedBefore(RecordedTransaction writer, RecordedTransaction sweep) {
+  /** No transaction is open during the final sweep, so its reads are never dirty. */
+  private static boolean readsCommittedData(RecordedTransaction reader, ConsistencyModel model) {
+    return reader.sweep() || !model.toString().endsWith("read-uncommitted");
+  }
+
+  private boolean isConfirmedBefore(
+      RecordedTransaction writer, RecordedTransaction sweep, ConsistencyModel model) {
     return history.stream()
         .filter(witness -> endsBefore(witness, sweep))
         .anyMatch(
@@ -119,7 +129,8 @@ record Oracle(List<RecordedTransaction> history) {
                 switch (writer.outcome()) {
                   case OK -> witness.equals(writer);
                   case INDETERMINATE ->
-                      streamAppends(writer).anyMatch(each -> observes(witness, each));
+                      readsCommittedData(witness, model)
+                          && streamAppends(writer).anyMatch(each -> observes(witness, each));
                   case FAIL -> false;
                 });
   }

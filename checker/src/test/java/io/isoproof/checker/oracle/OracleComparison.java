@@ -69,6 +69,7 @@ final class OracleComparison {
         addCount("variant with one model");
       }
       case 2 -> assertSoundnessWithGap(history, options, random, seed);
+      case 3, 4 -> assertMonotonicity(history, result, options, random, seed);
       default -> {}
     }
   }
@@ -81,9 +82,7 @@ final class OracleComparison {
       if (isValid) {
         assertThat(violatedModels).as("false anomaly").doesNotContain(model);
       } else if (!violatedModels.contains(model)) {
-        assertThat(isStatedLimit(oracle, model, result))
-            .as("missed violation of %s", model)
-            .isTrue();
+        assertThat(isStatedLimit(oracle, model)).as("missed violation of %s", model).isTrue();
         addCount(model + " stated limit");
       }
     }
@@ -91,8 +90,8 @@ final class OracleComparison {
     assertThat(hasLostWrite)
         .as("lost write")
         .isIn(
-            oracle.hasLostWrite(/* requireCertainty= */ true),
-            oracle.hasLostWrite(/* requireCertainty= */ false));
+            oracle.hasLostWrite(result.models().getFirst(), /* requireCertainty= */ true),
+            oracle.hasLostWrite(result.models().getFirst(), /* requireCertainty= */ false));
     boolean isInvalid = hasLostWrite || violatedModels.containsAll(result.models());
     boolean hasCommit =
         oracle.history().stream().anyMatch(transaction -> transaction.outcome() == Outcome.OK);
@@ -100,15 +99,32 @@ final class OracleComparison {
         .isEqualTo(!hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : Verdict.VALID);
   }
 
-  /**
-   * Only snapshot isolation depends on the order of unread appends. In Elle's read-uncommitted, a
-   * key may have incompatible orders, which no execution of the oracle produces.
-   */
-  private static boolean isStatedLimit(Oracle oracle, ConsistencyModel model, CheckResult result) {
-    return (model.toString().endsWith("snapshot-isolation") && oracle.hasBlindUnreadAppends())
-        || (model.toString().endsWith("read-uncommitted")
-            && streamProofs(result)
-                .anyMatch(proof -> proof.type() == AnomalyType.INCOMPATIBLE_ORDER));
+  /** Only snapshot isolation depends on the order of unread appends. */
+  private static boolean isStatedLimit(Oracle oracle, ConsistencyModel model) {
+    return model.toString().endsWith("snapshot-isolation") && oracle.hasBlindUnreadAppends();
+  }
+
+  /** One more read, with any result and any rank, leaves each violated model violated. */
+  private void assertMonotonicity(
+      List<RecordedTransaction> history,
+      CheckResult result,
+      CheckOptions options,
+      SplittableRandom random,
+      long seed) {
+    List<RecordedTransaction> extended = RandomHistory.addArbitraryRead(history, random);
+    HistorySource source = new InMemoryHistory(extended, 1 << random.nextInt(4), List.of());
+    CheckResult extendedResult = checker.checkHistory(source, options, seed);
+    assertThat(listViolatedModels(result))
+        .as("violated models, compared with those of %s", Shrinker.formatHistory(extended))
+        .isSubsetOf(listViolatedModels(extendedResult));
+    if (result.verdict() == Verdict.INVALID) {
+      assertThat(checker.checkHistory(source, options.withAllModels(false), seed).verdict())
+          .as("verdict with an added read")
+          .isEqualTo(Verdict.INVALID);
+    }
+    assertVerdicts(new Oracle(extended), extendedResult);
+    assertProofs(source, extendedResult);
+    addCount("variant with an added read");
   }
 
   private void assertProofs(HistorySource source, CheckResult result) {

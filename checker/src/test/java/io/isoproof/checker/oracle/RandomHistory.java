@@ -45,6 +45,7 @@ final class RandomHistory {
     READ_OF_LATER_COMMIT(10),
     REORDERED_KEY(10),
     INCOMPLETE_ROLLBACK(12),
+    DIRTY_READ(6),
     DROPPED_COMMIT(20),
     CORRUPT_READ(12);
 
@@ -73,6 +74,35 @@ final class RandomHistory {
 
   static List<RecordedTransaction> generateHistory(long seed) {
     return new RandomHistory(seed).generateTransactions();
+  }
+
+  /**
+   * Returns {@code history} with one more transaction, which reads some of a key's elements in any
+   * order.
+   */
+  static List<RecordedTransaction> addArbitraryRead(
+      List<RecordedTransaction> history, SplittableRandom random) {
+    long key = random.nextInt(2);
+    List<Long> values = new ArrayList<>();
+    history.forEach(writer -> values.addAll(listAppends(writer.microOperations(), key)));
+    values.removeIf(_ -> random.nextInt(3) == 0);
+    if (random.nextBoolean()) {
+      Collections.shuffle(values, random);
+    }
+    List<RecordedTransaction> extended = new ArrayList<>(history);
+    extended.add(
+        random.nextInt(history.size() + 1),
+        new RecordedTransaction(
+            "added",
+            -1,
+            Outcome.OK,
+            false,
+            List.of(new Read(key, values)),
+            Timing.of(Timing.NO_START, Timing.NO_END),
+            null,
+            null,
+            null));
+    return extended;
   }
 
   private List<RecordedTransaction> generateTransactions() {
@@ -171,7 +201,7 @@ final class RandomHistory {
     List<Long> elements = new ArrayList<>();
     for (int position = -1; position < limit; position++) {
       for (Plan writer : plans) {
-        if (writer.isApplied()
+        if ((writer.isApplied() || isTriggered(Defect.DIRTY_READ))
             && !writer.equals(reader)
             && writer.positions().get(key) == position) {
           elements.addAll(listAppends(writer.operations(), key));

@@ -55,6 +55,7 @@ public final class ProofExplainer {
       case Claim.IntermediateRead claim -> explainIntermediateRead(claim);
       case Claim.DirtyUpdate claim -> explainDirtyUpdate(claim);
       case Claim.Internal claim -> explainInternal(claim.read());
+      case Claim.MissedOwnAppend claim -> explainMissedOwnAppend(claim);
       case Claim.FutureRead claim -> explainFutureRead(claim);
       case Claim.DuplicateElements claim -> explainDuplicateElements(claim);
       case Claim.IncompatibleOrder claim -> explainIncompatibleOrder(claim);
@@ -118,6 +119,14 @@ public final class ProofExplainer {
         previousIndex >= 0
             ? "The second read must return the first one's list, plus any appends that its own transaction made in between."
             : "The read must end with the appends that its own transaction made before it.");
+  }
+
+  private Sentence explainMissedOwnAppend(Claim.MissedOwnAppend claim) {
+    addStep("{}.", citeAppend(claim.read().transaction(), claim.read(), claim.element()));
+    addStep("Then {}.", formatter.citeRead(claim.read()));
+    return fromTemplate(
+        "The read lacks {}, but a transaction sees its own appends at every isolation level.",
+        formatWitness(claim.element()));
   }
 
   private Sentence explainFutureRead(Claim.FutureRead claim) {
@@ -191,7 +200,10 @@ public final class ProofExplainer {
 
   private void explainCommitWitness(CommitWitness witness) {
     addStep(
-        "The client of {} got no outcome, but the transaction committed: {}, and {}.",
+        "The client of {} got no outcome, but the transaction committed"
+            + (formatter.getTransaction(witness.read().transaction()).sweep()
+                ? ": {}, and {}."
+                : ", unless this is a dirty read: {}, and {}."),
         formatter.formatLabel(witness.transaction()),
         citeAppend(witness.transaction(), witness.read(), witness.element()),
         formatter.citeRead(witness.read(), witness.element()));

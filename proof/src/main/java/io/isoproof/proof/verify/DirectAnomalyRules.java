@@ -64,6 +64,16 @@ final class DirectAnomalyRules {
         read);
   }
 
+  void verifyMissedOwnAppend(Claim.MissedOwnAppend claim) {
+    ResolvedRead read = evidence.resolveRead(claim.read());
+    read.requireAbsent(claim.element());
+    requireThat(
+        read.listEarlierAppends().contains(claim.element()),
+        "no append of element %s precedes %s",
+        claim.element(),
+        read);
+  }
+
   void verifyFutureRead(Claim.FutureRead claim) {
     ResolvedRead read = evidence.resolveRead(claim.read());
     read.requirePresent(claim.element());

@@ -17,24 +17,15 @@ public final class ProofVerifier {
    * @throws InvalidProofException if it does not
    */
   public static void verifyProof(Proof proof) {
-    AnomalyType actualType = proof.claim().classifyAnomaly();
-    requireThat(
-        proof.type() == actualType,
-        "type is %s, but the claim is of type %s",
-        proof.type(),
-        actualType);
     Evidence evidence = new Evidence(proof);
     DirectAnomalyRules rules = new DirectAnomalyRules(evidence);
     switch (proof.claim()) {
-      case Claim.Cycle cycle -> {
-        new CycleRules(evidence).verifyCycle(cycle.edges());
-        new MinimalityRule(new InducedGraph(proof, cycle, evidence), actualType.getCycleClass())
-            .verifyMinimality();
-      }
+      case Claim.Cycle cycle -> new CycleRules(evidence).verifyCycle(cycle.edges());
       case Claim.AbortedRead claim -> rules.verifyAbortedRead(claim);
       case Claim.IntermediateRead claim -> rules.verifyIntermediateRead(claim);
       case Claim.DirtyUpdate claim -> rules.verifyDirtyUpdate(claim);
       case Claim.Internal claim -> rules.verifyInternal(claim);
+      case Claim.MissedOwnAppend claim -> rules.verifyMissedOwnAppend(claim);
       case Claim.FutureRead claim -> rules.verifyFutureRead(claim);
       case Claim.DuplicateElements claim -> rules.verifyDuplicateElements(claim);
       case Claim.IncompatibleOrder claim -> rules.verifyIncompatibleOrder(claim);
@@ -42,6 +33,16 @@ public final class ProofVerifier {
       case Claim.GarbageRead claim -> rules.verifyGarbageRead(claim);
       case Claim.LostWrite claim -> rules.verifyLostWrite(claim);
       case Claim.LostUpdate claim -> rules.verifyLostUpdate(claim);
+    }
+    AnomalyType actualType = proof.claim().classifyAnomaly(proof.assumesCommittedReads());
+    requireThat(
+        proof.type() == actualType,
+        "type is %s, but the claim is of type %s",
+        proof.type(),
+        actualType);
+    if (proof.claim() instanceof Claim.Cycle cycle) {
+      new MinimalityRule(new InducedGraph(proof, cycle, evidence), actualType.getCycleClass())
+          .verifyMinimality();
     }
     evidence.requireAllUsed();
   }
