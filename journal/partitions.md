@@ -46,3 +46,16 @@ Two agents in separate namespaces ran 25 and 24 reference nodes on a busy 32-cor
 | One for each local node, peer machine and direction, with a set of ports: up to 100 | 53 to 97 ms | 134 / 245 ms |
 
 The quadratic list of links was the suspect, but it is unchanged: the time was in `nft`.
+
+## Nodes that change their identity
+
+A node started with `exec runuser -u nobody -- SERVER` lost its assigned group ID, so no rule matched it. The probe still ran under the assigned group, so the partition was confirmed, and a split-brain store passed.
+
+| Option | Result |
+|---|---|
+| Match the server's real user or group ID | Fails for several nodes on one machine, which usually switch to the same user. Kept as the fallback |
+| A cgroup for each node, matched by `socket cgroupv2` | Chosen. It survives `setuid`, and gives systemd services a match without a `Group=` |
+
+The root cause was that the probe imitated the assignment and not the process. So rules and probes now come from the identity that the owner of the listening socket has when the fault starts. `WrappedNodeTest` cuts one of three nodes that all run as user 65534, and expects no effect for a node that takes the agent's identity.
+
+nft resolves a cgroup's path against `/sys/fs/cgroup` when the rule is added, so the path needs `unified/` on a hybrid machine, and a service whose cgroup is created again needs a new rule.

@@ -20,3 +20,11 @@ A child that has left the session, and whose parent exits unplanned, is not foun
 - The fault log simulation found a fault that survived an agent restart. A heal for an unknown fault reached the disk although its sync failed, the delayed apply then ran, and replay took the earlier record as final. An intent now overrides any record before it.
 - The agent's CPU figure included its exited children: one sample showed 11.9 cores for four idle agents.
 - The agent's process name was its host name. On a host called `n1`, a crash of node `n1` would have killed the agent too. The name is now one that no other process can have.
+
+## Confirming effects on the server
+
+A pause was confirmed when the started process had stopped, and a clock offset when any member of its tree had loaded the library. A wrapper shell satisfied both. The agent now finds the owners of the node's listening socket in `/proc`, two seconds before the fault, and confirms on them.
+
+- A loaded library is no evidence of a shifted clock: a dynamically linked Go program loads it and reads the vDSO. The library now maps its offset file when it first serves a wall-clock reading. An acknowledgement file was rejected, because a server that dropped its privileges cannot write one. Go programs are also recognized by their ELF section, because their C libraries may read the clock while the Go code does not.
+- The stop signal went to the root. A shell without `exec` died of it, and the server was then killed as a leftover. Signalling the whole tree was rejected, because PostgreSQL's children give signals other meanings. The order is now the server, then the root.
+- A process was held by one fault ID, so the first heal ended an overlapping fault. It now has a list.

@@ -91,6 +91,7 @@ public record AgentConfiguration(
 
     scratchDirectory =
         scratchDirectory == null ? null : Path.of(scratchDirectory).toAbsolutePath().toString();
+    host = host == null ? null : host.replaceFirst("^\\[(.*)]$", "$1");
     directory = Path.of(directory).toAbsolutePath().normalize().toString();
   }
 

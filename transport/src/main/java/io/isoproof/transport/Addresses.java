@@ -17,6 +17,11 @@ public final class Addresses {
     return new InetSocketAddress(uri.getHost(), uri.getPort());
   }
 
+  /** Returns {@code host:port}, with brackets around an IPv6 address. Resolves nothing. */
+  public static String format(String host, int port) {
+    return NetUtil.toSocketAddressString(host, port);
+  }
+
   public static String format(InetSocketAddress address) {
     return NetUtil.toSocketAddressString(address);
   }

@@ -4,6 +4,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.NetworkFault;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.transport.Addresses;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -66,8 +68,13 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public void registerService(Node node, long pid) throws IOException {
-    topology.registerService(node, pid);
+  public void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {
+    topology.registerNode(node, senderFinder);
+  }
+
+  @Override
+  public void refreshSenders() throws IOException {
+    topology.refreshSenders();
   }
 
   @Override
@@ -105,6 +112,7 @@ final class FilteredNetwork implements Network {
   }
 
   private Plan planLinks(List<Link> links) throws IOException {
+    topology.refreshSenders();
     Set<DropRule> rules = new LinkedHashSet<>();
     Link localLink = null;
     for (Link link : links) {
@@ -228,6 +236,7 @@ final class FilteredNetwork implements Network {
 
   @Override
   public synchronized void removeAllRules() throws IOException {
+    topology.releaseSenders();
     filter.removeAllRules();
   }
 }

@@ -105,11 +105,6 @@ final class NamespaceTopology implements Topology {
   }
 
   @Override
-  public void registerService(Node node, long pid) {
-    // A service is reachable at the node's address only if it inherited the node's namespace.
-  }
-
-  @Override
   public boolean hasSender(String name) {
     return workerAddresses.containsKey(name) || Files.exists(directory.resolve(name));
   }

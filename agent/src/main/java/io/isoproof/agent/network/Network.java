@@ -2,6 +2,7 @@ package io.isoproof.agent.network;
 
 import io.isoproof.agent.AgentConfiguration;
 import io.isoproof.agent.fault.NetworkFaults;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Gives a run's processes their network identities, and drops their packets. Thread-safe. */
 public interface Network extends NetworkFaults {
@@ -60,6 +63,12 @@ public interface Network extends NetworkFaults {
   /** Returns the command prefix under which the packets of a worker process can be identified. */
   List<String> prepareWorker(String name) throws IOException;
 
-  /** Notes the process of a node under a service manager, which may not inherit the prefix. */
-  void registerService(Node node, long pid) throws IOException;
+  /**
+   * Sets how to find the server process of {@code node}, which may have another identity than the
+   * prefix gave it.
+   */
+  default void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {}
+
+  /** Updates the rules that identify packets to the nodes' current processes. */
+  default void refreshSenders() throws IOException {}
 }

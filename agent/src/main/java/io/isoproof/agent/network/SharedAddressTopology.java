@@ -3,42 +3,52 @@ package io.isoproof.agent.network;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The network of a fleet machine, whose nodes share its address and differ by port. Only the
  * machine that opened a connection knows both of its ends: the listener by its port, and the
- * initiator by the group ID of its socket. So that machine drops the packets of both directions,
- * and copies the initiator's identity to a connection mark to recognize the replies.
+ * initiator by the {@link SenderIdentities identity} of its socket. So that machine drops the
+ * packets of both directions, and copies the initiator's identity to a connection mark to recognize
+ * the replies.
  */
 final class SharedAddressTopology implements Topology {
-  private record SavedGroups(Map<String, Long> groupIds) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(SharedAddressTopology.class);
   private static final long FIRST_NODE_MARK = 0x1500_0000;
 
   private final RunAssignment run;
   private final int portCount;
   private final long firstGroupId;
-  private final Path groupFile;
+
   private final NftablesFilter filter;
-  private final Map<String, Long> groupIds = new ConcurrentHashMap<>();
+  private final SenderIdentities identities;
+  private final Map<String, Supplier<Optional<ProcessEntry>>> senderFinders =
+      new ConcurrentHashMap<>();
+  private Map<Node, List<SenderIdentities.Match>> installedMatches = Map.of();
+  private boolean matchesControlGroups;
+
+  /** The nodes whose servers the installed rules select. */
+  private Set<String> identifiedNodes = Set.of();
 
   SharedAddressTopology(
       RunAssignment run,
@@ -50,79 +60,108 @@ final class SharedAddressTopology implements Topology {
     this.run = run;
     this.portCount = portCount;
     this.firstGroupId = firstGroupId;
-    this.groupFile = stateDirectory.resolve("groups.json");
     this.filter = filter;
-    if (Files.exists(groupFile)) {
-      groupIds.putAll(DurableFiles.readJson(groupFile, SavedGroups.class).groupIds());
-      installMarkingRules();
-    }
+    identities = new SenderIdentities(stateDirectory);
   }
 
   /** Returns why processes cannot be given group IDs, if they cannot. */
   static Optional<String> findProblem(int firstGroupId) {
     try {
-      Commands.runCommand(Commands.concatenate(createGroupPrefix(firstGroupId), List.of("true")));
+      Commands.runCommand(
+          Commands.concatenate(SenderIdentities.createGroupPrefix(firstGroupId), List.of("true")));
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of("cannot use first-group-id " + firstGroupId + ": " + e.getMessage());
     }
   }
 
-  private static List<String> createGroupPrefix(long groupId) {
-    return List.of("setpriv", "--regid=" + groupId, "--keep-groups");
-  }
-
   @Override
-  public List<String> prepareNode(Node node) throws IOException {
-    return assignGroup(node.name(), firstGroupId + node.index());
+  public synchronized List<String> prepareNode(Node node) throws IOException {
+    List<String> prefix = identities.assignIdentity(node.name(), firstGroupId + node.index(), true);
+    updateMarkingRules();
+    return prefix;
   }
 
   @Override
   public synchronized List<String> prepareWorker(String name) throws IOException {
+    Map<String, Long> groupIds = identities.getGroupIds();
     long unusedGroupId = firstGroupId + run.cluster().nodes().size() + groupIds.size();
-    return assignGroup(name, groupIds.getOrDefault(name, unusedGroupId));
+    return identities.assignIdentity(name, groupIds.getOrDefault(name, unusedGroupId), false);
   }
 
   @Override
-  public void registerService(Node node, long pid) throws IOException {
-    Optional<Long> groupId = ProcessEntry.find(pid).flatMap(ProcessEntry::readGroupId);
-    if (groupId.isPresent()) {
-      assignGroup(node.name(), groupId.get());
-    }
+  public void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {
+    senderFinders.put(node.name(), senderFinder);
   }
 
-  private synchronized List<String> assignGroup(String name, long groupId) throws IOException {
-    Map<String, Long> updated = new HashMap<>(groupIds);
-    updated.put(name, groupId);
-    if (!updated.equals(groupIds)) { // A restart must also work on a full disk.
-      DurableFiles.writeJson(groupFile, new SavedGroups(updated));
-      groupIds.put(name, groupId);
-    }
-    installMarkingRules();
-    return createGroupPrefix(groupId);
+  @Override
+  public synchronized void refreshSenders() throws IOException {
+    senderFinders.forEach(
+        (name, finder) ->
+            finder.get().ifPresent(server -> identities.observeIdentity(name, server)));
+    updateMarkingRules();
   }
 
-  private void installMarkingRules() throws IOException {
+  @Override
+  public synchronized void releaseSenders() {
+    identities.deleteControlGroups();
+  }
+
+  private void updateMarkingRules() throws IOException {
+    Map<Node, List<SenderIdentities.Match>> matches = new LinkedHashMap<>();
+    for (Node node : run.cluster().nodes()) {
+      if (hasSender(node.name())) {
+        matches.put(node, identities.listMatches(node.name()));
+      }
+    }
+    if (!matches.equals(installedMatches)) {
+      try {
+        installMarkingRules(matches, true);
+      } catch (IOException e) {
+        LOGGER.warn(
+            "Only group IDs identify packets, because cgroups cannot be matched: {}",
+            e.getMessage());
+        installMarkingRules(matches, false);
+      }
+    }
+    identifiedNodes =
+        matches.keySet().stream()
+            .map(Node::name)
+            .filter(
+                name ->
+                    identities.listServerMatches(name).stream()
+                        .anyMatch(match -> matchesControlGroups || !match.usesControlGroup()))
+            .collect(Collectors.toSet());
+  }
+
+  private void installMarkingRules(
+      Map<Node, List<SenderIdentities.Match>> matchesByNode, boolean useControlGroups)
+      throws IOException {
     List<Node> nodes = run.cluster().nodes();
     IntSummaryStatistics ports = nodes.stream().mapToInt(Node::port).summaryStatistics();
     String toAnyNode =
         formatPortMatch("dport") + formatRange(ports.getMin(), ports.getMax() + portCount - 1);
     List<String> rules = new ArrayList<>();
-    for (Node node : nodes) {
-      if (hasSender(node.name())) {
-        rules.add(
-            formatGroupMatch(node.name())
-                + toAnyNode
-                + " ct mark set "
-                + (FIRST_NODE_MARK + node.index()));
-      }
-    }
+    matchesByNode.forEach(
+        (node, matches) ->
+            matches.stream()
+                .filter(match -> useControlGroups || !match.usesControlGroup())
+                .forEach(
+                    match ->
+                        rules.add(
+                            toAnyNode
+                                + " "
+                                + match.expression()
+                                + " ct mark set "
+                                + (FIRST_NODE_MARK + node.index()))));
     filter.replaceMarkingRules(rules);
+    installedMatches = matchesByNode;
+    matchesControlGroups = useControlGroups;
   }
 
   @Override
-  public boolean hasSender(String name) {
-    return groupIds.containsKey(name);
+  public synchronized boolean hasSender(String name) {
+    return identities.getGroupIds().containsKey(name);
   }
 
   @Override
@@ -156,7 +195,7 @@ final class SharedAddressTopology implements Topology {
       long markLimit = FIRST_NODE_MARK + run.cluster().nodes().size();
       return "ct mark != " + FIRST_NODE_MARK + "-" + markLimit + formatPortMatch(portField);
     }
-    requireOwnGroup(initiator);
+    requireOwnIdentity(initiator);
     return "ct mark "
         + (FIRST_NODE_MARK + run.getNode(initiator).index())
         + formatPortMatch(portField);
@@ -167,15 +206,12 @@ final class SharedAddressTopology implements Topology {
     return formatRange(port, port + portCount - 1);
   }
 
-  private void requireOwnGroup(String nodeName) throws IOException {
-    long groupId = getGroupId(nodeName);
-    if (groupId == 0 || Collections.frequency(groupIds.values(), groupId) > 1) {
+  private synchronized void requireOwnIdentity(String nodeName) throws IOException {
+    if (!identifiedNodes.contains(nodeName)) {
       throw new IOException(
-          "the service of "
+          "the server of "
               + nodeName
-              + " shares group ID "
-              + groupId
-              + ": give it a group of its own");
+              + " has neither a cgroup nor a group ID of its own, so its packets cannot be selected");
     }
   }
 
@@ -187,12 +223,13 @@ final class SharedAddressTopology implements Topology {
     return firstPort == lastPort ? Integer.toString(firstPort) : firstPort + "-" + lastPort;
   }
 
-  private String formatGroupMatch(String name) {
-    return "meta skgid " + getGroupId(name);
+  private synchronized String formatGroupMatch(String name) {
+    return SenderIdentities.formatGroupMatch(
+        Objects.requireNonNull(identities.getGroupIds().get(name)));
   }
 
-  private long getGroupId(String name) {
-    return Objects.requireNonNull(groupIds.get(name));
+  private synchronized List<String> createProbePrefix(String sender) {
+    return identities.createProbePrefix(sender);
   }
 
   @Override
@@ -207,7 +244,7 @@ final class SharedAddressTopology implements Topology {
       throws IOException {
     return sender.equals(Link.CLIENTS)
         ? TcpProbe.probeFromAgent(null, target, timeout)
-        : TcpProbe.probeFromProcess(createGroupPrefix(getGroupId(sender)), target, timeout);
+        : TcpProbe.probeFromProcess(createProbePrefix(sender), target, timeout);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package io.isoproof.agent.network;
 
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * How the packets of each local sender are told apart. A sender is a node name, a worker process
@@ -16,7 +19,14 @@ interface Topology {
 
   List<String> prepareWorker(String name) throws IOException;
 
-  void registerService(Node node, long pid) throws IOException;
+  /** See {@link Network#registerNode}. */
+  default void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {}
+
+  /** See {@link Network#refreshSenders}. */
+  default void refreshSenders() throws IOException {}
+
+  /** Deletes what identified the senders, after they have exited. */
+  default void releaseSenders() {}
 
   /** Returns whether this agent prepared the node or worker process {@code name}. */
   boolean hasSender(String name);

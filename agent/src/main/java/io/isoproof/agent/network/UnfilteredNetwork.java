@@ -21,9 +21,6 @@ final class UnfilteredNetwork implements Network {
   }
 
   @Override
-  public void registerService(Node node, long pid) {}
-
-  @Override
   public String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
       throws IOException {
     throw new IOException(REASON);

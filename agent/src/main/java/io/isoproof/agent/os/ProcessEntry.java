@@ -6,9 +6,11 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A snapshot of one process or thread, from the fields of proc_pid_stat(5). */
@@ -52,6 +54,30 @@ public record ProcessEntry(
     return readText(new File(PROC, pid + "/maps")).orElse("").contains(name);
   }
 
+  /** Returns whether the link of one of the process's descriptors is in {@code linkTargets}. */
+  boolean hasOpenFile(Set<String> linkTargets) {
+    for (File link :
+        Objects.requireNonNullElse(new File(PROC, pid + "/fd").listFiles(), new File[0])) {
+      try {
+        if (linkTargets.contains(Files.readSymbolicLink(link.toPath()).toString())) {
+          return true;
+        }
+      } catch (IOException _) {
+        // The descriptor was closed.
+      }
+    }
+    return false;
+  }
+
+  /** Returns the process's path in the cgroup v2 hierarchy. */
+  public Optional<String> readControlGroup() {
+    return readText(new File(PROC, pid + "/cgroup")).stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("0::"))
+        .map(line -> line.substring("0::".length()))
+        .findFirst();
+  }
+
   /** Returns whether every thread is stopped by a signal or has exited. */
   public boolean isSuspended() {
     return readDirectory(new File(PROC, pid + "/task")).stream()
@@ -92,7 +118,7 @@ public record ProcessEntry(
         .filter(entry -> "ZX".indexOf(entry.state) < 0 || entry.threadCount > 1);
   }
 
-  private static Optional<String> readText(File file) {
+  static Optional<String> readText(File file) {
     try (InputStream input = new FileInputStream(file)) {
       return Optional.of(new String(input.readAllBytes(), ISO_8859_1))
           .filter(text -> !text.isEmpty());

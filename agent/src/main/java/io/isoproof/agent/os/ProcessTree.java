@@ -13,13 +13,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A process with all its descendants. The boot ID and the start time tell it from a later process
  * with the same ID, so a stored value is safe to use after any restart.
  *
  * @param marker the value of {@link #MARKER_VARIABLE} in the root's environment, which identifies
- *     the orphans in its session once the root has exited
+ *     orphans: daemons, and the rest of the session once the root has exited
  */
 public record ProcessTree(long pid, long startTicks, String bootId, String marker) {
   public static final String MARKER_VARIABLE = "ISOPROOF_PROCESS";
@@ -50,17 +51,29 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
     return bootId.equals(CURRENT_BOOT_ID) && ProcessEntry.isAlive(pid, startTicks);
   }
 
+  /** Returns this tree's processes, including daemons that have left its session. */
   public List<ProcessEntry> findMembers() {
-    return findMembers(ProcessEntry.readAll());
+    List<ProcessEntry> candidates =
+        ProcessEntry.readAll().stream().filter(entry -> entry.startTicks() >= startTicks).toList();
+    Set<Long> knownParents = new HashSet<>(Set.of(ProcessHandle.current().pid()));
+    candidates.forEach(entry -> knownParents.add(entry.pid()));
+    // An orphan's new parent is older than the root, so few environments have to be read.
+    return findMembers(
+        candidates, entry -> !knownParents.contains(entry.parentPid()) && hasMarker(entry));
   }
 
-  /** Returns this tree's processes in {@code table}. */
+  /** Returns this tree's processes in {@code table}, except daemons, which are slower to find. */
   public List<ProcessEntry> findMembers(List<ProcessEntry> table) {
+    return findMembers(table, _ -> false);
+  }
+
+  private List<ProcessEntry> findMembers(
+      List<ProcessEntry> table, Predicate<ProcessEntry> isDaemon) {
     boolean rootAlive = isRootAlive();
     List<ProcessEntry> members = new ArrayList<>();
     for (ProcessEntry entry : table) {
-      if ((entry.pid() == pid || entry.sessionId() == pid)
-          && (rootAlive || entry.hasEnvironmentEntry(MARKER_VARIABLE + "=" + marker))) {
+      boolean inSession = entry.pid() == pid || entry.sessionId() == pid;
+      if (inSession ? rootAlive || hasMarker(entry) : isDaemon.test(entry)) {
         members.add(entry);
       }
     }
@@ -75,6 +88,10 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
       }
     }
     return members;
+  }
+
+  private boolean hasMarker(ProcessEntry entry) {
+    return entry.hasEnvironmentEntry(MARKER_VARIABLE + "=" + marker);
   }
 
   /** Stops every thread of every member, and returns the number of processes. */
@@ -152,7 +169,8 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
     }
   }
 
-  private static void sendSignal(Signal signal, List<ProcessEntry> processes) {
+  /** Signals those of {@code processes} that are alive. */
+  public static void sendSignal(Signal signal, List<ProcessEntry> processes) {
     for (ProcessEntry process : processes) {
       if (process.isAlive()) {
         signal.sendTo(process.pid());

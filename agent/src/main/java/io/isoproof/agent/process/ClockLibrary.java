@@ -2,6 +2,8 @@ package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ElfFile;
+import io.isoproof.agent.os.ProcessEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +20,7 @@ import java.util.Objects;
  */
 public final class ClockLibrary {
   private static final String LIBRARY_VARIABLE = "ISOPROOF_FAKETIME_LIBRARY";
+  private static final String GO_SECTION = ".go.buildinfo";
 
   private ClockLibrary() {}
 
@@ -46,6 +49,42 @@ public final class ClockLibrary {
       Files.move(output, library, StandardCopyOption.ATOMIC_MOVE);
     }
     return library;
+  }
+
+  /**
+   * Fails unless {@code servers} read their wall clock through the library.
+   *
+   * @param nodeName the name of the offset file in {@code directory}
+   */
+  static void confirmUse(Path directory, String nodeName, List<ProcessEntry> servers)
+      throws IOException {
+    if (servers.isEmpty()) {
+      throw new IOException("no process listens on its port");
+    }
+    String libraryName = obtainLibrary(directory).getFileName().toString();
+    for (ProcessEntry server : servers) {
+      if (!server.hasMappedFile(libraryName)) {
+        throw new IOException(
+            "%s is not loaded in process %d: the program is statically linked, or a wrapper or service manager dropped LD_PRELOAD"
+                .formatted(libraryName, server.pid()));
+      }
+      if (ElfFile.readSectionNames(Path.of("/proc/" + server.pid() + "/exe"))
+          .contains(GO_SECTION)) {
+        throw new IOException(
+            "process "
+                + server.pid()
+                + " is a Go program, which reads the clock without the C library");
+      }
+    }
+    String offsetFile = "/" + directory.getFileName() + "/" + nodeName;
+    if (usesBundledLibrary()
+        && servers.stream().noneMatch(server -> server.hasMappedFile(offsetFile))) {
+      throw new IOException(
+          "process "
+              + servers.getFirst().pid()
+              + " has never read the wall clock through "
+              + libraryName);
+    }
   }
 
   private static boolean usesBundledLibrary() {

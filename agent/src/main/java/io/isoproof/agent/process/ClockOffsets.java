@@ -4,16 +4,17 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.os.ProcessTree;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Shifts the wall clocks of nodes through a {@link ClockLibrary}, which rereads a node's offset
@@ -24,7 +25,9 @@ final class ClockOffsets {
   private static final long TOLERANCE_MILLIS = 2;
 
   private final Path directory;
-  private final Map<String, Long> faultIdsByNode = new HashMap<>();
+
+  /** Each node's offsets in milliseconds by fault ID. The latest one is in effect. */
+  private final Map<String, Map<Long, Long>> offsetsByNode = new HashMap<>();
 
   ClockOffsets(Path directory) {
     this.directory = directory;
@@ -32,7 +35,7 @@ final class ClockOffsets {
 
   /** Extends the command prefix {@code userPrefix} so that the node's clock is adjustable. */
   synchronized List<String> prepareNode(String name, List<String> userPrefix) throws IOException {
-    if (!faultIdsByNode.containsKey(name)) {
+    if (getOffsets(name).isEmpty()) {
       writeOffset(name, 0);
     }
     String pidFile = directory.resolve(PID_FILE).toString();
@@ -71,34 +74,44 @@ final class ClockOffsets {
         "NO_FAKE_STAT=1");
   }
 
-  synchronized String applyOffset(long faultId, String name, ProcessTree tree, long offsetMillis)
-      throws IOException {
-    if (faultIdsByNode.containsKey(name)) {
-      throw new IOException("its clock is already offset by fault " + faultIdsByNode.get(name));
-    }
-    String libraryName =
-        ClockLibrary.obtainLibrary(Files.createDirectories(directory)).getFileName().toString();
-    if (tree.findMembers().stream().noneMatch(member -> member.hasMappedFile(libraryName))) {
-      throw new IOException(
-          libraryName
-              + " is not loaded: the program is statically linked or runs under a service manager");
-    }
-    faultIdsByNode.put(name, faultId);
+  private Map<Long, Long> getOffsets(String name) {
+    return offsetsByNode.computeIfAbsent(name, _ -> new LinkedHashMap<>());
+  }
+
+  /** Shifts the clock of node {@code name}, and fails unless its {@code servers} see the shift. */
+  synchronized String applyOffset(
+      long faultId, String name, List<ProcessEntry> servers, long offsetMillis) throws IOException {
+    ClockLibrary.confirmUse(Files.createDirectories(directory), name, servers);
+    getOffsets(name).put(faultId, offsetMillis);
     writeOffset(name, offsetMillis);
-    return confirmOffset(name, offsetMillis);
+    return confirmOffset(name, createUserPrefix(servers.getFirst()), offsetMillis);
+  }
+
+  /** A server that has dropped its privileges may be unable to read the offset file. */
+  private static List<String> createUserPrefix(ProcessEntry server) throws IOException {
+    Optional<Long> userId = server.readUserId();
+    Optional<Long> groupId = server.readGroupId();
+    if (userId.isEmpty() || groupId.isEmpty()) {
+      throw new IOException("process " + server.pid() + " has exited");
+    }
+    return userId.equals(ProcessEntry.readCurrent().readUserId())
+        ? List.of()
+        : List.of(
+            "setpriv", "--reuid=" + userId.get(), "--regid=" + groupId.get(), "--clear-groups");
   }
 
   synchronized String removeOffset(long faultId, String name) throws IOException {
     Path file = directory.resolve(name);
-    if (faultIdsByNode.getOrDefault(name, faultId) != faultId || !Files.exists(file)) {
+    if (!Files.exists(file)) {
       return "not offset by this fault";
     }
+    getOffsets(name).remove(faultId);
+    long remainingMillis = getOffsets(name).values().stream().reduce(0L, (_, later) -> later);
     // Overwriting needs no free disk space, and all offsets have the same length.
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
-      output.write(formatOffset(0));
+      output.write(formatOffset(remainingMillis));
     }
-    faultIdsByNode.remove(name);
-    return confirmOffset(name, 0);
+    return confirmOffset(name, List.of(), remainingMillis);
   }
 
   String formatUndoCommand(String name) {
@@ -116,10 +129,12 @@ final class ClockOffsets {
         .getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Reads the clock of a new process with the node's environment. */
-  private String confirmOffset(String name, long expectedMillis) throws IOException {
+  /** Reads the clock of a new process with the node's user and environment. */
+  private String confirmOffset(String name, List<String> userPrefix, long expectedMillis)
+      throws IOException {
     List<String> command =
-        Commands.concatenate(createCommandPrefix(name), List.of("date", "+%s%3N"));
+        Commands.concatenate(
+            Commands.concatenate(userPrefix, createCommandPrefix(name)), List.of("date", "+%s%3N"));
     long startMillis = System.currentTimeMillis();
     long reading = Long.parseLong(Commands.runCommand(command).lines().toList().getLast());
     long minimum = reading - System.currentTimeMillis();

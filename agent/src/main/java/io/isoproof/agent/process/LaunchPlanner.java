@@ -13,6 +13,7 @@ import io.isoproof.agent.protocol.AgentRequest.StartRecorder;
 import io.isoproof.agent.protocol.AgentRequest.StartWorker;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns typed start requests into commands, using only local configuration. Thread-safe. */
@@ -65,9 +67,13 @@ final class LaunchPlanner {
     };
   }
 
-  /** Tells the network which process a service manager started for node {@code name}. */
-  void registerService(String name, long pid) throws IOException {
-    network.registerService(run.getNode(name), pid);
+  /** Makes the network identify a process that a service manager has just started. */
+  void refreshSenders() throws IOException {
+    network.refreshSenders();
+  }
+
+  Optional<Node> findNode(String name) {
+    return run.findNode(name);
   }
 
   String redactSecrets(String text) {

@@ -24,11 +24,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +66,10 @@ final class LinuxProcess implements ProcessControl {
   private final Path recordFile;
   private final ClockOffsets clockOffsets;
   private final UsageSampler usageSampler;
+
+  /** Null unless the process is a node. */
+  private final @Nullable ServerLocator serverLocator;
+
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
 
@@ -81,6 +89,7 @@ final class LinuxProcess implements ProcessControl {
     this.recordFile = recordFile;
     this.logFile = logFile;
     this.lineConsumer = lineConsumer;
+    serverLocator = planner.findNode(name).map(node -> new ServerLocator(node.port())).orElse(null);
     if (Files.exists(recordFile)) {
       latestIncarnation = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
     }
@@ -142,7 +151,7 @@ final class LinuxProcess implements ProcessControl {
         ProcessTree.identify(awaitServicePid(command, plan), UUID.randomUUID().toString());
     incarnationStore.accept(
         createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
-    planner.registerService(name, tree.pid());
+    planner.refreshSenders();
   }
 
   /** A daemon may write its PID file only after the start command has returned. */
@@ -206,8 +215,25 @@ final class LinuxProcess implements ProcessControl {
   }
 
   @Override
-  public void confirmServer() {
-    getTree().signalRoot(Signal.NULL);
+  public void confirmServer() throws IOException {
+    getTree().signalRoot(Signal.NULL); // The first signal is slow, because it links kill(2).
+    if (serverLocator != null) {
+      serverLocator.confirmServer(getTree());
+    }
+  }
+
+  private List<ProcessEntry> findServers() {
+    return serverLocator == null ? List.of() : serverLocator.findServers(getTree());
+  }
+
+  /** Returns a server, or the main process of a service that does not listen yet. */
+  Optional<ProcessEntry> findSender() {
+    if (latestIncarnation == null || !isAlive()) {
+      return Optional.empty();
+    }
+    return findServers().stream()
+        .findFirst()
+        .or(() -> ProcessEntry.find(getTree().pid()).filter(_ -> child == null));
   }
 
   @Override
@@ -227,7 +253,8 @@ final class LinuxProcess implements ProcessControl {
 
   @Override
   public String applyClockOffset(long faultId, long offsetMillis) throws IOException {
-    return clockOffsets.applyOffset(faultId, name, getTree(), offsetMillis);
+    confirmServer();
+    return clockOffsets.applyOffset(faultId, name, findServers(), offsetMillis);
   }
 
   @Override
@@ -275,21 +302,34 @@ final class LinuxProcess implements ProcessControl {
       return true;
     }
     tree.resume();
-    requestExit(role);
-    onExitRequested.run();
-    boolean exited = Polling.waitUntil(timeout, () -> !tree.isRootAlive());
+    List<ProcessEntry> servers = findServers();
+    List<ProcessEntry> root =
+        members.stream().filter(member -> member.pid() == tree.pid()).toList();
+    // Any member of a node that does not listen yet may be its server.
+    boolean isServerUnknown =
+        servers.isEmpty() && role == Role.NODE && getIncarnation().stopCommand().isEmpty();
+    List<ProcessEntry> targets = isServerUnknown ? members : servers;
+    long deadlineNanos = requestExit(role, targets, timeout, onExitRequested);
+    awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
+    boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
     return exited;
   }
 
-  private void requestExit(Role role) {
+  /** Returns the reading of {@link System#nanoTime} until which the processes may take to exit. */
+  private long requestExit(
+      Role role, List<ProcessEntry> servers, Duration timeout, Runnable onExitRequested)
+      throws IOException {
     Incarnation incarnation = getIncarnation();
     ChildProcess current = child;
     if (current != null && role == Role.WORKER) {
       current.closeInput();
     } else if (incarnation.stopCommand().isEmpty()) {
-      incarnation.tree().signalRoot(incarnation.stopSignal());
+      long startNanos = System.nanoTime();
+      onExitRequested.run();
+      signalServersThenRoot(servers, startNanos + timeout.toNanos() / 2);
+      return startNanos + timeout.toNanos();
     } else {
       try {
         Commands.runWithLog(
@@ -298,6 +338,39 @@ final class LinuxProcess implements ProcessControl {
         LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
       }
     }
+    onExitRequested.run();
+    return System.nanoTime() + timeout.toNanos();
+  }
+
+  /**
+   * A wrapper that gets the signal first exits without its server, or kills it. So the root gets it
+   * only after the servers have exited, or at {@code deadlineNanos}. A server's children get it
+   * only if they outlive that server.
+   */
+  private void signalServersThenRoot(List<ProcessEntry> servers, long deadlineNanos)
+      throws IOException {
+    Signal signal = getIncarnation().stopSignal();
+    Set<Long> serverPids = servers.stream().map(ProcessEntry::pid).collect(Collectors.toSet());
+    Map<Boolean, List<ProcessEntry>> byIsChild =
+        servers.stream()
+            .collect(Collectors.partitioningBy(server -> serverPids.contains(server.parentPid())));
+    for (boolean isChild : List.of(false, true)) {
+      List<ProcessEntry> group = byIsChild.getOrDefault(isChild, List.of());
+      ProcessTree.sendSignal(signal, group);
+      if (!awaitExits(group, deadlineNanos)) {
+        break;
+      }
+    }
+    if (!serverPids.contains(getTree().pid())) {
+      getTree().signalRoot(signal);
+    }
+  }
+
+  private static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)
+      throws IOException {
+    return Polling.waitUntil(
+        Duration.ofNanos(deadlineNanos - System.nanoTime()),
+        () -> processes.stream().noneMatch(ProcessEntry::isAlive));
   }
 
   @Override

@@ -22,6 +22,7 @@ public final class LinuxProcesses {
 
   private final RunDirectory runDirectory;
   private final Path stateDirectory;
+  private final Network network;
   private final ClockOffsets clockOffsets;
   private final NodePlanner nodePlanner;
   private final LaunchPlanner planner;
@@ -29,6 +30,7 @@ public final class LinuxProcesses {
 
   public LinuxProcesses(
       AgentConfiguration configuration, PluginSettings settings, Network network) {
+    this.network = network;
     runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     stateDirectory = runDirectory.resolveAgentState(configuration.name());
     clockOffsets = new ClockOffsets(stateDirectory.resolve("clocks"));
@@ -53,14 +55,17 @@ public final class LinuxProcesses {
 
   public ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException {
     RunDirectory.checkName("name", name);
-    return new LinuxProcess(
-        name,
-        planner,
-        clockOffsets,
-        usageSampler,
-        stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
-        runDirectory.resolveLog(name),
-        lineConsumer);
+    LinuxProcess process =
+        new LinuxProcess(
+            name,
+            planner,
+            clockOffsets,
+            usageSampler,
+            stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
+            runDirectory.resolveLog(name),
+            lineConsumer);
+    planner.findNode(name).ifPresent(node -> network.registerNode(node, process::findSender));
+    return process;
   }
 
   public ProcessStatus describeAgent() {

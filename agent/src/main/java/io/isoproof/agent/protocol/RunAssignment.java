@@ -5,6 +5,7 @@ import io.isoproof.api.Node;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What all agents of a run share.
@@ -23,10 +24,12 @@ public record RunAssignment(
     return cluster.runId();
   }
 
+  public Optional<Node> findNode(String name) {
+    return cluster.nodes().stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
   public Node getNode(String name) throws IOException {
-    return cluster.nodes().stream()
-        .filter(node -> node.name().equals(name))
-        .findFirst()
+    return findNode(name)
         .orElseThrow(() -> new IOException("Run " + runId() + " has no node named " + name));
   }
 

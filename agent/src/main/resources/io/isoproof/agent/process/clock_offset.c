@@ -16,6 +16,7 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <time.h>
@@ -31,6 +32,7 @@ static int (*real_clock_gettime)(clockid_t, struct timespec *);
 static char offset_path[PATH_MAX];
 static _Atomic int64_t offset_nanos;
 static _Atomic int64_t next_refresh_nanos;
+static _Atomic int is_offset_file_mapped;
 
 __attribute__((constructor)) static void initialize_library(void) {
   const char *path = getenv("FAKETIME_TIMESTAMP_FILE");
@@ -71,6 +73,11 @@ static void reload_offset(void) {
     char text[32] = {0};
     if (syscall(SYS_read, descriptor, text, sizeof text - 1) > 0) {
       offset_nanos = parse_offset(text);
+    }
+    /* The agent finds this mapping in /proc/PID/maps, as evidence that the library is in use. */
+    if (!is_offset_file_mapped) {
+      is_offset_file_mapped = 1;
+      syscall(SYS_mmap, NULL, 1L, (long)PROT_NONE, (long)MAP_PRIVATE, descriptor, 0L);
     }
     syscall(SYS_close, descriptor);
   }

@@ -1,5 +1,6 @@
 package io.isoproof.run.placement;
 
+import io.isoproof.transport.Addresses;
 import java.util.List;
 
 /**
@@ -11,7 +12,7 @@ public record Placement(List<Location> recorders, List<Location> nodes) {
   /** One process, its agent and the address on which it listens. */
   public record Location(String name, String agent, String host, int port) {
     public String formatAddress() {
-      return host + ":" + port;
+      return Addresses.format(host, port);
     }
   }
 

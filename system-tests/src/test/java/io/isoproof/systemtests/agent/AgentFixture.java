@@ -99,6 +99,15 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     }
   }
 
+  /** Starts an agent whose nodes run the shell command {@code wrapper} of {@link ProbePlugin}. */
+  static AgentFixture startWithWrapper(Environment environment, Path directory, String wrapper)
+      throws Exception {
+    return new AgentFixture(
+        environment,
+        directory,
+        Map.of("database-options", Map.of("probe", Map.of("wrapper", wrapper))));
+  }
+
   @Override
   public Object onRequest(Connection sender, Request<?> request) {
     if (request instanceof CoordinatorRequest.Report report) {
@@ -201,6 +210,13 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
         new AgentRequest.ApplyFault(faultId, fault, lease), FaultStatus.State.APPLIED);
   }
 
+  /** Applies a fault that must have no effect, and returns the reason. */
+  String expectNoEffect(long faultId, Fault fault) throws IOException {
+    return expectState(
+            new AgentRequest.ApplyFault(faultId, fault, LONG_LEASE), FaultStatus.State.NO_EFFECT)
+        .detail();
+  }
+
   FaultStatus healFault(long faultId) throws IOException {
     return expectState(new AgentRequest.HealFault(faultId), FaultStatus.State.HEALED);
   }
@@ -218,7 +234,8 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
 
   private long queryNode(String name, String command, Duration timeout) throws IOException {
     try (Socket socket = new Socket()) {
-      InetSocketAddress address = Addresses.parse(run.getNode(name).formatAddress());
+      InetSocketAddress address =
+          new InetSocketAddress(run.getNode(name).host(), run.getNode(name).port());
       return ProbeNode.sendCommand(socket, address, command, (int) timeout.toMillis());
     }
   }

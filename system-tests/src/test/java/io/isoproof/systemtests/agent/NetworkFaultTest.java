@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,26 +31,40 @@ class NetworkFaultTest {
   void partitionsCutOnlyTheNamedDirection(Environment environment, @TempDir Path directory)
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 3)) {
-      agent.connectNodes("n1", "n2", "outbound");
-      agent.connectNodes("n2", "n1", "inbound");
-      agent.connectNodes("n3", "n2", "other");
-
-      FaultStatus status = agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2)));
-      assertThat(status.detail()).startsWith("n1 cannot reach n2");
-      for (String label : List.of("outbound", "inbound")) {
-        agent.queryNode("n1", "write " + label);
-        verifyDelivery(agent, "n2", "n1", label);
-        assertThat(agent.queryNode("n2", "count " + label)).isZero();
-      }
-      verifyDelivery(agent, "n3", "n2", "other");
-
-      agent.healFault(1);
-      for (String label : List.of("outbound", "inbound")) {
-        waitUntil("TCP retransmits", () -> agent.queryNode("n2", "count " + label) == 1);
-      }
-      verifyClientPartition(agent, 2, CLIENTS_TO_N1);
-      verifyClientPartition(agent, 3, CLIENTS_TO_N1.reverse());
+      verifyPartitions(agent);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void partitionsCutNodesWithAnIpv6Address(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of("host", "[::1]"))) {
+      agent.startRun(AgentFixture.RUN_ID, 3, Map.of());
+      verifyPartitions(agent);
+    }
+  }
+
+  static void verifyPartitions(AgentFixture agent) throws IOException {
+    agent.connectNodes("n1", "n2", "outbound");
+    agent.connectNodes("n2", "n1", "inbound");
+    agent.connectNodes("n3", "n2", "other");
+
+    FaultStatus status = agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2)));
+    assertThat(status.detail()).startsWith("n1 cannot reach n2");
+    for (String label : List.of("outbound", "inbound")) {
+      agent.queryNode("n1", "write " + label);
+      verifyDelivery(agent, "n2", "n1", label);
+      assertThat(agent.queryNode("n2", "count " + label)).isZero();
+    }
+    verifyDelivery(agent, "n3", "n2", "other");
+
+    agent.healFault(1);
+    for (String label : List.of("outbound", "inbound")) {
+      waitUntil("TCP retransmits", () -> agent.queryNode("n2", "count " + label) == 1);
+    }
+    verifyClientPartition(agent, 2, CLIENTS_TO_N1);
+    verifyClientPartition(agent, 3, CLIENTS_TO_N1.reverse());
   }
 
   @ParameterizedTest

@@ -53,6 +53,9 @@ public final class ProbeNode {
             "accept " + words[1],
             0);
       }
+      case "pid" -> {
+        return ProcessHandle.current().pid();
+      }
       case "accept" -> CONNECTIONS.put(words[1], socket);
       case "write" -> CONNECTIONS.get(words[1]).getOutputStream().write(1);
       case "count" -> {

@@ -23,6 +23,10 @@ public final class ProbePlugin implements DatabasePlugin {
   public List<PluginOption> getOptions() {
     return List.of(
         PluginOption.ofLocal("java", "The program", System.getProperty("java.home") + "/bin/java"),
+        PluginOption.ofLocal(
+            "wrapper",
+            "A shell command, in which SERVER stands for the program",
+            "test ! -e corrupt && exec SERVER"),
         PluginOption.ofSecret("password", "Passed on the command line"),
         PluginOption.ofChoice(
             "style", "How the node runs", "foreground", "service", "unprivileged"));
@@ -83,7 +87,7 @@ public final class ProbePlugin implements DatabasePlugin {
             List.of());
       }
       return new NodeCommand.Foreground(
-          List.of("sh", "-c", "test ! -e corrupt && exec " + program));
+          List.of("sh", "-c", cluster.getOption("wrapper").replace("SERVER", program)));
     }
   }
 }

@@ -1,0 +1,195 @@
+package io.isoproof.systemtests.agent;
+
+import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
+import static io.isoproof.systemtests.agent.AgentFixture.startWithWrapper;
+import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Faults on nodes whose server is not the process that the agent started. */
+@ExtendWith(EnvironmentExtension.class)
+class WrappedNodeTest {
+  private static final List<String> N1 = List.of("n1");
+
+  /** Listens on the port in its last argument but one. READ_CLOCK is an expression. */
+  private static final String C_SERVER =
+      """
+      #include <netinet/in.h>
+      #include <stdio.h>
+      #include <stdlib.h>
+      #include <time.h>
+      #include <unistd.h>
+      __attribute__((section(SECTION), used)) static char data[] = "data";
+      int main(int count, char **arguments) {
+        struct sockaddr_in address = {AF_INET, htons(atoi(arguments[count - 2]))};
+        int listener = socket(AF_INET, SOCK_STREAM, 0);
+        if (READ_CLOCK < 0 || bind(listener, (void *)&address, sizeof address) || listen(listener, 1)) return 1;
+        fopen("ready", "w");
+        pause();
+      }
+      """;
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  @EnabledIf("hasWritableControlGroups")
+  void partitionCutsOneOfSeveralNodesThatSwitchToTheSameUser(
+      Environment environment, @TempDir Path directory) throws Exception {
+
+    // The capability lets the node read the JDK and its classes wherever they are.
+    String wrapper =
+        "exec setpriv --reuid=65534 --regid=65534 --clear-groups --inh-caps=+dac_read_search --ambient-caps=+dac_read_search SERVER";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 3, Map.of());
+      NetworkFaultTest.verifyPartitions(agent);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void partitionOfANodeWithTheAgentsIdentityHasNoEffect(
+      Environment environment, @TempDir Path directory) throws Exception {
+    String wrapper =
+        "group=$(sed -n 's/^0:://p' /proc/$PPID/cgroup); for root in /sys/fs/cgroup /sys/fs/cgroup/unified; do file=$root$group/cgroup.procs; test -e $file && echo $$ > $file; done; exec setpriv --regid=0 --clear-groups SERVER";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 2, Map.of());
+      assertThat(agent.expectNoEffect(1, new Fault.Partition(List.of(new Link("n1", "n2")))))
+          .contains("its packets cannot be selected");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void faultsReachAServerThatAShellStartedWithoutExec(
+      Environment environment, @TempDir Path directory) throws Exception {
+    verifyFaultsReachServer(environment, directory, "SERVER; echo exited");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void faultsReachAServerThatBecameADaemon(Environment environment, @TempDir Path directory)
+      throws Exception {
+    verifyFaultsReachServer(environment, directory, "setsid --fork SERVER; exec sleep 600");
+  }
+
+  private static void verifyFaultsReachServer(
+      Environment environment, Path directory, String wrapper) throws Exception {
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      ProcessEntry server = findServer(agent);
+      agent.applyFault(1, new Fault.Pause(N1));
+      assertThat(server.isSuspended()).isTrue();
+      agent.healFault(1);
+
+      assertThat(agent.applyFault(2, new Fault.Restart(N1)).detail()).contains("stopped cleanly");
+      assertThat(agent.resolveRunFile("logs/n1.log")).content().contains("clean shutdown");
+      agent.healFault(2);
+      agent.awaitNode("n1");
+
+      server = findServer(agent);
+      agent.applyFault(3, new Fault.Crash(N1));
+      assertThat(server.isAlive()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void faultsOnAWrapperWhoseServerIsUnrelatedHaveNoEffect(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "setsid --fork env -i SERVER; exec sleep 600")) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      ProcessTree server = ProcessTree.identify(findServer(agent).pid(), "none");
+      try {
+        long faultId = 0;
+        for (Fault fault :
+            List.of(
+                new Fault.Pause(N1),
+                new Fault.Crash(N1),
+                new Fault.Restart(N1),
+                new Fault.ClockOffset(N1, 5_000))) {
+          assertThat(agent.expectNoEffect(++faultId, fault)).contains("outside the tree");
+        }
+        assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
+      } finally {
+        server.kill();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  @EnabledIf("hasCompiler")
+  void clockOffsetHasAnEffectOnlyIfTheServerReadsTheClockThroughTheLibrary(
+      Environment environment, @TempDir Path directory) throws Exception {
+    compileServer(directory.resolve("n1"), "time(0)", ".other");
+    compileServer(directory.resolve("n2"), "0", ".other");
+    compileServer(directory.resolve("n3"), "time(0)", ".go.buildinfo");
+    compileServer(directory.resolve("n4"), "time(0)", ".other");
+    String wrapper =
+        "node=${PWD##*/}; test $node != n4 || unset LD_PRELOAD; "
+            + directory
+            + "/$node SERVER; echo exited";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.openRun(RUN_ID, 4, Map.of());
+      for (String name : List.of("n1", "n2", "n3", "n4")) {
+        agent.call(new AgentRequest.StartNode(name));
+        waitUntil(
+            name + " listens",
+            () -> Files.exists(agent.resolveRunFile("nodes/" + name + "/ready")));
+      }
+      agent.applyFault(1, new Fault.ClockOffset(N1, 5_000));
+      assertThat(agent.expectNoEffect(2, new Fault.ClockOffset(List.of("n2"), 5_000)))
+          .contains("never read the wall clock");
+      assertThat(agent.expectNoEffect(3, new Fault.ClockOffset(List.of("n3"), 5_000)))
+          .contains("Go program");
+      assertThat(agent.expectNoEffect(4, new Fault.ClockOffset(List.of("n4"), 5_000)))
+          .contains("is not loaded");
+    }
+  }
+
+  static boolean hasCompiler() {
+    return Commands.findProgram("cc").isPresent();
+  }
+
+  static boolean hasWritableControlGroups() {
+    return Stream.of("", "unified")
+        .anyMatch(
+            name -> Files.isWritable(Path.of("/sys/fs/cgroup", name, "cgroup.subtree_control")));
+  }
+
+  private static void compileServer(Path program, String clockExpression, String section)
+      throws IOException {
+    Commands.runCommand(
+        List.of(
+            "cc",
+            "-DREAD_CLOCK=" + clockExpression,
+            "-DSECTION=\"" + section + "\"",
+            "-o",
+            program.toString(),
+            "-xc",
+            "-"),
+        C_SERVER);
+  }
+
+  private static ProcessEntry findServer(AgentFixture agent) throws IOException {
+    return ProcessEntry.find(agent.queryNode("n1", "pid")).orElseThrow();
+  }
+}
