@@ -6,8 +6,10 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Runs transactions through a client program, and nodes through configured shell commands. */
 public final class ExternalPlugin implements DatabasePlugin {
@@ -21,6 +23,7 @@ public final class ExternalPlugin implements DatabasePlugin {
   static final String PID_COMMAND = "pid-command";
   static final String WIPE_COMMAND = "wipe-command";
   static final String LOG_FILES = "log-files";
+  private static final String NORMAL_EXIT_CODES = "normal-exit-codes";
 
   /** Leaves ports for replication and administration after each node's client port. */
   private static final int PORT_COUNT = 4;
@@ -39,6 +42,10 @@ public final class ExternalPlugin implements DatabasePlugin {
             "The most workers that share one process of the client program",
             "8"),
         PluginOption.ofText(SETTINGS, "Any text for the client program", ""),
+        PluginOption.ofText(
+            NORMAL_EXIT_CODES,
+            "The codes with which a correct node exits on its own, separated by commas",
+            ""),
         PluginOption.ofSecret(PASSWORD, "A secret for the client program and for foreground nodes"),
         PluginOption.ofLocal(INITIALIZE_COMMAND, "Prepares a node before its first start", null),
         PluginOption.ofLocal(
@@ -58,6 +65,26 @@ public final class ExternalPlugin implements DatabasePlugin {
   }
 
   @Override
+  public boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
+    return parseNormalExitCodes(options).contains(exitCode);
+  }
+
+  private static List<Integer> parseNormalExitCodes(Map<String, String> options) {
+    String text = options.getOrDefault(NORMAL_EXIT_CODES, "");
+    try {
+      return Stream.of(text.split("[,\\s]+", -1))
+          .filter(code -> !code.isEmpty())
+          .map(Integer::valueOf)
+          .toList();
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "option '%s' must be integers separated by commas, not '%s'"
+              .formatted(NORMAL_EXIT_CODES, text),
+          e);
+    }
+  }
+
+  @Override
   public int getPortCount() {
     return PORT_COUNT;
   }
@@ -65,6 +92,7 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public Database openDatabase(Cluster cluster) {
     CommandLauncher.validateOptions(cluster);
+    parseNormalExitCodes(cluster.options());
     return new ExternalDatabase(cluster);
   }
 

@@ -124,6 +124,16 @@ class ExternalPluginTest {
   }
 
   @Test
+  void exitIsNormalOnlyWithAListedCode() {
+    var plugin = new ExternalPlugin();
+    Map<String, String> options = Map.of("normal-exit-codes", "3, 75");
+
+    assertThat(plugin.isNormalExit(options, 75, "")).isTrue();
+    assertThat(plugin.isNormalExit(options, 7, "")).isFalse();
+    assertThat(plugin.isNormalExit(Map.of(), 0, "")).isFalse();
+  }
+
+  @Test
   void pinsNoReadsUnlessTheProgramConfirms() throws Exception {
     openDatabase("");
 

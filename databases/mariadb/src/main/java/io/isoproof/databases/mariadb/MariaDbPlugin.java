@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Tests MariaDB's InnoDB tables. Two or more nodes form a Galera cluster. */
 public final class MariaDbPlugin implements DatabasePlugin {
@@ -21,6 +22,14 @@ public final class MariaDbPlugin implements DatabasePlugin {
   static final String SYNC_WAIT = "wsrep-sync-wait";
   static final String SERVER_DEFAULT = "default";
   private static final String CONNECT_TO = "connect-to";
+
+  /**
+   * Galera's messages for a node that found no primary component or lost its state transfer. Only
+   * the log distinguishes these exits: their codes are those of any error and any failed assertion.
+   */
+  private static final Pattern JOIN_FAILURE =
+      Pattern.compile(
+          "WSREP: (wsrep::connect\\(\\S*\\) failed|SST failed|.*Will never receive state|\\S+: Terminated\\.)");
 
   @Override
   public String getName() {
@@ -59,6 +68,11 @@ public final class MariaDbPlugin implements DatabasePlugin {
     String model = getDefaultConsistencyModel(options);
     boolean spansNodes = nodeCount > 1 && options.getOrDefault(CONNECT_TO, "all").equals("all");
     return spansNodes && model.equals("serializable") ? "snapshot-isolation" : model;
+  }
+
+  @Override
+  public boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
+    return JOIN_FAILURE.matcher(description).find();
   }
 
   @Override

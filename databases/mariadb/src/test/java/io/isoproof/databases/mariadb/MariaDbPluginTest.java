@@ -8,6 +8,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MariaDbPluginTest {
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      true  | 1   | [ERROR] WSREP: wsrep::connect(gcomm://198.18.1.1:7117,198.18.1.2:7121) failed: 7
+      true  | 134 | [Note] WSREP: /usr/sbin/mariadbd: Terminated.
+      false | 1   | [ERROR] InnoDB: Plugin initialization aborted. [ERROR] Aborting
+      false | 139 | [ERROR] mariadbd got signal 11
+      """)
+  void exitIsNormalOnlyAfterAFailedJoin(boolean expected, int exitCode, String description) {
+    assertThat(new MariaDbPlugin().isNormalExit(Map.of(), exitCode, description))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "serializable, 1, all, serializable",
     "serializable, 3, first, serializable",
