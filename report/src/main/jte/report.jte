@@ -2,7 +2,7 @@
 @import io.isoproof.report.html.AnomalyGroup
 @import io.isoproof.report.html.ReportPage
 @param ReportPage page
-@template.layout(title = page.formatVerdict() + ": " + page.getName(), generator = "isoproof", content = @`
+@template.layout(title = page.report().formatOutcome() + ": " + page.getName(), generator = "isoproof", content = @`
   @template.summary(page = page)
   @if(!page.anomalies().isEmpty())
     <section id="anomalies">

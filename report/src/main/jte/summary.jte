@@ -17,10 +17,17 @@
   @if(page.report().isRun())<a href="#faults">Faults</a>@endif
   <a href="results.json">results.json</a>
 </nav>
-<header class="panel ${page.formatVerdict()}">
-  <h1><span id="verdict">${page.formatVerdict()}</span> <span class="name">${page.getName()}</span></h1>
+<header class="panel ${page.report().formatOutcome()}">
+  <h1><span id="verdict">${page.report().formatOutcome()}</span> <span class="name">${page.getName()}</span></h1>
   <p id="reason">${result.reason()}</p>
   <p class="note">${String.join(" · ", page.listFacts())}</p>
+  @if(page.report().isRun())
+    <dl id="run-facts">
+      @for(var fact : page.report().describeRun().entrySet())
+        <div><dt>${fact.getKey()}:</dt> <dd>${Limits.truncateText(fact.getValue())}</dd></div>
+      @endfor
+    </dl>
+  @endif
   @if(!page.anomalies().isEmpty())
     <ul class="scroll">
       @for(AnomalyGroup group : page.anomalies())
@@ -29,6 +36,14 @@
     </ul>
   @endif
 </header>
+@for(var check : page.report().listHealthChecks())
+  @if(check.hasFailed())
+    <section id="health-${check.name()}" class="panel invalid">
+      <h2>Failed health check: ${check.name()}</h2>
+      <p class="scroll">${check.detail()}</p>
+    </section>
+  @endif
+@endfor
 @if(!stuckFaults.isEmpty())
   <section id="stuck-faults" class="panel invalid">
     <h2>Stuck faults: ${stuckFaults.size()}</h2>
@@ -66,6 +81,6 @@
     </div>
   @endfor
 </section>
-@if(result.modelVerdicts().size() < ConsistencyModel.values().length)
+@if(page.lacksModelVerdict())
   <p class="note">For a verdict on every model, check again with <code>--all-models</code>.</p>
 @endif

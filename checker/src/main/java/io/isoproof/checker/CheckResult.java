@@ -36,8 +36,17 @@ public record CheckResult(
   public CheckResult withUnknownVerdict(String newReason) {
     Map<ConsistencyModel, Verdict> verdicts = new LinkedHashMap<>(modelVerdicts);
     verdicts.replaceAll((_, old) -> old == Verdict.VALID ? Verdict.UNKNOWN : old);
+    return withVerdicts(Verdict.UNKNOWN, newReason, verdicts);
+  }
+
+  public CheckResult withReason(String newReason) {
+    return withVerdicts(verdict, newReason, modelVerdicts);
+  }
+
+  private CheckResult withVerdicts(
+      Verdict newVerdict, String newReason, Map<ConsistencyModel, Verdict> verdicts) {
     return new CheckResult(
-        Verdict.UNKNOWN,
+        newVerdict,
         newReason,
         models,
         proofs,

@@ -1,17 +1,24 @@
 package io.isoproof.checker;
 
 import io.isoproof.history.HistorySource;
+import java.util.ServiceLoader;
 
 /** Checks list-append histories for isolation and durability anomalies. */
 public final class Checker {
   private Checker() {}
 
   /**
-   * Checks a complete history.
+   * Checks a complete history. A run's verdict is that of {@code isoproof check}, so it is unknown
+   * if the run tested too little.
    *
    * @throws io.isoproof.history.HistoryFormatException if an element is appended to a key twice
    */
   public static CheckResult check(HistorySource history, CheckOptions options) {
+    return reviewResult(checkTransactions(history, options), history);
+  }
+
+  /** As {@link #check}, but the verdict ignores a run's log. */
+  public static CheckResult checkTransactions(HistorySource history, CheckOptions options) {
     if (!history.isComplete()) {
       throw new IllegalArgumentException("history is still growing; use Checker.follow");
     }
@@ -27,7 +34,16 @@ public final class Checker {
   public static CheckResult follow(HistorySource history, CheckOptions options)
       throws InterruptedException {
     try (LiveCheck check = new LiveCheck(history, options)) {
-      return check.awaitResult();
+      return reviewResult(check.awaitResult(), history);
     }
+  }
+
+  private static CheckResult reviewResult(CheckResult result, HistorySource history) {
+    CheckResult reviewed = result;
+    for (ResultReviewer reviewer :
+        ServiceLoader.load(ResultReviewer.class, Checker.class.getClassLoader())) {
+      reviewed = reviewer.reviewResult(reviewed, history);
+    }
+    return reviewed;
   }
 }

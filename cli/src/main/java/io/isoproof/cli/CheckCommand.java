@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,7 +35,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     footer = {
       "%nExit code: 0 valid, 1 invalid, 2 unknown, 3 valid with a stuck fault,",
-      "254 bad input.",
+      "4 valid with a failed health check, 254 bad input.",
       "%nExamples:",
       "  isoproof check runs/TIMESTAMP",
       "  isoproof check -c snapshot-isolation -d results history.edn.gz",
@@ -52,7 +53,7 @@ final class CheckCommand implements Callable<Integer> {
       paramLabel = "PATH",
       description =
           "A run directory, a Jepsen history (EDN, JSON or JSON Lines, optionally compressed with gzip or zstd), or - for standard input.")
-  private List<Path> paths;
+  private List<Path> paths = new ArrayList<>();
 
   @Option(
       names = {"-c", "--consistency-models"},
@@ -128,6 +129,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    prepareOutputDirectories();
     if (!workload.equalsIgnoreCase(WORKLOAD)) {
       throw new BadInputException(
           "--model names the workload, which must be list-append, but is '"
@@ -157,7 +159,7 @@ final class CheckCommand implements Callable<Integer> {
     HistoryCheck check =
         new HistoryCheck(
             path.toString(),
-            createOutputDirectory(index),
+            directory == null ? null : resolveOutputDirectory(directory, index),
             outputFormat,
             specification.commandLine().getOut());
     try (HistorySource history = HistoryInput.openHistory(path, jepsenOptions)) {
@@ -215,19 +217,50 @@ final class CheckCommand implements Callable<Integer> {
             .withScratchDirectory(resources.scratchDirectory());
   }
 
-  private @Nullable Path createOutputDirectory(int index) {
-    if (directory == null) {
-      return null;
-    }
-    Path outputDirectory =
-        paths.size() == 1
-            ? directory
-            : directory.resolve((index + 1) + "-" + paths.get(index).getFileName());
+  /** Prepares the output directories of {@code arguments} that the parser has rejected. */
+  static void handleUsageError(String[] arguments) {
+    CheckCommand command = new CheckCommand();
+    CommandLine parser = new CommandLine(command).setUnmatchedArgumentsAllowed(true);
+    parser.getCommandSpec().parser().collectErrors(true);
+    parser.parseArgs(arguments);
     try {
-      Files.createDirectories(outputDirectory);
-      return outputDirectory;
-    } catch (IOException exception) {
-      throw FileErrors.createBadInput(outputDirectory, exception);
+      command.prepareOutputDirectories();
+    } catch (BadInputException exception) {
+      System.err.println("isoproof: " + exception.getMessage());
     }
+  }
+
+  /** Ensures that no earlier passing result outlives a failure of this command. */
+  private void prepareOutputDirectories() {
+    if (directory == null) {
+      return;
+    }
+    if (paths.size() != 1) {
+      OutputDirectories.deleteValidReport(directory);
+    }
+    for (int index = 0; index < paths.size(); index++) {
+      Path outputDirectory = resolveOutputDirectory(directory, index);
+      if (OutputDirectories.holdsRun(outputDirectory)
+          && !isSameFile(outputDirectory, paths.get(index))) {
+        throw new BadInputException(
+            "--directory %s is a run, and the results of %s would replace its own. Name another directory."
+                .formatted(outputDirectory, paths.get(index)));
+      }
+      OutputDirectories.markUnfinished(outputDirectory);
+    }
+  }
+
+  private static boolean isSameFile(Path existingPath, Path otherPath) {
+    try {
+      return Files.exists(otherPath) && Files.isSameFile(existingPath, otherPath);
+    } catch (IOException exception) {
+      throw FileErrors.createBadInput(otherPath, exception);
+    }
+  }
+
+  private Path resolveOutputDirectory(Path parent, int index) {
+    return paths.size() == 1
+        ? parent
+        : parent.resolve((index + 1) + "-" + paths.get(index).getFileName());
   }
 }

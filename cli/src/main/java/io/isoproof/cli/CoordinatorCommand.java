@@ -27,7 +27,7 @@ final class CoordinatorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RunFiles files = new RunFiles(directory);
     if (listenAddress == null) {
-      try (var _ = new ParentWatcher(() -> RunLauncher.requestStop(files))) {
+      try (var _ = new ParentWatcher(() -> RunLauncher.requestEnd(files, false))) {
         return RunLauncher.superviseRun(files);
       }
     }

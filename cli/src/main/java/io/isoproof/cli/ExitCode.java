@@ -23,6 +23,11 @@ public final class ExitCode {
 
   private ExitCode() {}
 
+  /** Returns {@code exitCode}, but never {@link #VALID} after a failed write to standard output. */
+  static int accountForOutputError(int exitCode) {
+    return exitCode == VALID && System.out.checkError() ? BAD_INPUT : exitCode;
+  }
+
   /** Returns the code with which this JVM exits to report {@code exitCode}. */
   static int addOffset(int exitCode) {
     return exitCode <= UNHEALTHY ? exitCode + Integer.getInteger(OFFSET_PROPERTY, 0) : exitCode;

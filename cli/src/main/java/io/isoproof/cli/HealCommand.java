@@ -79,7 +79,7 @@ final class HealCommand implements Callable<Integer> {
     if (!lacksSealedHistory(files)) {
       return 0;
     }
-    files.requestStop();
+    files.requestFinish();
     int exitCode = RunLauncher.launchRun(files);
     if (exitCode == ExitCode.UNKNOWN && lacksSealedHistory(files)) {
       System.out.println(

@@ -1,7 +1,6 @@
 package io.isoproof.cli;
 
 import io.isoproof.checker.CheckOptions;
-import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.ConsistencyModel;
@@ -39,35 +38,39 @@ record HistoryCheck(
     return CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
   }
 
-  /** Checks {@code history} and passes the result to {@link #reportResult}. */
+  /** Checks {@code history}, publishes the report and returns the exit code. */
   int checkHistory(HistorySource history, CheckOptions options, RunLog runLog) {
-    return reportResult(history, Checker.check(history, options), runLog);
+    CheckReport report =
+        new CheckReport(historyPath, history, Checker.checkTransactions(history, options), runLog);
+    publishReport(report, history);
+    return report.outcome().kind().getExitCode();
   }
 
-  /** Prints the verdict, writes the output directory and returns the exit code. */
-  int reportResult(HistorySource history, CheckResult result, RunLog runLog) {
-    CheckReport report = new CheckReport(historyPath, result, runLog);
+  /** Prints the outcome and writes the output directory. */
+  void publishReport(CheckReport report, HistorySource history) {
+    if (outputDirectory == null) {
+      printReport(report);
+      return;
+    }
+    try {
+      CheckReport placedReport = ReportDirectory.avoidUserFiles(report, outputDirectory);
+      printReport(placedReport);
+      ReportDirectory.writeReport(placedReport, history, outputDirectory);
+      if (output.checkError()) {
+        ReportDirectory.ensureError(outputDirectory, Main.OUTPUT_ERROR);
+      }
+    } catch (IOException exception) {
+      BadInputException failure = FileErrors.createBadInput(outputDirectory, exception);
+      OutputDirectories.ensureError(outputDirectory, String.valueOf(failure.getMessage()));
+      throw failure;
+    }
+  }
+
+  private void printReport(CheckReport report) {
     output.print(
         format == OutputFormat.JSON
             ? ResultsJson.formatReport(report)
             : TextReport.formatReport(report, outputDirectory));
     output.flush();
-    if (outputDirectory != null) {
-      try {
-        ReportDirectory.writeReport(report, history, outputDirectory);
-      } catch (IOException exception) {
-        throw FileErrors.createBadInput(outputDirectory, exception);
-      }
-    }
-    return getExitCode(report);
-  }
-
-  static int getExitCode(CheckReport report) {
-    return switch (report.result().verdict()) {
-      case VALID ->
-          report.runLog().getStuckFaults().isEmpty() ? ExitCode.VALID : ExitCode.STUCK_FAULT;
-      case INVALID -> ExitCode.INVALID;
-      case UNKNOWN -> ExitCode.UNKNOWN;
-    };
   }
 }

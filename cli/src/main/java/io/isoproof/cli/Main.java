@@ -1,5 +1,7 @@
 package io.isoproof.cli;
 
+import java.io.PrintWriter;
+import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +24,8 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     exitCodeOnInvalidInput = ExitCode.BAD_INPUT)
 public final class Main {
+  static final String OUTPUT_ERROR = "cannot write to standard output";
+
   private static final List<Class<?>> COMMANDS =
       List.of(
           RunCommand.class,
@@ -59,12 +63,33 @@ public final class Main {
     int exitCode = ExitCode.INTERNAL_ERROR;
     try {
       LauncherWatcher.startWatching();
-      exitCode = createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+      exitCode = executeCommand(arguments);
     } catch (RuntimeException | Error e) {
       e.printStackTrace(System.err);
     } finally {
       System.exit(ExitCode.addOffset(exitCode));
     }
+  }
+
+  private static int executeCommand(String[] arguments) {
+    CommandLine commandLine = createCommandLine(arguments.length == 0 ? "" : arguments[0]);
+    // Unlike picocli's default writer, this one reports the errors of System.out.
+    commandLine.setOut(new PrintWriter(System.out, true, System.out.charset()));
+    CommandLine.IParameterExceptionHandler usagePrinter =
+        commandLine.getParameterExceptionHandler();
+    commandLine.setParameterExceptionHandler(
+        (exception, _) -> {
+          int exitCode = usagePrinter.handleParseException(exception, arguments);
+          if (exception.getCommandLine().getCommand() instanceof CheckCommand) {
+            CheckCommand.handleUsageError(Arrays.copyOfRange(arguments, 1, arguments.length));
+          }
+          return exitCode;
+        });
+    int exitCode = commandLine.execute(arguments);
+    if (commandLine.getOut().checkError()) {
+      System.err.println("isoproof: " + OUTPUT_ERROR);
+    }
+    return ExitCode.accountForOutputError(exitCode);
   }
 
   /** Loads only the subcommand called {@code commandName}, if there is one, to start faster. */

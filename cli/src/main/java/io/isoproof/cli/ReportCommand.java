@@ -51,6 +51,7 @@ final class ReportCommand implements Callable<Integer> {
   }
 
   private int writeRunReport(PrintWriter output) {
+    OutputDirectories.markUnfinished(directory);
     try (HistorySource history = HistoryInput.openHistory(directory)) {
       RunLog runLog = RunLog.readFromHistory(history);
       return new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, output)

@@ -7,6 +7,7 @@ import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.config.TestFile;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.state.RunFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -140,13 +141,14 @@ final class RunCommand implements Callable<Integer> {
         });
   }
 
-  private TestFile parseTestFile() {
+  private TestFile parseTestFile() throws IOException {
     TestFileParser parser = new TestFileParser();
-    if (replayedRun != null) {
-      parser.addScheduleFile(
-          Files.isDirectory(replayedRun)
-              ? new RunFiles(replayedRun).resolveScheduleFile()
-              : replayedRun);
+    Path scheduleFile =
+        replayedRun != null && Files.isDirectory(replayedRun)
+            ? new RunFiles(replayedRun).resolveScheduleFile()
+            : replayedRun;
+    if (scheduleFile != null) {
+      parser.addScheduleFile(scheduleFile);
     }
     overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
     for (OptionSpec option :
@@ -156,6 +158,11 @@ final class RunCommand implements Callable<Integer> {
         parser.addOverride(option.longestName(), key, option.getValue().toString());
       }
     }
-    return parser.parseTestFile(testFile);
+    TestFile test = parser.parseTestFile(testFile);
+    if (scheduleFile != null && testFile == null) {
+      ReplayGuard.requireSameDatabase(
+          scheduleFile, test.configuration(), parser.listOverriddenKeys());
+    }
+    return test;
   }
 }

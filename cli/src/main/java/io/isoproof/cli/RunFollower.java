@@ -18,7 +18,6 @@ import io.isoproof.proof.Proof;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.ReportWarmUp;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.outcome.RunOutcome;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -118,7 +117,10 @@ final class RunFollower {
   private void warmUpReporting() {
     ReportWarmUp.formatAndDiscard(
         new CheckReport(
-            directory.toString(), check.computeInterimResult(), RunLog.readFromHistory(history)),
+            directory.toString(),
+            history,
+            check.computeInterimResult(),
+            RunLog.readFromHistory(history)),
         history);
     nextWarmUpNanos = System.nanoTime() + WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos();
   }
@@ -164,7 +166,8 @@ final class RunFollower {
     }
     check.close();
     try (HistorySource survivingHistory = RunHistory.open(directory)) {
-      return reportResult(survivingHistory, Checker.check(survivingHistory, options), request);
+      return reportResult(
+          survivingHistory, Checker.checkTransactions(survivingHistory, options), request);
     }
   }
 
@@ -183,23 +186,19 @@ final class RunFollower {
                     request.unacknowledgedRecords().stream())
                 .distinct()
                 .toList());
+    CheckReport report = new CheckReport(directory.toString(), checkedHistory, result, log);
     StringWriter text = new StringWriter();
     try {
       new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, new PrintWriter(text))
-          .reportResult(checkedHistory, result, log);
+          .publishReport(report, checkedHistory);
     } catch (BadInputException e) {
       // On a full disk, the verdict still reaches the user.
       text.append(
           "The results are incomplete (%1$s). To write them, run 'isoproof check %2$s --directory %2$s'.%n"
               .formatted(e.getMessage(), directory));
     }
-    int exitCode = HistoryCheck.getExitCode(new CheckReport(directory.toString(), result, log));
-    RunOutcome.Kind kind =
-        Stream.of(RunOutcome.Kind.values())
-            .filter(candidate -> RunLauncher.getExitCode(candidate) == exitCode)
-            .findFirst()
-            .orElseThrow();
-    return new CheckFinished(kind, text.toString(), directory.toString(), result.gaps().size());
+    return new CheckFinished(
+        report.outcome().kind(), text.toString(), directory.toString(), result.gaps().size());
   }
 
   private void announceAnomaly(Proof proof) {

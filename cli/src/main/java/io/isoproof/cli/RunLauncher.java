@@ -56,19 +56,26 @@ final class RunLauncher {
                   if (!exitCode.isDone()) {
                     System.err.println(
                         "Stopping: healing all faults, then checking the history so far");
-                    requestStop(files);
+                    requestEnd(files, true);
                     Runtime.getRuntime().halt(ExitCode.addOffset(exitCode.join()));
                   }
                 }));
+    int result = ExitCode.INTERNAL_ERROR;
     // Metrics are served from here, because a private namespace's loopback is unreachable.
     try (var _ = metricsPort == 0 ? null : new MetricsEndpoint(metricsPort, files)) {
       List<String> namespacePrefix = createNamespacePrefix(manifest);
-      exitCode.complete(
-          namespacePrefix.isEmpty()
-              ? superviseRun(files)
-              : superviseInNamespace(files, namespacePrefix));
+      result =
+          ExitCode.accountForOutputError(
+              namespacePrefix.isEmpty()
+                  ? superviseRun(files)
+                  : superviseInNamespace(files, namespacePrefix));
     } finally {
-      exitCode.complete(ExitCode.INTERNAL_ERROR);
+      if (result != ExitCode.VALID) {
+        OutputDirectories.ensureError(
+            files.directory(),
+            "The run ended with exit code " + result + ". Read the command's output and logs/.");
+      }
+      exitCode.complete(result);
     }
     return exitCode.join();
   }
@@ -115,22 +122,16 @@ final class RunLauncher {
     } else {
       System.out.println(outcome.summary().stripTrailing());
     }
-    return getExitCode(outcome.kind());
+    return outcome.kind().getExitCode();
   }
 
-  static int getExitCode(RunOutcome.Kind kind) {
-    return switch (kind) {
-      case VALID -> ExitCode.VALID;
-      case INVALID -> ExitCode.INVALID;
-      case UNKNOWN -> ExitCode.UNKNOWN;
-      case STUCK_FAULT -> ExitCode.STUCK_FAULT;
-      case BAD_INPUT -> ExitCode.BAD_INPUT;
-    };
-  }
-
-  static void requestStop(RunFiles files) {
+  static void requestEnd(RunFiles files, boolean byUser) {
     try {
-      files.requestStop();
+      if (byUser) {
+        files.requestStop();
+      } else {
+        files.requestFinish();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

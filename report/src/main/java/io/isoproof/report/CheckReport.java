@@ -1,33 +1,79 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
-import io.isoproof.checker.Verdict;
-import io.isoproof.proof.AnomalyType;
+import io.isoproof.history.HistorySource;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.schedule.Keywords;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the output formats state about one history.
  *
  * @param historyPath the run directory or file, as the user can pass it to a command
- * @param result the checker's result; a valid one becomes unknown if the run tested too little, and
- *     so does one whose only anomalies are lost writes that were not reread
  * @param runLog empty for a history that no run recorded
+ * @param skewBound null if the history has no clock measurement
+ * @param reservedPaths files in the output directory that no proof may replace
  */
-public record CheckReport(String historyPath, CheckResult result, RunLog runLog) {
-  public CheckReport {
-    if (result.verdict() == Verdict.INVALID
-        && result.proofs().keySet().equals(Set.of(AnomalyType.LOST_WRITE))) {
-      result = runLog.findRereadFailure().map(result::withUnknownVerdict).orElse(result);
+public record CheckReport(
+    String historyPath,
+    CheckOutcome outcome,
+    RunLog runLog,
+    @Nullable SkewBound skewBound,
+    Set<String> reservedPaths) {
+  public CheckReport(String historyPath, HistorySource history, CheckResult result, RunLog runLog) {
+    this(
+        historyPath,
+        CheckOutcome.decideOutcome(result, runLog),
+        runLog,
+        SkewBound.summarizeMeasurements(history.getClockMeasurements()).orElse(null),
+        Set.of());
+  }
+
+  CheckReport withReservedPaths(Set<String> paths) {
+    return new CheckReport(historyPath, outcome, runLog, skewBound, paths);
+  }
+
+  /** Returns the checker's result, with the outcome's verdict and reason. */
+  public CheckResult result() {
+    return outcome.result();
+  }
+
+  /** Returns valid, invalid, unknown, stuck-fault or unhealthy. */
+  public String formatOutcome() {
+    return Keywords.formatKeyword(outcome.kind());
+  }
+
+  public List<HealthCheck> listHealthChecks() {
+    return outcome.run() == null ? List.of() : outcome.run().health();
+  }
+
+  /** Returns a run's duration, coverage, health and skew bound as texts, by their labels. */
+  public Map<String, String> describeRun() {
+    Map<String, String> facts = new LinkedHashMap<>();
+    CheckOutcome.RunFindings run = outcome.run();
+    if (run != null) {
+      facts.put("Duration", run.duration().formatSummary());
+      facts.put("Coverage", run.coverage().formatSummary());
+      facts.put(
+          "Health",
+          run.health().isEmpty()
+              ? "not checked"
+              : Formats.joinNames(
+                  run.health().stream()
+                      .map(check -> check.name() + " " + check.status())
+                      .toList()));
+      facts.put("Clock-skew bound", skewBound == null ? "not measured" : skewBound.formatSummary());
     }
-    List<String> unknownReasons = runLog.findUnknownReasons();
-    if (result.verdict() != Verdict.INVALID && !unknownReasons.isEmpty()) {
-      String checkerReason = result.verdict() == Verdict.UNKNOWN ? result.reason() + " " : "";
-      result = result.withUnknownVerdict(checkerReason + String.join(" ", unknownReasons));
-    }
+    return facts;
   }
 
   public boolean isRun() {
@@ -36,12 +82,17 @@ public record CheckReport(String historyPath, CheckResult result, RunLog runLog)
 
   /** Returns the proofs of the anomalies that the checked models forbid. */
   public List<ProofFile> listProofFiles() {
-    return ProofFile.assignPaths(ProofFile.DIRECTORY, result.proofs());
+    return ProofFile.assignPaths(ProofFile.DIRECTORY, result().proofs(), reservedPaths);
   }
 
   /** Returns the proofs of the anomalies that only other models forbid. */
   public List<ProofFile> listPermittedProofFiles() {
-    return ProofFile.assignPaths(ProofFile.PERMITTED_DIRECTORY, result.permittedProofs());
+    return ProofFile.assignPaths(
+        ProofFile.PERMITTED_DIRECTORY, result().permittedProofs(), reservedPaths);
+  }
+
+  List<ProofFile> listAllProofFiles() {
+    return Stream.concat(listProofFiles().stream(), listPermittedProofFiles().stream()).toList();
   }
 
   /** Returns the first of the forbidden anomalies that have the fewest transactions. */

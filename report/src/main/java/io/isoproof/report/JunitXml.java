@@ -4,10 +4,17 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.outcome.HealthCheck;
+import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -15,13 +22,15 @@ import javax.xml.stream.XMLStreamWriter;
 
 /**
  * Formats a report as a JUnit test suite that passes exactly when the exit code is 0. An invalid
- * history is a failure; an unknown verdict and a stuck fault are errors.
+ * history and a failed health check are failures; an unknown verdict and a stuck fault are errors.
  */
 final class JunitXml {
   static final String FILE_NAME = "junit.xml";
+  private static final Pattern PROBLEM_ELEMENT = Pattern.compile("<(failure|error) ");
 
   private enum Status {
     PASSED,
+    SKIPPED,
     FAILURE,
     ERROR
   }
@@ -35,16 +44,41 @@ final class JunitXml {
     if (report.isRun()) {
       testCases.add(createFaultCase(report.runLog().getStuckFaults()));
     }
+    report.listHealthChecks().forEach(check -> testCases.add(createHealthCase(check)));
     String suiteName =
         report
             .runLog()
             .findRunStart()
             .map(start -> "isoproof." + start.configuration().name())
             .orElse("isoproof.check");
+    Map<String, String> properties = new LinkedHashMap<>();
+    properties.put("Outcome", report.formatOutcome());
+    properties.putAll(report.describeRun());
+    return formatSuite(suiteName, properties, testCases);
+  }
+
+  /** Returns the suite of a command that has no report. */
+  static String formatError(String message) {
+    return formatSuite(
+        "isoproof",
+        Map.of(),
+        List.of(new TestCase("the command finishes", Status.ERROR, message, "")));
+  }
+
+  /** Returns whether {@code file} exists and has a failure or an error. */
+  static boolean hasProblem(Path file) throws IOException {
+    return Files.exists(file) && PROBLEM_ELEMENT.matcher(Files.readString(file)).find();
+  }
+
+  private static String formatSuite(
+      String suiteName, Map<String, String> properties, List<TestCase> testCases) {
     StringWriter output = new StringWriter();
     try {
       writeSuite(
-          XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output), suiteName, testCases);
+          XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output),
+          suiteName,
+          properties,
+          testCases);
     } catch (XMLStreamException exception) {
       throw new IllegalStateException("cannot format " + FILE_NAME, exception);
     }
@@ -67,6 +101,16 @@ final class JunitXml {
     return new TestCase(name, status, result.reason(), detail.toString());
   }
 
+  private static TestCase createHealthCase(HealthCheck check) {
+    Status status =
+        switch (check.status()) {
+          case PASSED -> Status.PASSED;
+          case FAILED -> Status.FAILURE;
+          case SKIPPED -> Status.SKIPPED;
+        };
+    return new TestCase("health: " + check.name(), status, check.detail(), check.detail());
+  }
+
   private static TestCase createFaultCase(List<FaultRecord> stuckFaults) {
     return new TestCase(
         "all faults are healed",
@@ -75,7 +119,8 @@ final class JunitXml {
         stuckFaults.stream().map(Formats::describeStuckFault).collect(Collectors.joining("\n")));
   }
 
-  private static void writeSuite(XMLStreamWriter xml, String name, List<TestCase> testCases)
+  private static void writeSuite(
+      XMLStreamWriter xml, String name, Map<String, String> properties, List<TestCase> testCases)
       throws XMLStreamException {
     xml.writeStartDocument("UTF-8", "1.0");
     xml.writeCharacters("\n");
@@ -84,6 +129,15 @@ final class JunitXml {
     xml.writeAttribute("tests", Integer.toString(testCases.size()));
     xml.writeAttribute("failures", Long.toString(countCases(testCases, Status.FAILURE)));
     xml.writeAttribute("errors", Long.toString(countCases(testCases, Status.ERROR)));
+    xml.writeCharacters("\n  ");
+    xml.writeStartElement("properties");
+    for (Map.Entry<String, String> property : properties.entrySet()) {
+      xml.writeCharacters("\n    ");
+      xml.writeEmptyElement("property");
+      xml.writeAttribute("name", property.getKey());
+      xml.writeAttribute("value", property.getValue());
+    }
+    xml.writeEndElement();
     for (TestCase testCase : testCases) {
       xml.writeCharacters("\n  ");
       writeCase(xml, name, testCase);

@@ -1,29 +1,37 @@
 package io.isoproof.report;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.proof.json.ProofJson;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A proof and the path of its file, relative to the output directory. */
 public record ProofFile(String path, Proof proof) {
   static final String DIRECTORY = "proofs";
   static final String PERMITTED_DIRECTORY = "permitted-proofs";
 
-  private static final Pattern FILE_NAME = Pattern.compile("(.+)-[0-9]+\\.json");
-
-  static List<ProofFile> assignPaths(String directory, Map<AnomalyType, List<Proof>> proofsByType) {
+  static List<ProofFile> assignPaths(
+      String directory, Map<AnomalyType, List<Proof>> proofsByType, Set<String> reservedPaths) {
     List<ProofFile> files = new ArrayList<>();
     proofsByType.forEach(
         (type, proofs) -> {
-          for (int index = 0; index < proofs.size(); index++) {
-            String path = directory + "/" + type + "-" + (index + 1) + ".json";
-            files.add(new ProofFile(path, proofs.get(index)));
-          }
+          Iterator<String> paths =
+              IntStream.iterate(1, number -> number + 1)
+                  .mapToObj(number -> directory + "/" + type + "-" + number + ".json")
+                  .filter(path -> !reservedPaths.contains(path))
+                  .iterator();
+          proofs.forEach(proof -> files.add(new ProofFile(paths.next(), proof)));
         });
     return files;
   }
@@ -37,9 +45,19 @@ public record ProofFile(String path, Proof proof) {
         : command;
   }
 
-  /** Returns whether {@link #assignPaths} can produce {@code fileName}. */
-  static boolean isGeneratedName(String fileName) {
-    Matcher matcher = FILE_NAME.matcher(fileName);
-    return matcher.matches() && AnomalyType.findByName(matcher.group(1)).isPresent();
+  String computeDigest() {
+    return computeDigest(ProofJson.toJsonTree(proof));
+  }
+
+  /** Returns the SHA-256 of {@code document} without its white space. */
+  static String computeDigest(JsonNode document) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256")
+                  .digest(document.toString().getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java runtime has SHA-256", e);
+    }
   }
 }

@@ -5,7 +5,6 @@ import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.html.HtmlReport;
 import io.isoproof.report.html.RunIndex;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,22 +14,51 @@ import java.util.concurrent.CompletableFuture;
 public final class ReportDirectory {
   private ReportDirectory() {}
 
-  /** Writes results.json last, so its presence shows that the other files are complete. */
+  /**
+   * Returns {@code report} with proof paths that none of the user's files in {@code directory} has.
+   */
+  public static CheckReport avoidUserFiles(CheckReport report, Path directory) throws IOException {
+    return report.withReservedPaths(EarlierReport.readReport(directory).listUserFiles(report));
+  }
+
+  /** Replaces junit.xml with one whose only case has the error {@code message}. */
+  public static void writeError(Path directory, String message) throws IOException {
+    Path file = directory.resolve(JunitXml.FILE_NAME);
+    Files.deleteIfExists(file); // This succeeds on a full disk too.
+    TextFiles.replaceFile(file, JunitXml.formatError(message));
+  }
+
+  /** As {@link #writeError}, unless junit.xml already has a failure or an error. */
+  public static void ensureError(Path directory, String message) throws IOException {
+    if (!JunitXml.hasProblem(directory.resolve(JunitXml.FILE_NAME))) {
+      writeError(directory, message);
+    }
+  }
+
+  /** Deletes an earlier report whose verdict is valid. */
+  public static void deleteValidReport(Path directory) throws IOException {
+    EarlierReport earlier = EarlierReport.readReport(directory);
+    if (earlier.isValid()) {
+      earlier.deleteFiles();
+    }
+  }
+
+  /**
+   * Writes results.json last, so its presence shows that the other files are complete.
+   *
+   * @param report a result of {@link #avoidUserFiles}
+   */
   public static void writeReport(CheckReport report, HistorySource history, Path directory)
       throws IOException {
     Files.createDirectories(directory.resolve(ProofFile.DIRECTORY));
-    Files.deleteIfExists(directory.resolve(ResultsJson.FILE_NAME));
-    deleteProofs(directory.resolve(ProofFile.DIRECTORY));
-    deleteProofs(directory.resolve(ProofFile.PERMITTED_DIRECTORY));
+    EarlierReport.readReport(directory).deleteFiles();
     CompletableFuture<String> html =
         CompletableFuture.supplyAsync(() -> HtmlReport.formatReport(report, history, directory));
     CompletableFuture<String> json =
         CompletableFuture.supplyAsync(() -> ResultsJson.formatReport(report));
-    writeProofs(report.listProofFiles(), directory);
-    writeProofs(report.listPermittedProofFiles(), directory);
-
-    TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
+    writeProofs(report.listAllProofFiles(), directory);
     TextFiles.replaceFile(directory.resolve(HtmlReport.FILE_NAME), html.join());
+    TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
     TextFiles.replaceFile(directory.resolve(ResultsJson.FILE_NAME), json.join());
     if (report.isRun()) {
       RunIndex.refreshParentIndex(directory);
@@ -42,20 +70,6 @@ public final class ReportDirectory {
       Path path = directory.resolve(file.path());
       Files.createDirectories(path.getParent());
       ProofJson.writeProof(file.proof(), path);
-    }
-  }
-
-  /** Deletes the proofs of an earlier report, and no other file. */
-  private static void deleteProofs(Path proofDirectory) throws IOException {
-    if (!Files.isDirectory(proofDirectory)) {
-      return;
-    }
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(proofDirectory)) {
-      for (Path file : files) {
-        if (ProofFile.isGeneratedName(file.getFileName().toString())) {
-          Files.delete(file);
-        }
-      }
     }
   }
 }

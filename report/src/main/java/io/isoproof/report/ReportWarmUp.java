@@ -2,11 +2,9 @@ package io.isoproof.report;
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
-import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.html.HtmlReport;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Gets the code of every format loaded and compiled before someone waits for a report. */
 public final class ReportWarmUp {
@@ -22,7 +20,5 @@ public final class ReportWarmUp {
     TextReport.formatReport(report, directory);
     JunitXml.formatReport(report);
     ResultsJson.formatReport(report);
-    Stream.concat(report.listProofFiles().stream(), report.listPermittedProofFiles().stream())
-        .forEach(file -> ProofJson.toJsonTree(file.proof()));
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
  */
 public final class ResultsJson {
   public static final String FILE_NAME = "results.json";
+  static final String PROOF_FILES_FIELD = "proof-files";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -49,6 +50,8 @@ public final class ResultsJson {
     root.set("anomaly-types", encodeSortedNames(result.proofs().keySet()));
     root.set("not", encodeSortedNames(result.violatedModels().not()));
     root.set("also-not", encodeSortedNames(result.violatedModels().alsoNot()));
+    root.put("outcome", report.formatOutcome());
+    root.put("exit-code", report.outcome().kind().getExitCode());
     root.put("reason", result.reason());
     root.put("history", report.historyPath());
     root.set("consistency-models", encodeSortedNames(result.models()));
@@ -59,7 +62,13 @@ public final class ResultsJson {
     root.set("permitted-anomaly-types", encodeSortedNames(result.permittedProofs().keySet()));
     root.set("gaps", MAPPER.valueToTree(result.gaps()));
     root.set("statistics", MAPPER.valueToTree(result.statistics()));
+    if (report.outcome().run() != null) {
+      root.setAll(MAPPER.<ObjectNode>valueToTree(report.outcome().run()));
+      root.set("clock-skew-bound", MAPPER.valueToTree(report.skewBound()));
+    }
     report.runLog().findRunStart().ifPresent(start -> addRun(root, start, report.runLog()));
+    ObjectNode digests = root.putObject(PROOF_FILES_FIELD);
+    report.listAllProofFiles().forEach(file -> digests.put(file.path(), file.computeDigest()));
     ObjectNode anomalies = root.putObject("anomalies");
     for (ProofFile file : report.listProofFiles()) {
       anomalies

@@ -9,6 +9,7 @@ import io.isoproof.history.Gap;
 import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.HealthCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,10 @@ public final class TextReport {
     text.addGaps(report.result().gaps());
     if (report.isRun()) {
       text.addFaults(report.runLog());
+      report.describeRun().forEach((label, fact) -> text.lines.add("  " + label + ": " + fact));
+      report.listHealthChecks().stream()
+          .filter(HealthCheck::hasFailed)
+          .forEach(check -> text.lines.add("  Failed " + check.name() + ": " + check.detail()));
     }
     report.findShortestProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
     if (outputDirectory != null) {
@@ -40,7 +45,7 @@ public final class TextReport {
   private void addVerdict(CheckReport report) {
     CheckResult result = report.result();
     CheckStatistics statistics = result.statistics();
-    lines.add(report.historyPath() + ": " + Formats.formatVerdict(result.verdict()));
+    lines.add(report.historyPath() + ": " + report.formatOutcome());
     lines.add("  " + result.reason());
     if (!result.models().isEmpty()) {
       lines.add("  Models checked: " + Formats.joinNames(result.models()));

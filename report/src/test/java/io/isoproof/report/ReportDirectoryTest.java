@@ -15,6 +15,7 @@ import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,67 @@ class ReportDirectoryTest {
     assertThat(directory.resolve("proofs")).isDirectoryNotContaining("glob:**/G*");
     assertThat(directory.resolve("permitted-proofs/G2-item-1.json")).exists();
     assertThat(readJson("results.json").get("valid?")).hasToString("true");
+  }
+
+  @Test
+  void keepsTheUsersFilesThatHaveTheNamesOfProofs() throws IOException {
+    new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    Path edited = directory.resolve("proofs/G-single-item-1.json");
+    Path copy = Files.copy(edited, directory.resolve("proofs/G-single-item-2027.json"));
+    Files.writeString(edited, "my notes");
+
+    CheckReport report = new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    assertThat(report.listProofFiles())
+        .map(ProofFile::path)
+        .containsExactly("proofs/G-single-item-2.json");
+    new RunFixture().addTransactions(SERIAL).writeReport(directory);
+
+    assertThat(edited).hasContent("my notes");
+    assertThat(copy).exists();
+    assertThat(directory.resolve("proofs/G-single-item-2.json")).doesNotExist();
+  }
+
+  @Test
+  void everyFormatStatesTheSameOutcome() throws Exception {
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(SERIAL)
+            .addProcessExit("exited with code 139")
+            .writeReport(directory);
+
+    JsonNode results = readJson("results.json");
+    assertThat(results.get("valid?")).hasToString("true");
+    assertThat(results.get("outcome").asText()).isEqualTo("unhealthy");
+    assertThat(results.get("exit-code").asInt()).isEqualTo(4);
+    assertThat(results.at("/duration/planned-millis").asInt()).isEqualTo(60_000);
+    assertThat(results.at("/coverage/committing-window-count").asInt()).isEqualTo(14);
+    assertThat(results.at("/health/0/status").asText()).isEqualTo("failed");
+    assertThat(readSuite().getAttribute("failures")).isEqualTo("1");
+    assertThat(
+            List.of(
+                TextReport.formatReport(report, null),
+                Files.readString(directory.resolve("junit.xml")),
+                Files.readString(directory.resolve("report.html"))))
+        .allSatisfy(
+            text ->
+                assertThat(text)
+                    .containsPattern("[ \">]unhealthy[\n\"<]")
+                    .contains(
+                        "n3 exited with code 139",
+                        "60s of the planned 60s",
+                        "14 of 14 windows",
+                        "Clock-skew bound"));
+  }
+
+  @Test
+  void errorReplacesOnlyAPassingSuite() throws Exception {
+    new RunFixture().addTransactions(SERIAL).writeReport(directory);
+    ReportDirectory.ensureError(directory, "timeout");
+    assertThat(readSuite().getAttribute("errors")).isEqualTo("1");
+
+    new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    ReportDirectory.ensureError(directory, "timeout");
+    assertThat(readSuite().getAttribute("failures")).isEqualTo("1");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.isoproof.checker.Checker;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
@@ -36,6 +37,7 @@ final class RunFixture {
   static final String[] WRITE_SKEW = {"[:r :x []] [:append :y 1]", "[:r :y []] [:append :x 1]"};
   static final String[] INTERMEDIATE_READ = {"[:append :z 1] [:append :z 2]", "[:r :z [1]]"};
 
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final ConsistencyModel MODEL = ConsistencyModel.SNAPSHOT_ISOLATION;
 
@@ -57,7 +59,9 @@ final class RunFixture {
             new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
             new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),
             ScheduleOptions.NONE,
-            null);
+            new TestConfiguration.Timeouts(
+                TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, null, TIMEOUT),
+            HealthSection.DEFAULT);
     Placement placement = new Placement(List.of(), List.of());
     records.add(
         new ControlRecord.CoordinatorStarted(
@@ -90,7 +94,7 @@ final class RunFixture {
   }
 
   RunFixture addGap() {
-    edn.append("{:type :invoke, :process 9}\n".repeat(2));
+    edn.append("{:type :invoke, :process 9, :value [[:r :x nil]]}\n".repeat(2));
     return this;
   }
 
@@ -123,7 +127,10 @@ final class RunFixture {
         JepsenHistory.readStream(new ByteArrayInputStream(input), new JepsenOptions(null, null))) {
       CheckOptions options = CheckOptions.forModels(MODEL).withAllModels(true).withThreadCount(2);
       CheckReport report =
-          new CheckReport("my run", Checker.check(history, options), new RunLog(records));
+          ReportDirectory.avoidUserFiles(
+              new CheckReport(
+                  "my run", history, Checker.check(history, options), new RunLog(records)),
+              directory);
       ReportDirectory.writeReport(report, history, directory);
       return report;
     }
@@ -160,7 +167,8 @@ final class RunFixture {
         recorders,
         List.of(
             new MetricsSample.RoleUsage(
-                TargetRole.WORKER, 2, second / 100.0, 0.1, second * 1_000_000L, 1, 0.5)));
+                TargetRole.WORKER, 2, second / 100.0, 0.1, second * 1_000_000L, 1, 0.5)),
+        List.of(new MetricsSample.ClusterProgress(30_000, 1)));
   }
 
   private static long toMillis(int second) {

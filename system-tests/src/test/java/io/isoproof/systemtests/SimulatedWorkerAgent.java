@@ -139,7 +139,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               LATENCIES,
               LATENCIES,
               null,
-              false);
+              false,
+              0);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

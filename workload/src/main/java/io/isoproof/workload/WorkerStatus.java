@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordedCount this stream's transactions whose completion a majority has acknowledged
  * @param lastError the latest error of the plugin since the previous line
  * @param recordingStalled whether a batch has awaited a majority since before the previous line
+ * @param appendOkCount the part of {@code okCount} that has an append
  */
 public record WorkerStatus(
     int streamId,
@@ -26,7 +27,8 @@ public record WorkerStatus(
     String transactionLatencies,
     String recordingLatencies,
     @Nullable String lastError,
-    boolean recordingStalled) {
+    boolean recordingStalled,
+    long appendOkCount) {
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;
   }

@@ -135,7 +135,10 @@ public final class LiveBenchmark implements Callable<Integer> {
     try (RunHistory history = RunHistory.open(run)) {
       return ResultsJson.formatReport(
           new CheckReport(
-              shownPath, Checker.check(history, options), RunLog.readFromHistory(history)));
+              shownPath,
+              history,
+              Checker.checkTransactions(history, options),
+              RunLog.readFromHistory(history)));
     }
   }
 }

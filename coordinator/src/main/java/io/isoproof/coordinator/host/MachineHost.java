@@ -89,6 +89,11 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
+  public boolean isFinishRequested() {
+    return files.isFinishRequested();
+  }
+
+  @Override
   public void printMessage(String message) {
     CoordinatorOutput.printMessage(message);
   }

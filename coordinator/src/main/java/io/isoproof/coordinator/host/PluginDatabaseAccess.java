@@ -17,12 +17,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
 final class PluginDatabaseAccess implements DatabaseAccess {
+  private final DatabasePlugin plugin;
+  private final Map<String, String> testOptions;
   private final RunAssignment assignment;
   private final Database database;
   private final SecretRedactor redactor;
 
   PluginDatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
-    Map<String, String> options = new HashMap<>(run.configuration().database().options());
+    this.plugin = plugin;
+    testOptions = run.configuration().database().options();
+    Map<String, String> options = new HashMap<>(testOptions);
 
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
     assignment = run.createAssignment(options);
@@ -49,6 +53,11 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   @Override
   public String redactSecrets(String text) {
     return redactor.redactSecrets(text);
+  }
+
+  @Override
+  public boolean isNormalExit(int exitCode, String description) {
+    return plugin.isNormalExit(testOptions, exitCode, description);
   }
 
   @Override

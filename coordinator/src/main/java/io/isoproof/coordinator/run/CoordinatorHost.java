@@ -43,6 +43,11 @@ public interface CoordinatorHost {
 
   boolean isStopRequested();
 
+  /**
+   * Returns whether that stop follows the death of the run's processes, and not the user's wish.
+   */
+  boolean isFinishRequested();
+
   void printMessage(String message);
 
   /** Passes {@code status} to the coordinator's supervisor, which stores it. */

@@ -12,6 +12,9 @@ public interface DatabaseAccess {
 
   String redactSecrets(String text);
 
+  /** Returns whether the plugin declares a node's exit normal. */
+  boolean isNormalExit(int exitCode, String description);
+
   CompletableFuture<Boolean> checkReadiness(Node node);
 
   CompletableFuture<Boolean> setUpDatabase();

@@ -76,7 +76,12 @@ final class ExitMonitor {
       for (int remaining = newExitCount; remaining > 0; remaining--) {
         String reason =
             requireNonNullElse(remaining == 1 ? process.lastExit() : null, "unknown cause");
-        appendExit(convertRole(process.role()), process.name(), agent.getName(), reason);
+        appendExit(
+            convertRole(process.role()),
+            process.name(),
+            agent.getName(),
+            reason,
+            hasNormalExit(process));
         reportFailure(
             process.name(),
             "%s exited unexpectedly on %s: %s".formatted(process.name(), agent.getName(), reason));
@@ -84,16 +89,27 @@ final class ExitMonitor {
     }
   }
 
+  /** An agent describes only the latest exit, which stands for any before it in the same report. */
+  private boolean hasNormalExit(ProcessStatus process) {
+    return process.role() == Role.NODE
+        && context
+            .database()
+            .isNormalExit(
+                requireNonNullElse(process.lastExitCode(), -1),
+                requireNonNullElse(process.lastExit(), ""));
+  }
+
   private void logLostAgents() {
     for (String agent : reportingAgents.stream().filter(context::isAgentLost).toList()) {
       reportingAgents.remove(agent);
       String reason = "unreachable for " + Quantities.formatDuration(context.getTimeouts().agent());
-      appendExit(TargetRole.AGENT, agent, agent, reason);
+      appendExit(TargetRole.AGENT, agent, agent, reason, false);
       context.printMessage("agent " + agent + " is " + reason);
     }
   }
 
-  private void appendExit(TargetRole role, String name, String agent, String reason) {
+  private void appendExit(
+      TargetRole role, String name, String agent, String reason, boolean normal) {
     context
         .log()
         .appendRecord(
@@ -102,7 +118,9 @@ final class ExitMonitor {
                 role,
                 name,
                 agent,
-                context.database().redactSecrets(reason)));
+                context.database().redactSecrets(reason),
+                false,
+                normal));
   }
 
   private void reportFailure(String name, String message) {

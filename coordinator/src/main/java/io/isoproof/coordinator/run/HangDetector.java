@@ -58,7 +58,8 @@ final class HangDetector {
                     process.name(),
                     agent.getName(),
                     reason,
-                    true));
+                    true,
+                    false));
         agent.postRequest(new AgentRequest.StopProcess(process.name(), Duration.ZERO));
       }
     }

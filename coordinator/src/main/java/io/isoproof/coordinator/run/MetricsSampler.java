@@ -3,6 +3,7 @@ package io.isoproof.coordinator.run;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.log.MetricsSample;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Logs one {@link MetricsSample} a second. Owned by the event loop. */
@@ -76,7 +77,10 @@ final class MetricsSampler {
             workload.takeTransactionLatency(),
             workload.takeRecordingLatency(),
             recorders.listHealth(),
-            resourceUsage.summarizeRoles());
+            resourceUsage.summarizeRoles(),
+            List.of(
+                new MetricsSample.ClusterProgress(
+                    counts.appendOkCount(), workload.takeRunningProcessCount())));
     lastSample = sample;
     lastSampleMillis = endMillis;
     context.log().appendRecord(sample);

@@ -234,11 +234,23 @@ final class RunPhases {
     return findEarlyEnd();
   }
 
+  private boolean isFailingFast() {
+    return context.getConfiguration().failFast() && !checker.listAnomalyTypes().isEmpty();
+  }
+
+  private boolean isEndRequestedByUser() {
+    return !context.host().isFinishRequested()
+        && (context.host().isStopRequested() || isFailingFast());
+  }
+
   private Optional<String> findEarlyEnd() {
+    if (context.host().isFinishRequested()) {
+      return Optional.of("the run's processes died");
+    }
     if (context.host().isStopRequested()) {
       return Optional.of("a stop was requested");
     }
-    if (context.getConfiguration().failFast() && !checker.listAnomalyTypes().isEmpty()) {
+    if (isFailingFast()) {
       return Optional.of("an anomaly was proven, and fail-fast is set");
     }
     return recorders.findWorkloadStopReason();
@@ -368,7 +380,8 @@ final class RunPhases {
               new ControlRecord.PhaseStarted(
                   context.getWallTimeMillis(),
                   next,
-                  reason == null ? null : context.database().redactSecrets(reason)));
+                  reason == null ? null : context.database().redactSecrets(reason),
+                  reason != null && isEndRequestedByUser()));
       context.printMessage(next + (reason == null ? "" : ", because " + reason));
     }
   }

@@ -6,8 +6,10 @@ import io.isoproof.workload.WorkerStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,15 @@ final class WorkloadMetrics {
   static final long STATUS_PERIOD_MILLIS = 1_000;
 
   /** Transactions by outcome. */
-  record Counts(long okCount, long failCount, long indeterminateCount) {
-    static final Counts ZERO = new Counts(0, 0, 0);
+  record Counts(long okCount, long failCount, long indeterminateCount, long appendOkCount) {
+    static final Counts ZERO = new Counts(0, 0, 0, 0);
 
     Counts addScaled(Counts other, double factor) {
       return new Counts(
           okCount + (long) (other.okCount * factor),
           failCount + (long) (other.failCount * factor),
-          indeterminateCount + (long) (other.indeterminateCount * factor));
+          indeterminateCount + (long) (other.indeterminateCount * factor),
+          appendOkCount + (long) (other.appendOkCount * factor));
     }
 
     long computeTotal() {
@@ -40,6 +43,7 @@ final class WorkloadMetrics {
 
   private final Map<Integer, Counts> countsByStream = new HashMap<>();
   private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
+  private final Set<Integer> runningStreams = new HashSet<>();
   private final Deque<Increment> recentIncrements = new ArrayDeque<>();
   private final Latencies transactionLatencies = new Latencies();
   private final Latencies recordingLatencies = new Latencies();
@@ -53,7 +57,12 @@ final class WorkloadMetrics {
   }
 
   void addStatus(WorkerStatus status, long nowMillis) {
-    Counts counts = new Counts(status.okCount(), status.failCount(), status.indeterminateCount());
+    Counts counts =
+        new Counts(
+            status.okCount(),
+            status.failCount(),
+            status.indeterminateCount(),
+            status.appendOkCount());
     Counts previous =
         countsByStream.getOrDefault(
             status.streamId(),
@@ -63,6 +72,10 @@ final class WorkloadMetrics {
       return; // The agent resent a report.
     }
     countsByStream.put(status.streamId(), counts);
+    if ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
+        || counts.computeTotal() > previous.computeTotal()) {
+      runningStreams.add(status.streamId());
+    }
     recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1)));
     transactionLatencies.addHistogram(status.transactionLatencies());
     recordingLatencies.addHistogram(status.recordingLatencies());
@@ -95,6 +108,13 @@ final class WorkloadMetrics {
     Counts difference = total.addScaled(sampledTotal, -1);
     sampledTotal = total;
     return difference;
+  }
+
+  /** Returns how many processes have reported work since the previous call. */
+  int takeRunningProcessCount() {
+    int count = runningStreams.size();
+    runningStreams.clear();
+    return count;
   }
 
   MetricsSample.Latency takeTransactionLatency() {

@@ -31,7 +31,7 @@ class ExitCountsTest {
   @Test
   void loggedHangDoesNotHideALaterExit() {
     successor.setLoggedExits(
-        List.of(new ProcessExited(0, TargetRole.WORKER, "w1", "a1", "any text", true)));
+        List.of(new ProcessExited(0, TargetRole.WORKER, "w1", "a1", "any text", true, false)));
     assertThat(successor.takeNewExitCount("a1", "w1", 1)).isOne();
   }
 

@@ -31,7 +31,8 @@ class WorkloadMetricsTest {
             histogram,
             histogram,
             null,
-            false),
+            false,
+            okCount),
         nowMillis);
   }
 

@@ -5,6 +5,7 @@ import static io.isoproof.report.Formats.formatCount;
 import io.isoproof.checker.CheckStatistics;
 import io.isoproof.report.CheckReport;
 import io.isoproof.run.log.ControlRecord.SweepEnded;
+import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
@@ -63,7 +64,25 @@ public final class Coverage {
         new Figure(
             "Final sweep",
             runLog.findSweep().map(Coverage::describeSweep).orElse("not run"),
-            "It reads every key after the last heal. Without it, lost writes can go unnoticed."));
+            "It reads every key after the last heal. Without it, lost writes can go unnoticed."),
+        new Figure(
+            "Keys that each node answered for",
+            runLog.findConvergence().map(Coverage::describeSample).orElse("not measured"),
+            "The sample of the convergence check. A node may lack appends to other keys."));
+  }
+
+  private static String describeSample(ConvergenceSampled sample) {
+    long minKeyCount =
+        sample.nodes().stream()
+            .mapToLong(ConvergenceSampled.NodeSample::readKeyCount)
+            .min()
+            .orElse(0);
+    return Limits.truncateText(
+        "at least "
+            + formatShare(minKeyCount, sample.keyCount())
+            + (sample.exemptNodes().isEmpty()
+                ? ""
+                : "; exempt: " + String.join(", ", sample.exemptNodes())));
   }
 
   private static String describeSweep(SweepEnded sweep) {

@@ -12,6 +12,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The model of report.jte. */
@@ -31,7 +32,7 @@ public record ReportPage(
         .orElse(report.historyPath());
   }
 
-  public String formatVerdict() {
+  private String formatVerdict() {
     return Formats.formatVerdict(report.result().verdict());
   }
 
@@ -68,6 +69,12 @@ public record ReportPage(
     return violated.not().contains(model) || violated.alsoNot().contains(model)
         ? formatVerdict()
         : "unchecked";
+  }
+
+  public boolean lacksModelVerdict() {
+    return Arrays.stream(OrderScope.values())
+        .anyMatch(
+            scope -> !report.result().modelVerdicts().keySet().containsAll(listModels(scope)));
   }
 
   /** Returns the input of report.js. */

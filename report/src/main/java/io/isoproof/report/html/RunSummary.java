@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * One row of the index of runs.
  *
- * @param verdict valid, invalid or unknown; or unfinished if the run has no readable results.json
+ * @param verdict the run's outcome, or unfinished if the run has no readable results.json
  */
 public record RunSummary(
     String directoryName,
@@ -26,7 +26,7 @@ public record RunSummary(
         results.at("/run/name").asText(),
         results.at("/run/start-time-millis").asLong(defaultStartMillis),
         switch (results.path("valid?").asText()) {
-          case "true" -> "valid";
+          case "true" -> results.path("outcome").asText("valid");
           case "false" -> "invalid";
           case "unknown" -> "unknown";
           default -> UNFINISHED;

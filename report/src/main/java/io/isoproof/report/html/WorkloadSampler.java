@@ -56,6 +56,7 @@ final class WorkloadSampler {
               latencies.getMaxValue()),
           NO_LATENCY,
           List.of(),
+          List.of(),
           List.of());
     }
   }

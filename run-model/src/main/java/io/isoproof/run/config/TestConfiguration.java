@@ -33,11 +33,16 @@ public record TestConfiguration(
     WorkloadSection workload,
     RecordingSection recording,
     ScheduleOptions faults,
-    Timeouts timeouts) {
+    Timeouts timeouts,
+    HealthSection health) {
   public static final String CHECKER_NAME = "checker";
   public static final String COORDINATOR_NAME = "coordinator";
   static final String RECORDER_PREFIX = "r";
   static final String WORKER_PREFIX = "w";
+
+  public TestConfiguration {
+    health = requireNonNullElse(health, HealthSection.NONE); // Release 0.1.0 had no health checks.
+  }
 
   /**
    * The database under test.

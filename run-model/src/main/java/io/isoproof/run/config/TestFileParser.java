@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +45,7 @@ public final class TestFileParser {
           "recording",
           "faults",
           "timeouts",
+          "health",
           "fleet",
           "metrics-port");
   static final List<String> WORKLOAD_KEYS =
@@ -98,6 +100,10 @@ public final class TestFileParser {
         .asMapping(SCHEDULE_FILE_KEYS)
         .entries()
         .forEach((key, value) -> overrides.put(key, value.node()));
+  }
+
+  public Set<String> listOverriddenKeys() {
+    return Set.copyOf(overrides.keySet());
   }
 
   /** Parses {@code file}, or only the overrides if it is null. */
@@ -161,7 +167,9 @@ public final class TestFileParser {
                 database.managesNodes(),
                 duration)
             .parseFaults(root),
-        parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration));
+        parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration),
+        HealthSection.parseSection(
+            root.getMapping("health", HealthSection.KEYS), database.managesNodes()));
   }
 
   private static long parseSeed(YamlValue value) {

@@ -1,5 +1,7 @@
 package io.isoproof.run.log;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.isoproof.run.config.TestConfiguration;
@@ -9,6 +11,7 @@ import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
+  @JsonSubTypes.Type(ControlRecord.LogsSearched.class),
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
   @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
@@ -35,6 +39,7 @@ public sealed interface ControlRecord
         ControlRecord.AgentLocated,
         ControlRecord.WorkerAssigned,
         ControlRecord.ProcessExited,
+        ControlRecord.LogsSearched,
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
         ControlRecord.RereadsEnded,
@@ -61,9 +66,32 @@ public sealed interface ControlRecord
    * A phase transition.
    *
    * @param reason why the previous phase ended early, or null if it ran to its end
+   * @param requestedByUser whether a stop or fail-fast is that reason
    */
-  record PhaseStarted(long timeMillis, RunPhase phase, @Nullable String reason)
-      implements ControlRecord {}
+  record PhaseStarted(
+      long timeMillis, RunPhase phase, @Nullable String reason, boolean requestedByUser)
+      implements ControlRecord {
+    public PhaseStarted(long timeMillis, RunPhase phase, @Nullable String reason) {
+      this(timeMillis, phase, reason, false);
+    }
+
+    /** Histories of release 0.1.0 identify the user's request only by these reasons. */
+    @JsonCreator
+    static PhaseStarted decodeRecord(
+        @JsonProperty("timeMillis") long timeMillis,
+        @JsonProperty("phase") RunPhase phase,
+        @JsonProperty("reason") @Nullable String reason,
+        @JsonProperty("requestedByUser") @Nullable Boolean requestedByUser) {
+      return new PhaseStarted(
+          timeMillis,
+          phase,
+          reason,
+          Objects.requireNonNullElse(
+              requestedByUser,
+              "a stop was requested".equals(reason)
+                  || "an anomaly was proven, and fail-fast is set".equals(reason)));
+    }
+  }
 
   /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
   record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}
@@ -82,15 +110,31 @@ public sealed interface ControlRecord
    * A process exited, or its agent became unreachable, and no fault of the schedule caused it.
    *
    * @param hung whether the coordinator stopped the process because it hung
+   * @param normal whether it is a node's exit that the plugin declares normal
    */
   record ProcessExited(
-      long timeMillis, TargetRole role, String name, String agent, String reason, boolean hung)
+      long timeMillis,
+      TargetRole role,
+      String name,
+      String agent,
+      String reason,
+      boolean hung,
+      boolean normal)
       implements ControlRecord {
     public ProcessExited(
         long timeMillis, TargetRole role, String name, String agent, String reason) {
-      this(timeMillis, role, name, agent, reason, false);
+      this(timeMillis, role, name, agent, reason, false, false);
     }
   }
+
+  /**
+   * The search of the nodes' logs for {@code health.log-patterns}.
+   *
+   * @param nodeCount the nodes that were searched, which are those whose machine was reachable
+   * @param failures each node's first matching line, or why its logs could not be searched
+   */
+  record LogsSearched(long timeMillis, int nodeCount, List<String> failures)
+      implements ControlRecord {}
 
   /**
    * The end of the final sweep.

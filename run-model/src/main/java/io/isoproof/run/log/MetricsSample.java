@@ -2,6 +2,7 @@ package io.isoproof.run.log;
 
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The measurements of about one second.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param okCount the commits in the interval; the other two counts also cover the interval only
  * @param recordedTotal the completions that workers have seen a majority acknowledge, so far
  * @param recordingLatency from sending a batch until a majority has acknowledged it
+ * @param clusters one entry for each cluster under test
  */
 public record MetricsSample(
     long timeMillis,
@@ -23,8 +25,22 @@ public record MetricsSample(
     Latency transactionLatency,
     Latency recordingLatency,
     List<RecorderHealth> recorders,
-    List<RoleUsage> roles)
+    List<RoleUsage> roles,
+    List<ClusterProgress> clusters)
     implements ControlRecord {
+  public MetricsSample {
+    // Absent from the histories of release 0.1.0.
+    clusters = Objects.requireNonNullElse(clusters, List.of(new ClusterProgress(okCount, 1)));
+  }
+
+  /**
+   * What the workers of one cluster did in the interval.
+   *
+   * @param appendOkCount the commits of transactions that have an append
+   * @param runningProcessCount the worker processes that reported that they run the workload and
+   *     can record
+   */
+  public record ClusterProgress(long appendOkCount, int runningProcessCount) {}
 
   /** Latency quantiles, {@link #UNMEASURED} for an interval without measurements. */
   public record Latency(long p50Micros, long p95Micros, long p99Micros, long maxMicros) {
@@ -56,8 +72,12 @@ public record MetricsSample(
       long maxResidentBytes,
       double maxMachineUtilization) {}
 
+  public long countTransactions() {
+    return okCount + failCount + indeterminateCount;
+  }
+
   /** Returns the transactions a second, of every outcome. */
   public double computeRate() {
-    return (okCount + failCount + indeterminateCount) * 1000.0 / Math.max(1, intervalMillis);
+    return countTransactions() * 1000.0 / Math.max(1, intervalMillis);
   }
 }

@@ -1,7 +1,6 @@
 package io.isoproof.run.log;
 
 import io.isoproof.history.HistorySource;
-import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
 import io.isoproof.run.log.ControlRecord.ProcessExited;
@@ -13,7 +12,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the control streams say about a run. Immutable after construction. */
 public final class RunLog {
-  /** A workload with fewer commits than this, or than one in 100 attempts, tested nothing. */
-  static final long MIN_COMMIT_COUNT = 10;
+  /** A workload ends at most this long after its last sample. */
+  private static final long MAX_UNSAMPLED_MILLIS = 2_000;
 
   private static final long MAX_TAKEOVER_MILLIS = 60_000;
 
@@ -32,11 +30,12 @@ public final class RunLog {
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
   private final List<MetricsSample> samples = new ArrayList<>();
-  private final List<MetricsSample> workloadSamples = new ArrayList<>();
+
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
   private @Nullable SweepEnded sweep;
   private @Nullable RereadsEnded rereads;
   private @Nullable ConvergenceSampled convergence;
+  private ControlRecord.@Nullable LogsSearched logSearch;
   private long workloadMillis;
 
   /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
@@ -85,7 +84,14 @@ public final class RunLog {
       }
       case FaultRecord fault -> faultsById.put(fault.id(), fault);
       case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
-      case PhaseStarted phase -> phases.add(phase);
+      case PhaseStarted phase -> {
+        if (getLastPhase() == RunPhase.RUNNING) {
+          long sampledMillis =
+              samples.isEmpty() ? phases.getLast().timeMillis() : samples.getLast().timeMillis();
+          workloadMillis += Math.clamp(phase.timeMillis() - sampledMillis, 0, MAX_UNSAMPLED_MILLIS);
+        }
+        phases.add(phase);
+      }
       case ControlRecord.AgentLocated location ->
           directoriesByAgent.put(location.agent(), location.directory());
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
@@ -95,11 +101,9 @@ public final class RunLog {
         if (getLastPhase() == RunPhase.RUNNING) {
           workloadMillis = sample.elapsedMillis();
         }
-        if (getLastPhase().compareTo(RunPhase.SWEEPING) < 0) {
-          workloadSamples.add(sample);
-        }
       }
       case SweepEnded end -> sweep = end;
+      case ControlRecord.LogsSearched search -> logSearch = search;
       case RereadsEnded end -> rereads = end;
       case ConvergenceSampled sampled -> convergence = sampled;
     }
@@ -162,19 +166,13 @@ public final class RunLog {
     return Optional.ofNullable(rereads);
   }
 
-  /**
-   * Returns why an append that the sweep lacks may be delayed instead of lost, with the next step.
-   * It is empty if the rereads finished, and for a history whose configuration has none.
-   */
-  public Optional<String> findRereadFailure() {
-    return findRunStart()
-        .map(start -> start.configuration().timeouts().reread())
-        .map(_ -> rereads == null ? "the run ended first" : rereads.failure())
-        .map(
-            failure ->
-                "The final sweep lacks a committed append, but its rereads did not finish ("
-                    + failure
-                    + "), so the database may only have lagged. Run 'isoproof heal' if the run's processes died, or repeat the run.");
+  public Optional<ControlRecord.LogsSearched> findLogSearch() {
+    return Optional.ofNullable(logSearch);
+  }
+
+  /** Returns the time from the start of the workload to its end, or to its last sample. */
+  public long getWorkloadMillis() {
+    return workloadMillis;
   }
 
   /** Returns the last logged state of each fault, in schedule order. */
@@ -199,69 +197,5 @@ public final class RunLog {
 
   public List<FaultRecord> getStuckFaults() {
     return getFaults().stream().filter(fault -> fault.state() == FaultState.STUCK).toList();
-  }
-
-  /**
-   * Returns why a history without anomalies is still not a pass, each reason with the next step. If
-   * the list is not empty, a valid verdict becomes unknown. It is empty for an imported history.
-   */
-  public List<String> findUnknownReasons() {
-    List<String> reasons = new ArrayList<>();
-    findRunStart()
-        .ifPresent(
-            start -> {
-              findCommitShortage().ifPresent(reasons::add);
-              if (start.configuration().durability()) {
-                findSweepFailure().ifPresent(reasons::add);
-              }
-              findIneffectiveSchedule(start.configuration()).ifPresent(reasons::add);
-            });
-    if (!reasons.isEmpty()) {
-      phases.stream()
-          .map(PhaseStarted::reason)
-          .filter(Objects::nonNull)
-          .findFirst()
-          .ifPresent(reason -> reasons.addFirst("The run ended early: " + reason + "."));
-    }
-    return reasons;
-  }
-
-  private Optional<String> findCommitShortage() {
-    long commitCount = 0;
-    long attemptCount = 0;
-    for (MetricsSample sample : workloadSamples) {
-      commitCount += sample.okCount();
-      attemptCount += sample.okCount() + sample.failCount() + sample.indeterminateCount();
-    }
-    return commitCount >= Math.max(MIN_COMMIT_COUNT, attemptCount / 100)
-        ? Optional.empty()
-        : Optional.of(
-            "Only %d of the workload's %d transactions committed. Look for errors in logs/ and nodes/."
-                .formatted(commitCount, attemptCount));
-  }
-
-  private Optional<String> findSweepFailure() {
-    return Optional.ofNullable(sweep == null ? "the run ended before it" : sweep.failure())
-        .map(
-            failure ->
-                "The final sweep did not finish ("
-                    + failure
-                    + "), so lost writes would go unnoticed. Look for errors in logs/ and nodes/, or raise the test file's timeouts.");
-  }
-
-  private Optional<String> findIneffectiveSchedule(TestConfiguration configuration) {
-    if (faultsById.values().stream().anyMatch(FaultRecord::effective)) {
-      return Optional.empty();
-    }
-
-    long dueCount =
-        configuration.generateSchedule().stream()
-            .filter(fault -> fault.startMillis() < workloadMillis)
-            .count();
-    return dueCount == 0
-        ? Optional.empty()
-        : Optional.of(
-            "None of the %d scheduled faults took effect. Read each fault's detail in results.json, and run 'isoproof doctor'."
-                .formatted(dueCount));
   }
 }

@@ -12,11 +12,22 @@ import java.util.List;
 public record RunOutcome(Kind kind, String summary, List<String> completeRecorders) {
   /** The outcomes that have an exit code of their own. */
   public enum Kind {
-    VALID,
-    INVALID,
-    UNKNOWN,
-    STUCK_FAULT,
-    BAD_INPUT
+    VALID(0),
+    INVALID(1),
+    UNKNOWN(2),
+    STUCK_FAULT(3),
+    UNHEALTHY(4),
+    BAD_INPUT(254);
+
+    private final int exitCode;
+
+    Kind(int exitCode) {
+      this.exitCode = exitCode;
+    }
+
+    public int getExitCode() {
+      return exitCode;
+    }
   }
 
   public RunOutcome(Kind kind, String summary) {

@@ -28,6 +28,7 @@ public record RunFiles(Path directory) {
   private static final String MANIFEST_FILE = "run.json";
   private static final String STATUS_FILE = "status.json";
   private static final String STOP_FILE = "stop-requested";
+  private static final String FINISH_FILE = "finish-requested";
   private static final String LOCK_FILE = "run.lock";
 
   public RunFiles {
@@ -122,12 +123,23 @@ public record RunFiles(Path directory) {
     return directory.resolve("schedule.yaml");
   }
 
+  /** Ends the workload at the user's request, so that the run is judged on the time that it ran. */
   public void requestStop() throws IOException {
     Files.write(directory.resolve(STOP_FILE), new byte[0]);
   }
 
+  /** Ends the workload of a run whose processes died. The run is still judged on its whole plan. */
+  public void requestFinish() throws IOException {
+    Files.write(directory.resolve(FINISH_FILE), new byte[0]);
+  }
+
+  /** Returns whether {@link #requestStop} or {@link #requestFinish} was called. */
   public boolean isStopRequested() {
-    return Files.exists(directory.resolve(STOP_FILE));
+    return Files.exists(directory.resolve(STOP_FILE)) || isFinishRequested();
+  }
+
+  public boolean isFinishRequested() {
+    return Files.exists(directory.resolve(FINISH_FILE));
   }
 
   /** Marks the run as active until the channel is closed or this process exits. */

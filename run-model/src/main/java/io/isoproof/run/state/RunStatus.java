@@ -92,7 +92,7 @@ public record RunStatus(
             ? "%d/%d s".formatted(elapsedMillis / 1000, durationMillis / 1000)
             : phase.toString());
     if (sample != null && phase != RunPhase.SEALING && phase != RunPhase.CHECKING) {
-      long transactionCount = sample.okCount() + sample.failCount() + sample.indeterminateCount();
+      long transactionCount = sample.countTransactions();
       line.add(
           String.format(Locale.ROOT, "%,.0f txn/s", sample.computeRate())
               + (transactionCount == 0

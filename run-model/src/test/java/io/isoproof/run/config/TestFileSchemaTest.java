@@ -30,17 +30,18 @@ class TestFileSchemaTest {
   @Test
   void schemaAndPageListTheParsersKeys() throws IOException {
     String page = Files.readString(DOCS.resolve("test-file.md"));
-    Map.of(
-            "", TestFileParser.ROOT_KEYS,
-            "/properties/database", DatabaseParser.KEYS,
-            "/properties/workload", TestFileParser.WORKLOAD_KEYS,
-            "/properties/recording", TestFileParser.RECORDING_KEYS,
-            "/properties/timeouts", TestFileParser.TIMEOUT_KEYS,
-            "/properties/fleet", TestFileParser.FLEET_KEYS,
-            "/properties/faults/anyOf/1", FaultsParser.KEYS,
-            "/$defs/fault", FaultsParser.FAULT_KEYS,
-            "/$defs/scheduledFault", FaultsParser.SCHEDULED_FAULT_KEYS,
-            "/$defs/secret", DatabaseParser.SECRET_KEYS)
+    Map.ofEntries(
+            Map.entry("", TestFileParser.ROOT_KEYS),
+            Map.entry("/properties/database", DatabaseParser.KEYS),
+            Map.entry("/properties/workload", TestFileParser.WORKLOAD_KEYS),
+            Map.entry("/properties/recording", TestFileParser.RECORDING_KEYS),
+            Map.entry("/properties/timeouts", TestFileParser.TIMEOUT_KEYS),
+            Map.entry("/properties/fleet", TestFileParser.FLEET_KEYS),
+            Map.entry("/properties/faults/anyOf/1", FaultsParser.KEYS),
+            Map.entry("/$defs/fault", FaultsParser.FAULT_KEYS),
+            Map.entry("/$defs/scheduledFault", FaultsParser.SCHEDULED_FAULT_KEYS),
+            Map.entry("/$defs/secret", DatabaseParser.SECRET_KEYS),
+            Map.entry("/properties/health", HealthSection.KEYS))
         .forEach(
             (pointer, keys) -> {
               assertThat(schema.at(pointer + "/properties").fieldNames())
@@ -66,7 +67,7 @@ class TestFileSchemaTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"database", "workload", "timeouts"})
+  @ValueSource(strings = {"database", "workload", "timeouts", "health"})
   void schemaStatesTheParsersDefaults(String section) {
     TestConfiguration defaults = FakePlugin.createConfiguration("seed=1");
     assertThat(schema.at("/properties/" + section + "/properties").properties())

@@ -14,7 +14,18 @@ class RunStatusTest {
       long okCount, Latency latency, RecorderHealth... recorders) {
     MetricsSample sample =
         new MetricsSample(
-            0, 5_000, 1_000, okCount, 0, 0, 900, latency, latency, List.of(recorders), List.of());
+            0,
+            5_000,
+            1_000,
+            okCount,
+            0,
+            0,
+            900,
+            latency,
+            latency,
+            List.of(recorders),
+            List.of(),
+            List.of());
     return new RunStatus(
         "run", RunPhase.RUNNING, 1, 5_000, 30_000, 1, sample, null, List.of(), List.of(), null);
   }

@@ -22,6 +22,15 @@ final class Invocation {
     this.sweep = sweep;
   }
 
+  boolean hasAppend() {
+    for (MicroOperation operation : operations) {
+      if (operation instanceof MicroOperation.Append) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isSent() {
     return number != NO_NUMBER;
   }

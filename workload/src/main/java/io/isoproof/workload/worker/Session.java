@@ -86,6 +86,9 @@ final class Session implements AutoCloseable {
     context.metrics.countTransaction(outcome, completion.timing().latencyMicros());
     if (outcome == Outcome.OK) {
       consecutiveFailureCount = 0;
+      if (invocation.hasAppend()) {
+        context.metrics.countAppendCommit();
+      }
       return outcome;
     }
     if (outcome == Outcome.INDETERMINATE) {

@@ -15,6 +15,7 @@ final class WorkerMetrics {
   private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(2);
 
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
+  private final AtomicLong appendOkCount = new AtomicLong();
   private final AtomicLong sweptKeyCount = new AtomicLong();
 
   /** Has a fixed range: concurrent resizing can leave a histogram that cannot be decoded. */
@@ -26,6 +27,14 @@ final class WorkerMetrics {
   void countTransaction(Outcome outcome, long latencyMicros) {
     outcomeCounts.incrementAndGet(outcome.getCode());
     latencies.recordValue(Math.min(latencyMicros, MAX_LATENCY_MICROS));
+  }
+
+  void countAppendCommit() {
+    appendOkCount.incrementAndGet();
+  }
+
+  long getAppendOkCount() {
+    return appendOkCount.get();
   }
 
   void countSweptKeys(int keyCount) {

@@ -148,6 +148,7 @@ public final class WorkerProcess implements AutoCloseable {
             Histograms.encodeHistogram(metrics.takeLatencies()),
             Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
             metrics.takeLastError(),
-            context.log.pollStall()));
+            context.log.pollStall(),
+            metrics.getAppendOkCount()));
   }
 }

@@ -1,0 +1,52 @@
+package io.isoproof.cli;
+
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.report.ReportDirectory;
+import io.isoproof.run.state.RunFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Keeps a command that fails from leaving a passing junit.xml. */
+final class OutputDirectories {
+  private OutputDirectories() {}
+
+  static boolean holdsRun(Path directory) {
+    return new RunFiles(directory).hasManifest() || RunHistory.isRunDirectory(directory);
+  }
+
+  /**
+   * Creates {@code directory}, and replaces a passing result there until the check has its own. A
+   * run keeps its other files, which still describe its history.
+   */
+  static void markUnfinished(Path directory) {
+    deleteValidReport(directory);
+    try {
+      ReportDirectory.writeError(
+          Files.createDirectories(directory),
+          "The check did not finish. Read the command's error output.");
+    } catch (IOException exception) {
+      throw FileErrors.createBadInput(directory, exception);
+    }
+  }
+
+  /** Deletes an earlier check's report with the verdict valid, but never a run's. */
+  static void deleteValidReport(Path directory) {
+    try {
+      if (!holdsRun(directory)) {
+        ReportDirectory.deleteValidReport(directory);
+      }
+    } catch (IOException exception) {
+      throw FileErrors.createBadInput(directory, exception);
+    }
+  }
+
+  /** For a command that has failed already, so a further failure is only printed. */
+  static void ensureError(Path directory, String message) {
+    try {
+      ReportDirectory.ensureError(directory, message);
+    } catch (IOException exception) {
+      System.err.println("isoproof: cannot write junit.xml in " + directory + ": " + exception);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.isoproof.report;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.isoproof.report.html.HtmlReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The report that an output directory already has. Its proofs are the files that its results.json
+ * lists, if they are unchanged. Every other file in the proof directories is the user's.
+ */
+record EarlierReport(Path directory, JsonNode results) {
+  private static final JsonMapper MAPPER = new JsonMapper();
+
+  static EarlierReport readReport(Path directory) throws IOException {
+    return new EarlierReport(directory, readDocument(directory.resolve(ResultsJson.FILE_NAME)));
+  }
+
+  boolean isValid() {
+    return results.path("valid?").booleanValue();
+  }
+
+  /** Returns the user's files, except those that equal the proof that {@code next} puts there. */
+  Set<String> listUserFiles(CheckReport next) throws IOException {
+    Set<String> paths = new HashSet<>();
+    for (String path : listPaths()) {
+      if (!isOwnProof(path)) {
+        paths.add(path);
+      }
+    }
+    for (ProofFile file : next.listAllProofFiles()) {
+      if (paths.contains(file.path()) && hasDigest(file.path(), file.computeDigest())) {
+        paths.remove(file.path());
+      }
+    }
+    return paths;
+  }
+
+  /** Deletes results.json last, because a repetition needs it. */
+  void deleteFiles() throws IOException {
+    Files.deleteIfExists(directory.resolve(JunitXml.FILE_NAME));
+    for (String path : listPaths()) {
+      if (isOwnProof(path)) {
+        Files.delete(directory.resolve(path));
+      }
+    }
+    Files.deleteIfExists(directory.resolve(HtmlReport.FILE_NAME));
+    Files.deleteIfExists(directory.resolve(ResultsJson.FILE_NAME));
+  }
+
+  private boolean isOwnProof(String path) throws IOException {
+    JsonNode digest = results.path(ResultsJson.PROOF_FILES_FIELD).path(path);
+    return digest.isTextual() && hasDigest(path, digest.asText());
+  }
+
+  private boolean hasDigest(String path, String digest) throws IOException {
+    return ProofFile.computeDigest(readDocument(directory.resolve(path))).equals(digest);
+  }
+
+  private List<String> listPaths() throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (String name : List.of(ProofFile.DIRECTORY, ProofFile.PERMITTED_DIRECTORY)) {
+      if (Files.isDirectory(directory.resolve(name))) {
+        try (Stream<Path> files = Files.list(directory.resolve(name))) {
+          files.forEach(file -> paths.add(name + "/" + file.getFileName()));
+        }
+      }
+    }
+    return paths;
+  }
+
+  /** Returns a missing node unless {@code file} is a JSON file. */
+  private static JsonNode readDocument(Path file) throws IOException {
+    try {
+      return Files.isRegularFile(file) ? MAPPER.readTree(file.toFile()) : MAPPER.missingNode();
+    } catch (JsonProcessingException _) {
+      return MAPPER.missingNode();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * How much of its plan one cluster was tested with.
+ *
+ * @param committingWindowCount the windows in which an append committed
+ * @param plannedFaultCount the planned faults of database nodes
+ * @param effectiveFaultCount those that took effect while workers ran
+ * @param appendOkCount the committed transactions of the workload that have an append
+ * @param longestOutageMillis the longest time for which workers ran and no append committed
+ */
+public record Coverage(
+    long windowCount,
+    long committingWindowCount,
+    long plannedFaultCount,
+    long effectiveFaultCount,
+    long appendOkCount,
+    long longestOutageMillis) {
+  private static final long MIN_APPEND_OK_COUNT = 10;
+
+  /** Any interval this long has a report of each running worker process. */
+  private static final long MIN_OBSERVED_MILLIS = 2 * WorkloadTimeline.REPORT_DELAY_MILLIS;
+
+  /**
+   * Compares one cluster's {@code timeline} and {@code faults} with its {@code schedule}.
+   *
+   * @param faults each with its position in {@code schedule} as its ID, from 1
+   */
+  static Coverage measureCoverage(
+      TestConfiguration configuration,
+      RunDuration duration,
+      List<ScheduledFault> schedule,
+      List<FaultRecord> faults,
+      WorkloadTimeline timeline) {
+    List<Interval> windows =
+        CoverageWindows.listWindows(
+            schedule, duration.computeJudgedMillis(), configuration.timeouts().recovery());
+    Set<Integer> effectiveIds =
+        faults.stream()
+            .filter(FaultRecord::effective)
+            .map(FaultRecord::id)
+            .collect(Collectors.toSet());
+    // A stop can come between a fault's start and its confirmation.
+    long dueMillis =
+        duration.computeJudgedMillis() - (duration.stoppedByUser() ? MIN_OBSERVED_MILLIS : 0);
+    long timeoutMillis = configuration.workload().options().timeoutMillis();
+    long plannedCount = 0;
+    long effectiveCount = 0;
+    for (int index = 0; index < schedule.size(); index++) {
+      ScheduledFault fault = schedule.get(index);
+      if (fault.specification().role() == TargetRole.DATABASE) {
+        boolean effective =
+            effectiveIds.contains(index + 1)
+                && isUnderLoad(fault, timeline, duration.actualMillis(), timeoutMillis);
+        effectiveCount += effective ? 1 : 0;
+        plannedCount += effective || fault.startMillis() < dueMillis ? 1 : 0;
+      }
+    }
+    return new Coverage(
+        windows.size(),
+        windows.stream()
+            .filter(window -> timeline.hasPeriod(window, WorkloadTimeline.Period::appendsCommitted))
+            .count(),
+        plannedCount,
+        effectiveCount,
+        timeline.getAppendOkCount(),
+        timeline.computeLongestOutageMillis());
+  }
+
+  /** A transaction that the fault blocks ends at most {@code timeoutMillis} later. */
+  private static boolean isUnderLoad(
+      ScheduledFault fault, WorkloadTimeline timeline, long workloadMillis, long timeoutMillis) {
+    long startMillis =
+        Math.min(
+            fault.startMillis(),
+            workloadMillis - WorkloadTimeline.REPORT_DELAY_MILLIS - MIN_OBSERVED_MILLIS);
+    long endMillis =
+        fault.startMillis()
+            + Math.max(
+                MIN_OBSERVED_MILLIS, fault.durationMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
+    return timeline.hasPeriod(
+            new Interval(startMillis, endMillis), WorkloadTimeline.Period::workersRan)
+        && timeline.hasPeriod(
+            new Interval(
+                Math.min(startMillis, workloadMillis - timeoutMillis), endMillis + timeoutMillis),
+            WorkloadTimeline.Period::transactionsEnded);
+  }
+
+  static boolean isMajority(long part, long total) {
+    return 2 * part > total;
+  }
+
+  /** Returns each way in which the run tested too little, with the next step. */
+  List<String> listShortfalls() {
+    List<String> shortfalls = new ArrayList<>();
+    String logAdvice = " Look for errors in logs/ and nodes/.";
+    if (!isMajority(committingWindowCount, windowCount)) {
+      shortfalls.add(
+          "Appends committed in only %d of the plan's %d windows.%s"
+              .formatted(committingWindowCount, windowCount, logAdvice));
+    } else if (appendOkCount < MIN_APPEND_OK_COUNT) {
+      shortfalls.add(
+          "Only %d transactions committed an append, and a run needs %d.%s"
+              .formatted(appendOkCount, MIN_APPEND_OK_COUNT, logAdvice));
+    }
+    if (plannedFaultCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
+      shortfalls.add(
+          "Only %s. Read each fault's detail in results.json, and run 'isoproof doctor'."
+              .formatted(formatFaults()));
+    }
+    return shortfalls;
+  }
+
+  public String formatSummary() {
+    return "appends committed in %d of %d windows; %s; longest outage %s"
+        .formatted(
+            committingWindowCount,
+            windowCount,
+            plannedFaultCount == 0 ? "no database fault was planned" : formatFaults(),
+            Quantities.formatMillis(longestOutageMillis));
+  }
+
+  private String formatFaults() {
+    return "%d of %d planned database faults took effect while workers ran"
+        .formatted(effectiveFaultCount, plannedFaultCount);
+  }
+}

@@ -1,0 +1,218 @@
+package io.isoproof.run.outcome;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Verdict;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.Proof;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.ConvergenceSampled;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckOutcomeTest {
+  private static final ControlRecord NODE_EXIT =
+      new ControlRecord.ProcessExited(0, TargetRole.DATABASE, "n2", "a1", "exited with code 139");
+  private static final ControlRecord STUCK_FAULT =
+      FaultRecord.createIntent(99, ScheduleOptions.DEFAULT.randomFaults().getFirst(), List.of(), 0)
+          .toStuck("timeout", "undo");
+
+  private static CheckOutcome decideOutcome(LoggedRun run, Verdict verdict, AnomalyType... types) {
+    Map<AnomalyType, List<Proof>> proofs =
+        Stream.of(types).collect(Collectors.toMap(type -> type, _ -> List.of()));
+    CheckResult result =
+        new CheckResult(
+            verdict, "Checked.", List.of(), proofs, Map.of(), null, Map.of(), List.of(), null);
+    RunLog log = run.createLog();
+    CheckOutcome outcome = CheckOutcome.decideOutcome(result, log);
+    assertThat(CheckOutcome.decideOutcome(outcome.result(), log)).isEqualTo(outcome);
+    return outcome;
+  }
+
+  private static CheckOutcome verifyOutcome(
+      LoggedRun run, int expectedExitCode, String expectedReason) {
+    CheckOutcome outcome = decideOutcome(run, Verdict.VALID);
+    assertThat(outcome.kind().getExitCode()).as("%s", outcome).isEqualTo(expectedExitCode);
+    assertThat(outcome.result().verdict())
+        .isEqualTo(expectedExitCode == 2 ? Verdict.UNKNOWN : Verdict.VALID);
+    assertThat(outcome.result().reason()).contains(expectedReason);
+    return outcome;
+  }
+
+  private static CheckOutcome verifyPass(LoggedRun run) {
+    return verifyOutcome(run, 0, "Checked.");
+  }
+
+  @Test
+  void firstOutcomeThatAppliesDecides() {
+    LoggedRun run = new LoggedRun();
+    verifyPass(run);
+    verifyOutcome(run.addRecord(NODE_EXIT), 4, "node-exits failed");
+    verifyOutcome(run.addRecord(STUCK_FAULT), 3, "A fault is stuck");
+    run.sweepFailure = "timeout";
+    verifyOutcome(run, 2, "sweep did not finish (timeout)");
+    assertThat(decideOutcome(run, Verdict.INVALID, AnomalyType.G0).kind())
+        .isEqualTo(RunOutcome.Kind.INVALID);
+    assertThat(decideOutcome(run, Verdict.UNKNOWN, AnomalyType.G0).kind())
+        .isEqualTo(RunOutcome.Kind.UNKNOWN);
+  }
+
+  @Test
+  void unfinishedRereadsProveNeitherALossNorItsAbsence() {
+    LoggedRun run = new LoggedRun();
+    assertThat(decideOutcome(run, Verdict.INVALID, AnomalyType.LOST_WRITE).kind())
+        .isEqualTo(RunOutcome.Kind.INVALID);
+    run.rereadFailure = "timeout";
+    assertThat(decideOutcome(run, Verdict.INVALID, AnomalyType.LOST_WRITE).kind())
+        .isEqualTo(RunOutcome.Kind.UNKNOWN);
+    verifyOutcome(run, 2, "sweep did not finish (timeout)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"faults=none, 3", "faults=none, 29", "seed=1, 3", "seed=2, 25", "duration=2h, 3000"})
+  void commitsThatEndEarlyAreNoPass(String override, int endSecond) {
+    LoggedRun run = new LoggedRun(override);
+    run.appendsCommit = second -> second < endSecond;
+    verifyOutcome(run, 2, "Appends committed in only");
+  }
+
+  @Test
+  void committedReadsAloneAreNoPass() {
+    LoggedRun run = new LoggedRun();
+    run.appendsCommit = _ -> false;
+    verifyOutcome(run, 2, "Appends committed in only 0 of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1s", "5s", "10s", "15s", "30s", "60s", "10m"})
+  void databaseThatIsUnavailableDuringEachFaultPasses(String duration) {
+    for (int seed = 0; seed < 20; seed++) {
+      LoggedRun run = new LoggedRun("duration=" + duration, "seed=" + seed);
+      run.appendsCommit = second -> !run.isDuringFault(second, 2_000);
+      run.transactionsEnd = run.appendsCommit;
+      verifyPass(run);
+    }
+  }
+
+  @Test
+  void databaseThatIsUnavailableDuringOneLongFaultPasses() {
+    LoggedRun run =
+        new LoggedRun("faults.schedule=[{at: 5s, duration: 50s, kind: crash, target: all}]");
+    run.appendsCommit = second -> !run.isDuringFault(second, 2_000);
+    run.transactionsEnd = run.appendsCommit;
+    verifyPass(run);
+  }
+
+  @Test
+  void faultsWithoutRunningWorkersAreNoPass() {
+    LoggedRun run = new LoggedRun("faults.schedule=[{at: 20s, duration: 5s, kind: crash}]");
+    verifyPass(run);
+    run.workersRun = second -> !run.isDuringFault(second, 0);
+    verifyOutcome(run, 2, "Only 0 of 1 planned database faults");
+  }
+
+  @Test
+  void faultsWithIdleWorkersAreNoPass() {
+    LoggedRun run = new LoggedRun("duration=10m", "faults.schedule=[{at: 20s, kind: crash}]");
+    run.transactionsEnd = second -> second < 10 || second > 60;
+    verifyOutcome(run, 2, "Only 0 of 1 planned database faults");
+  }
+
+  @Test
+  void recorderCrashDoesNotReplaceDatabaseFaults() {
+    LoggedRun run =
+        new LoggedRun(
+            "faults.random=[partition]", "faults.schedule=[{at: 3s, kind: crash, role: recorder}]");
+    run.takesEffect = fault -> fault.specification().role() == TargetRole.RECORDER;
+    verifyOutcome(run, 2, "planned database faults took effect");
+  }
+
+  @Test
+  void onlyTheUsersStopShortensThePlan() {
+    verifyOutcome(
+        new LoggedRun("duration=2h").endEarly(6, "the disk is full", false),
+        2,
+        "only 6s of the planned 7200s, because the disk is full");
+    CheckOutcome stopped = verifyPass(new LoggedRun("duration=2h").endEarly(6, "of a stop", true));
+    assertThat(stopped.run().duration().formatSummary()).contains("judged on the time that it ran");
+  }
+
+  @Test
+  void stoppedRunStillNeedsCommits() {
+    LoggedRun run = new LoggedRun("duration=2h").endEarly(60, "of a stop", true);
+    run.appendsCommit = second -> second < 3;
+    verifyOutcome(run, 2, "Appends committed in only 1 of");
+  }
+
+  @Test
+  void timeWithoutACoordinatorCountsOnlyIfWorkersContinued() {
+    LoggedRun run = new LoggedRun("faults=none", "health.max-outage=2s");
+    run.coordinatorRuns = second -> second < 5 || second >= 52;
+    verifyPass(run);
+    run.workersRun = run.coordinatorRuns;
+    verifyOutcome(run, 2, "Appends committed in only");
+  }
+
+  @Test
+  void onlyAbnormalExitsOfNodesAreUnhealthy() {
+    verifyPass(
+        new LoggedRun()
+            .addRecord(
+                new ControlRecord.ProcessExited(
+                    0, TargetRole.DATABASE, "n1", "a1", "lost its quorum", false, true))
+            .addRecord(
+                new ControlRecord.ProcessExited(0, TargetRole.AGENT, "a1", "a1", "unreachable")));
+    verifyPass(new LoggedRun("health.node-exits=false").addRecord(NODE_EXIT));
+  }
+
+  @Test
+  void nodeThatDoesNotConvergeIsUnhealthy() {
+    ControlRecord sample =
+        new ConvergenceSampled(
+            0, 9, List.of(new ConvergenceSampled.NodeSample("n2", 3, "lacks key 7")), List.of());
+    assertThat(
+            verifyOutcome(new LoggedRun().addRecord(sample), 4, "convergence failed")
+                .run()
+                .health())
+        .map(HealthCheck::detail)
+        .contains("n2 lacks key 7");
+    verifyPass(new LoggedRun("health.convergence=false").addRecord(sample));
+  }
+
+  @Test
+  void outageIsTheTimeForWhichRunningWorkersCannotCommit() {
+    LoggedRun run = new LoggedRun("faults=none", "health.max-outage=10s");
+    run.appendsCommit = second -> second < 20 || second >= 30;
+    verifyPass(run);
+    run.appendsCommit = second -> second < 20 || second >= 31;
+    verifyOutcome(run, 4, "max-outage failed");
+    run.workersRun = run.appendsCommit;
+    verifyPass(run);
+  }
+
+  @Test
+  void matchingLogLineIsUnhealthy() {
+    LoggedRun run = new LoggedRun("health.log-patterns=[PANIC]");
+    verifyPass(run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of())));
+    verifyOutcome(
+        run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of("n1.log:4: PANIC"))),
+        4,
+        "log-patterns failed");
+    assertThatThrownBy(() -> new LoggedRun("health.log-patterns=['(']"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("Unclosed group");
+  }
+}

@@ -1,0 +1,122 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.run.config.FakePlugin;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.ScheduledFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Builds the log of a run. By default it follows its plan, and commits appends in every second. */
+final class LoggedRun {
+  private static final int RATE = 100;
+
+  /** Each applies to a second of the workload, from 0. */
+  IntPredicate workersRun = _ -> true;
+
+  IntPredicate transactionsEnd = _ -> true;
+  IntPredicate appendsCommit = _ -> true;
+  IntPredicate coordinatorRuns = _ -> true;
+
+  Predicate<ScheduledFault> takesEffect = _ -> true;
+  String sweepFailure;
+  String rereadFailure;
+
+  private final TestConfiguration configuration;
+  private final List<ScheduledFault> schedule;
+  private final List<ControlRecord> finalRecords = new ArrayList<>();
+  private ControlRecord.PhaseStarted end;
+
+  LoggedRun(String... overrides) {
+    configuration =
+        FakePlugin.createConfiguration(
+            Stream.concat(Stream.of("seed=1"), Stream.of(overrides)).toArray(String[]::new));
+    schedule = configuration.generateSchedule();
+    end =
+        new ControlRecord.PhaseStarted(configuration.duration().toMillis(), RunPhase.HEALING, null);
+  }
+
+  LoggedRun endEarly(int second, String reason, boolean requestedByUser) {
+    end = new ControlRecord.PhaseStarted(second * 1000L, RunPhase.HEALING, reason, requestedByUser);
+    return this;
+  }
+
+  LoggedRun addRecord(ControlRecord record) {
+    finalRecords.add(record);
+    return this;
+  }
+
+  /** Returns whether a fault, prolonged by {@code recoveryMillis}, spans all of {@code second}. */
+  boolean isDuringFault(int second, long recoveryMillis) {
+    return schedule.stream()
+        .anyMatch(
+            fault ->
+                fault.startMillis() <= second * 1000L
+                    && (second + 1) * 1000L
+                        <= fault.startMillis() + fault.durationMillis() + recoveryMillis);
+  }
+
+  /** Returns the log as it is read back from its JSON. */
+  RunLog createLog() {
+    List<ControlRecord> records = new ArrayList<>();
+    records.add(
+        new ControlRecord.CoordinatorStarted(
+            0, 1, "run", configuration, new Placement(List.of(), List.of()), List.of()));
+    records.add(new ControlRecord.PhaseStarted(0, RunPhase.RUNNING, null));
+    long recordedTotal = 0;
+    for (int second = 0; second * 1000L < end.timeMillis(); second++) {
+      recordedTotal += countTransactions(second);
+      if ((second + 1) * 1000L >= end.timeMillis()) {
+        records.add(end);
+      }
+      if (coordinatorRuns.test(second)) {
+        records.add(createSample(second, recordedTotal));
+      }
+    }
+    for (int index = 0; index < schedule.size(); index++) {
+      ScheduledFault fault = schedule.get(index);
+      if (fault.startMillis() < end.timeMillis()) {
+        records.add(
+            FaultRecord.createIntent(index + 1, fault.specification(), List.of(), 0)
+                .toApplied(0, 0, null, takesEffect.test(fault), null)
+                .toHealed(0));
+      }
+    }
+    records.add(new ControlRecord.SweepEnded(0, 0, sweepFailure));
+    records.add(new ControlRecord.RereadsEnded(0, 0, rereadFailure));
+    records.addAll(finalRecords);
+    return RunLog.decodeRecords(records.stream().map(ControlRecord::encodeJson).toList());
+  }
+
+  private int countTransactions(int second) {
+    return workersRun.test(second) && transactionsEnd.test(second) ? RATE : 0;
+  }
+
+  private MetricsSample createSample(int second, long recordedTotal) {
+    long endMillis = (second + 1) * 1000L + WorkloadTimeline.REPORT_DELAY_MILLIS;
+    int okCount = countTransactions(second);
+    return new MetricsSample(
+        endMillis,
+        endMillis,
+        1000,
+        okCount,
+        0,
+        0,
+        recordedTotal,
+        MetricsSample.Latency.UNMEASURED,
+        MetricsSample.Latency.UNMEASURED,
+        List.of(),
+        List.of(),
+        List.of(
+            new MetricsSample.ClusterProgress(
+                appendsCommit.test(second) ? okCount : 0, workersRun.test(second) ? 1 : 0)));
+  }
+}
