@@ -23,8 +23,7 @@ final class DecodedTransactions extends AbstractList<RecordedTransaction> {
   private final int[] textOffsets;
 
   DecodedTransactions(ByteReader reader) {
-    BlockCodec.readColumns(reader, block);
-    BlockCodec.readWallTimes(reader, block);
+    BlockCodec.readBlock(reader, block);
     encoded = reader.getBytes();
     ids = new long[block.getRowCount()];
     textOffsets = new int[ids.length];

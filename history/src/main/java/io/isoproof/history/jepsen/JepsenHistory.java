@@ -86,14 +86,16 @@ public final class JepsenHistory implements HistorySource {
 
   @Override
   public void readBlock(int blockIndex, TransactionBlock target) {
-    readColumns(store.readBlock(blockIndex), target);
+    BlockCodec.readBlock(store.readBlock(blockIndex), target);
+    long[] ends = target.getLatestEnds();
+    for (int row = 0; skewBound > 0 && row < target.getRowCount(); row++) {
+      ends[row] = addSkewBound(ends[row]);
+    }
   }
 
   @Override
   public void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
-    ByteReader reader = store.readBlock(blockIndex);
-    readColumns(reader, target);
-    BlockCodec.readWallTimes(reader, target);
+    readBlock(blockIndex, target);
   }
 
   @Override
@@ -132,13 +134,6 @@ public final class JepsenHistory implements HistorySource {
     return names;
   }
 
-  private void readColumns(ByteReader reader, TransactionBlock target) {
-    BlockCodec.readColumns(reader, target);
-    long[] ends = target.getLatestEnds();
-    for (int row = 0; skewBound > 0 && row < target.getRowCount(); row++) {
-      ends[row] = addSkewBound(ends[row]);
-    }
-  }
 
   /** Returns the latest end of a transaction whose end stamp is {@code endStamp}. */
   long addSkewBound(long endStamp) {
