@@ -100,3 +100,14 @@ thread for zstd went with it: 550 lines in all.
 
 Numbers that are not plain integers go through `BigDecimal`. That cannot undo a rounding, so a floating-point spelling from 2^53 on
 is refused: `1.2345678901234568e18` would otherwise be a `garbage-read` of the integer that it stands for.
+
+Comparing each completion with its invocation in the serial pairing stage cost 0.4 to 0.7 s of 2.1 to 2.5 s for 3 million
+transactions. The parallel parser now hashes the requests, and the serial stage compares them in full only if the hashes differ or
+the two are in different chunks.
+
+## The scratch codec as a library call
+
+"Store a Jepsen file's blocks with zstd" replaced the variable-length integers of `BlockCodec` by bulk copies of the columns and one
+zstd call at level 1, which is 70 lines shorter. On a shared machine, 3 million transactions took 3.1, 3.9 and 4.1 s with it, and 2.7
+to 2.9 s without, while the previous release took 2.4 and 2.0 s in those rounds. It was reverted. The likely cause, not profiled, is
+that the uncompressed columns are copied three times into new arrays.

@@ -1,58 +1,118 @@
 package io.isoproof.history.jepsen;
 
-import static java.lang.foreign.MemorySegment.ofArray;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
-import java.lang.foreign.MemorySegment;
-import java.util.List;
 
-/** Copies a block's columns to and from bytes, which never outlive the process. */
+/**
+ * The scratch encoding of a block's columns as variable-length integers. It never outlives the
+ * process, so it has no version and no checksum.
+ */
 final class BlockCodec {
   private BlockCodec() {}
 
+  /** Writes what {@link #readColumns} reads, and then what {@link #readWallTimes} reads. */
   static void writeBlock(TransactionBlock block, ByteWriter writer) {
-    writer.writeUnsigned(block.getRowCount());
+    int rowCount = block.getRowCount();
+    writer.writeUnsigned(rowCount);
     writer.writeUnsigned(block.getOperationCount());
     writer.writeUnsigned(block.getKeyCount());
     writer.writeUnsigned(block.getElementCount());
-    for (MemorySegment column : listColumns(block)) {
-      byte[] bytes = column.toArray(JAVA_BYTE);
-      writer.writeBytes(bytes, 0, bytes.length);
-    }
+    writeRows(block, writer);
+    writeOperations(block, writer);
+    writeDeltas(block.getProcesses(), rowCount, writer);
+    writeDeltas(block.getEarliestStarts(), rowCount, writer);
+    writeDeltas(block.getLatestEnds(), rowCount, writer);
+    writeDeltas(block.getKeys(), block.getKeyCount(), writer);
+    writeDeltas(block.getElements(), block.getElementCount(), writer);
+    writeDeltas(block.getWallStartMicros(), rowCount, writer);
+    writeDeltas(block.getLatencyMicros(), rowCount, writer);
   }
 
-  static void readBlock(ByteReader reader, TransactionBlock block) {
+  static void readColumns(ByteReader reader, TransactionBlock block) {
+    int rowCount = reader.readCount("row count");
     block.resize(
-        reader.readCount("row count"),
+        rowCount,
         reader.readCount("operation count"),
         reader.readCount("key count"),
         reader.readCount("element count"));
-    MemorySegment source = ofArray(reader.getBytes());
-    for (MemorySegment column : listColumns(block)) {
-      column.copyFrom(source.asSlice(reader.getPosition(), column.byteSize()));
-      reader.skipBytes((int) column.byteSize());
+    readRows(reader, block);
+    readOperations(reader, block);
+    readDeltas(reader, block.getProcesses(), rowCount);
+    readDeltas(reader, block.getEarliestStarts(), rowCount);
+    readDeltas(reader, block.getLatestEnds(), rowCount);
+    readDeltas(reader, block.getKeys(), block.getKeyCount());
+    readDeltas(reader, block.getElements(), block.getElementCount());
+  }
+
+  static void readWallTimes(ByteReader reader, TransactionBlock block) {
+    readDeltas(reader, block.getWallStartMicros(), block.getRowCount());
+    readDeltas(reader, block.getLatencyMicros(), block.getRowCount());
+  }
+
+  private static void writeRows(TransactionBlock block, ByteWriter writer) {
+    int[] offsets = block.getOperationOffsets();
+    for (int row = 0; row < block.getRowCount(); row++) {
+      long operationCount = (long) offsets[row + 1] - offsets[row];
+      writer.writeUnsigned(
+          operationCount << 4 | block.getSweepKinds()[row] << 2 | block.getOutcomes()[row]);
     }
   }
 
-  private static List<MemorySegment> listColumns(TransactionBlock block) {
-    long rowCount = block.getRowCount();
-    long operationCount = block.getOperationCount();
-    return List.of(
-        ofArray(block.getOutcomes()).asSlice(0, rowCount),
-        ofArray(block.getSweepKinds()).asSlice(0, rowCount),
-        ofArray(block.getOperationOffsets()).asSlice(0, (rowCount + 1) * Integer.BYTES),
-        ofArray(block.getProcesses()).asSlice(0, rowCount * Long.BYTES),
-        ofArray(block.getEarliestStarts()).asSlice(0, rowCount * Long.BYTES),
-        ofArray(block.getLatestEnds()).asSlice(0, rowCount * Long.BYTES),
-        ofArray(block.getWallStartMicros()).asSlice(0, rowCount * Long.BYTES),
-        ofArray(block.getLatencyMicros()).asSlice(0, rowCount * Long.BYTES),
-        ofArray(block.getKinds()).asSlice(0, operationCount),
-        ofArray(block.getKeyIndexes()).asSlice(0, operationCount * Integer.BYTES),
-        ofArray(block.getArguments()).asSlice(0, operationCount * Long.BYTES),
-        ofArray(block.getKeys()).asSlice(0, (long) block.getKeyCount() * Long.BYTES),
-        ofArray(block.getElements()).asSlice(0, (long) block.getElementCount() * Long.BYTES));
+  private static void readRows(ByteReader reader, TransactionBlock block) {
+    int[] offsets = block.getOperationOffsets();
+    offsets[0] = 0;
+    for (int row = 0; row < block.getRowCount(); row++) {
+      long header = reader.readUnsigned();
+      block.getOutcomes()[row] = (byte) (header & 3);
+      block.getSweepKinds()[row] = (byte) ((header >>> 2) & 3);
+      offsets[row + 1] = offsets[row] + (int) (header >>> 4);
+    }
+  }
+
+  private static void writeOperations(TransactionBlock block, ByteWriter writer) {
+    for (int operation = 0; operation < block.getOperationCount(); operation++) {
+      byte kind = block.getKinds()[operation];
+      long argument = block.getArguments()[operation];
+      writer.writeUnsigned((long) block.getKeyIndexes()[operation] << 2 | kind);
+      if (kind == TransactionBlock.APPEND) {
+        writer.writeSigned(argument);
+      } else if (kind == TransactionBlock.READ) {
+        writer.writeUnsigned(TransactionBlock.getReadOffset(argument));
+        writer.writeUnsigned(TransactionBlock.getReadLength(argument));
+      }
+    }
+  }
+
+  private static void readOperations(ByteReader reader, TransactionBlock block) {
+    for (int operation = 0; operation < block.getOperationCount(); operation++) {
+      long header = reader.readUnsigned();
+      byte kind = (byte) (header & 3);
+      block.getKinds()[operation] = kind;
+      block.getKeyIndexes()[operation] = (int) (header >>> 2);
+      block.getArguments()[operation] =
+          switch (kind) {
+            case TransactionBlock.APPEND -> reader.readSigned();
+            case TransactionBlock.READ ->
+                TransactionBlock.packRead((int) reader.readUnsigned(), (int) reader.readUnsigned());
+            default -> 0;
+          };
+    }
+  }
+
+  private static void writeDeltas(long[] column, int count, ByteWriter writer) {
+    long previous = 0;
+    for (int index = 0; index < count; index++) {
+      writer.writeSigned(column[index] - previous);
+      previous = column[index];
+    }
+  }
+
+  private static void readDeltas(ByteReader reader, long[] column, int count) {
+    long value = 0;
+    for (int index = 0; index < count; index++) {
+      value += reader.readSigned();
+      column[index] = value;
+    }
   }
 }

@@ -1,7 +1,5 @@
 package io.isoproof.history.jepsen;
 
-import com.github.luben.zstd.Zstd;
-
 import io.isoproof.history.codec.ByteReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,10 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Keeps compressed blocks in an unlinked scratch file. Safe for concurrent use. */
+/** Keeps encoded blocks in an unlinked scratch file. Safe for concurrent use. */
 final class BlockStore implements AutoCloseable {
-  private static final int COMPRESSION_LEVEL = 1;
-
   private record Extent(long offset, int length, int rowCount) {}
 
   private final ScratchSpace scratch;
@@ -36,8 +32,7 @@ final class BlockStore implements AutoCloseable {
     return getExtent(blockIndex).rowCount();
   }
 
-  void writeBlock(int blockIndex, int rowCount, byte[] block) {
-    byte[] encoded = Zstd.compress(block, COMPRESSION_LEVEL);
+  void writeBlock(int blockIndex, int rowCount, byte[] encoded) {
     long offset = fileSize.getAndAdd(encoded.length);
     try {
       for (ByteBuffer buffer = ByteBuffer.wrap(encoded); buffer.hasRemaining(); ) {
@@ -61,8 +56,7 @@ final class BlockStore implements AutoCloseable {
     } catch (IOException exception) {
       throw scratch.wrapException(exception);
     }
-    byte[] block = Zstd.decompress(encoded, (int) Zstd.getFrameContentSize(encoded));
-    return new ByteReader(block, 0, block.length);
+    return new ByteReader(encoded, 0, encoded.length);
   }
 
   @Override

@@ -23,7 +23,8 @@ final class DecodedTransactions extends AbstractList<RecordedTransaction> {
   private final int[] textOffsets;
 
   DecodedTransactions(ByteReader reader) {
-    BlockCodec.readBlock(reader, block);
+    BlockCodec.readColumns(reader, block);
+    BlockCodec.readWallTimes(reader, block);
     encoded = reader.getBytes();
     ids = new long[block.getRowCount()];
     textOffsets = new int[ids.length];

@@ -86,16 +86,14 @@ public final class JepsenHistory implements HistorySource {
 
   @Override
   public void readBlock(int blockIndex, TransactionBlock target) {
-    BlockCodec.readBlock(store.readBlock(blockIndex), target);
-    long[] ends = target.getLatestEnds();
-    for (int row = 0; skewBound > 0 && row < target.getRowCount(); row++) {
-      ends[row] = addSkewBound(ends[row]);
-    }
+    readColumns(store.readBlock(blockIndex), target);
   }
 
   @Override
   public void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
-    readBlock(blockIndex, target);
+    ByteReader reader = store.readBlock(blockIndex);
+    readColumns(reader, target);
+    BlockCodec.readWallTimes(reader, target);
   }
 
   @Override
@@ -134,6 +132,13 @@ public final class JepsenHistory implements HistorySource {
     return names;
   }
 
+  private void readColumns(ByteReader reader, TransactionBlock target) {
+    BlockCodec.readColumns(reader, target);
+    long[] ends = target.getLatestEnds();
+    for (int row = 0; skewBound > 0 && row < target.getRowCount(); row++) {
+      ends[row] = addSkewBound(ends[row]);
+    }
+  }
 
   /** Returns the latest end of a transaction whose end stamp is {@code endStamp}. */
   long addSkewBound(long endStamp) {
