@@ -2,6 +2,7 @@ package io.isoproof.history.jepsen;
 
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class Operation {
   int wordStart;
   int wordEnd;
   int microOperationCount;
+
+  /** A hash of the keys and appended elements, by their codes in the chunk. */
+  private long requestHash;
 
   /** Whether {@code :value} is a list of micro-operations. */
   boolean hasValue;
@@ -67,6 +71,7 @@ final class Operation {
     wordStart = words.size();
     wordEnd = wordStart;
     microOperationCount = 0;
+    requestHash = 0;
     hasValue = false;
     hasTransactionFunction = true;
     outcome = null;
@@ -84,6 +89,19 @@ final class Operation {
     open = false;
   }
 
+  /** Does the work of {@link #matchesInvocation} ahead, because pairing is sequential. */
+  void hashRequests() {
+    for (int word = wordStart; word < wordEnd; word = skipMicroOperation(word)) {
+      requestHash =
+          HashCommon.murmurHash3(HashCommon.murmurHash3(requestHash + 1) + words.getLong(word));
+      if (words.getLong(word + 1) == APPEND_MARKER) {
+        requestHash =
+            HashCommon.murmurHash3(
+                HashCommon.murmurHash3(requestHash + 2) + words.getLong(word + 2));
+      }
+    }
+  }
+
   /** Returns the index in {@link #words} of the micro-operation after the one at {@code word}. */
   int skipMicroOperation(int word) {
     return word + 2 + (int) Math.abs(words.getLong(word + 1));
@@ -93,7 +111,11 @@ final class Operation {
    * Returns whether this completion has the micro-operations of the invocation {@code other}, apart
    * from the results of reads. Unless it is ok, it may have only the first of them.
    */
+  @SuppressWarnings("ReferenceEquality") // Operations of one chunk share the list.
   boolean matchesInvocation(Operation other) {
+    if (words == other.words && requestHash == other.requestHash) {
+      return true;
+    }
     if (microOperationCount > other.microOperationCount
         || (microOperationCount < other.microOperationCount && outcome == Outcome.OK)) {
       return false;

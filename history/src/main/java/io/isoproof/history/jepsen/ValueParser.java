@@ -43,6 +43,7 @@ final class ValueParser {
     operation.hasValue = parseMicroOperations(operation);
     if (operation.hasValue) {
       operation.wordEnd = words.size();
+      operation.hashRequests();
     } else {
       operation.microOperationCount = 0;
       scanner.rewind(start, startLine);
