@@ -1,5 +1,7 @@
 package io.isoproof.checker.graph;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.checker.storage.PackedColumnWriter;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -23,18 +25,20 @@ record DeferredChanges(
   }
 
   /** Adds the whole list to {@code target}, and releases its columns. */
-  void moveTo(GraphPage.Changes target, PackedColumnWriter writer) {
+  void moveTo(GraphPage.Changes target, PackedColumnWriter writer, ReadAhead readAhead) {
+ readAhead.requestColumn(additions);
+ readAhead.requestColumn(removals);
     moveColumn(additions, target.additions(), writer);
     moveColumn(removals, target.removals(), writer);
     if (earlier != null) {
-      earlier.moveTo(target, writer);
+      earlier.moveTo(target, writer, readAhead);
     }
   }
 
-  private static void moveColumn(PackedColumn column, LongList target, PackedColumnWriter writer) {
-    for (int index = 0; index < column.size(); index++) {
-      target.add(column.get(index));
-    }
+  private static void moveColumn(PackedColumn column, LongArrayList target, PackedColumnWriter writer) {
+    int offset = target.size();
+    target.size(offset + column.size());
+    column.copyValues(target.elements(), offset);
     writer.releaseColumn(column);
   }
 }

@@ -1,5 +1,8 @@
 package io.isoproof.checker.graph;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Collection;
+import java.util.NavigableMap;
 import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,6 +25,10 @@ public final class DependencyGraph {
   private final List<GraphPage> pages = new ArrayList<>();
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
   private final LongAdder pendingEdgeCount = new LongAdder();
+  
+  /** By base vertex, a superset of the pages with queued or deferred changes. */
+  private final NavigableMap<Long, GraphPage> changedPages = new ConcurrentSkipListMap<>();
+
   private final RankSet indeterminateRanks = new RankSet();
   private final SweepKinds sweepKinds = new SweepKinds();
   private final RankSet observedRanks = new RankSet();
@@ -107,7 +114,7 @@ public final class DependencyGraph {
     transactionCount = newTransactionCount;
     long vertexCount = transactionCount + auxiliaryCount;
     while ((long) pages.size() << pageShift < vertexCount) {
-      pages.add(new GraphPage((long) pages.size() << pageShift, spareLists, pendingEdgeCount));
+      pages.add(new GraphPage((long) pages.size() << pageShift, spareLists, pendingEdgeCount, changedPages));
     }
     indeterminateRanks.ensureCapacity(vertexCount);
     sweepKinds.ensureCapacity(vertexCount);
@@ -120,11 +127,12 @@ public final class DependencyGraph {
     getPage(getPageIndex(target)).queueRemoval(PendingEdge.pack(getRow(target), source, kind));
   }
 
-  /** Returns the pages in {@code [fromPage, toPage)} that have queued or deferred changes. */
+  /** Between phases, returns the pages in {@code [fromPage, toPage)} that have queued or deferred changes. */
   public List<GraphPage> listChangedPages(int fromPage, int toPage) {
-    return pages.subList(fromPage, toPage).stream()
-        .filter(page -> page.getPendingCount() > 0 || page.deferredChanges != null)
-        .toList();
+    Collection<GraphPage> candidates =
+        changedPages.subMap((long) fromPage << pageShift, (long) toPage << pageShift).values();
+    candidates.removeIf(page -> page.getPendingCount() == 0 && page.deferredChanges == null);
+    return List.copyOf(candidates);
   }
 
   /** Returns the number of queued changes in all pages, in constant time. */

@@ -1,5 +1,6 @@
 package io.isoproof.checker.graph;
 
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class GraphPage {
   private final long baseVertex;
   private final Queue<LongArrayList> spareLists;
   private final LongAdder totalPendingCount;
+  private final Map<Long, GraphPage> changedPages;
   private final AtomicInteger pendingCount = new AtomicInteger();
 
   /**
@@ -36,12 +38,13 @@ public final class GraphPage {
   private Adjacency adjacency = Adjacency.EMPTY;
   private volatile List<Adjacency> parts = List.of(adjacency);
   private int version;
-  private boolean drained;
+  private long drainedCount;
 
   /** Only the page's current builder modifies this. */
   @Nullable DeferredChanges deferredChanges;
 
-  GraphPage(long baseVertex, Queue<LongArrayList> spareLists, LongAdder totalPendingCount) {
+  GraphPage(long baseVertex, Queue<LongArrayList> spareLists, LongAdder totalPendingCount, Map<Long, GraphPage> changedPages) {
+ this.changedPages = changedPages;
     this.totalPendingCount = totalPendingCount;
     this.baseVertex = baseVertex;
     this.spareLists = spareLists;
@@ -70,6 +73,11 @@ public final class GraphPage {
     return pendingCount.get();
   }
 
+  /** Between phases, returns the number of changes that were ever queued. */
+  public long getChangeCount() {
+    return drainedCount + getPendingCount();
+  }
+
   void queueAdditions(long[] edges, int count) {
     addPendingCount(count);
     if (adding.compareAndSet(false, true)) {
@@ -81,14 +89,16 @@ public final class GraphPage {
   }
 
   private void addPendingCount(int count) {
-    pendingCount.addAndGet(count);
+    if (pendingCount.getAndAdd(count) == 0) {
+ changedPages.put(baseVertex, this);
+}
     totalPendingCount.add(count);
   }
 
   private synchronized void appendAdditions(long[] edges, int count) {
     if (additions == null) {
       // Spare lists have room for a whole page, which the few late edges would waste.
-      LongArrayList spare = drained ? null : spareLists.poll();
+      LongArrayList spare = drainedCount > 0 ? null : spareLists.poll();
       additions = spare == null ? new LongArrayList() : spare;
     }
     additions.addElements(additions.size(), edges, 0, count);
@@ -114,10 +124,11 @@ public final class GraphPage {
     for (long[] edges = overflow.poll(); edges != null; edges = overflow.poll()) {
       changes.additions().addElements(changes.additions().size(), edges);
     }
-    addPendingCount(-changes.additions().size() - changes.removals().size());
+    int count = changes.additions().size() + changes.removals().size();
+ addPendingCount(-count);
     additions = null;
     removals = null;
-    drained = true;
+    drainedCount += count;
     return changes;
   }
 

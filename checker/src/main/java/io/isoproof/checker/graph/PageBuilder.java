@@ -42,7 +42,7 @@ public final class PageBuilder {
   public void buildPage(GraphPage page) {
     GraphPage.Changes changes = page.drainChanges();
     if (page.deferredChanges != null) {
-      page.deferredChanges.moveTo(changes, columnWriter);
+      page.deferredChanges.moveTo(changes, columnWriter, graph.getReadAhead());
       page.deferredChanges = null;
     }
     Long2IntOpenHashMap removalCounts = new Long2IntOpenHashMap();
@@ -65,7 +65,8 @@ public final class PageBuilder {
     }
     if (values.length > MAX_RETAINED_EDGES) {
       values = LongArrays.EMPTY_ARRAY;
-      columnWriter.releaseBuffer();
+ offsets = IntArrays.EMPTY_ARRAY;
+ columnWriter.releaseBuffer();
     }
     edges = new LongArrayList();
   }
@@ -152,19 +153,32 @@ public final class PageBuilder {
 
   private void unpackAndRelease(Adjacency old, long baseVertex) {
     old.requestColumns(graph.getReadAhead());
-    edges.ensureCapacity(edges.size() + old.edges().size());
-    int index = 0;
-    for (int row = 0; row < old.offsets().size(); row++) {
-      for (int end = old.getFirstEdge(row + 1); index < end; index++) {
-        long edge = old.edges().get(index);
-        edges.add(
-            PendingEdge.pack(
-                row, Adjacency.getSource(edge, baseVertex + row), Adjacency.getKind(edge)));
-      }
+    int first = edges.size();
+    edges.size(first + old.edges().size());
+    long[] unpacked = edges.elements();
+    old.edges().copyValues(unpacked, first);
+    markRowStarts(old);
+    int row = 0;
+    for (int index = 0; index < old.edges().size(); index++) {
+      row = Math.max(row, offsets[index]);
+      long edge = unpacked[first + index];
+      unpacked[first + index] =
+          PendingEdge.pack(row, Adjacency.getSource(edge, baseVertex + row), Adjacency.getKind(edge));
     }
     columnWriter.releaseColumn(old.offsets());
     columnWriter.releaseColumn(old.edges());
     columnWriter.releaseColumn(old.roots());
+  }
+
+  /** Sets {@link #offsets} to the row at each row's first edge, and to 0 at the other edges. */
+  private void markRowStarts(Adjacency adjacency) {
+    values = LongArrays.grow(values, adjacency.offsets().size(), 0);
+    adjacency.offsets().copyValues(values, 0);
+    offsets = IntArrays.grow(offsets, adjacency.edges().size() + 1, 0);
+    Arrays.fill(offsets, 0, adjacency.edges().size(), 0);
+    for (int row = 0; row < adjacency.offsets().size(); row++) {
+      offsets[(int) values[row]] = row;
+    }
   }
 
   /**

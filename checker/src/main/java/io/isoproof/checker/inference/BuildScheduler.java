@@ -1,5 +1,8 @@
 package io.isoproof.checker.inference;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import java.util.List;
@@ -15,6 +18,10 @@ final class BuildScheduler {
   private final DependencyGraph graph;
   private final AtomicLong firstSweepRank;
   private int builtPageCount;
+  private Map<GraphPage, Observation> observations = Map.of();
+
+  /** A built page's number of changes, and the rank at which it is compared again. */
+  private record Observation(long changeCount, long dueRank) {}
 
   BuildScheduler(InferenceContext context) {
     settings = context.settings();
@@ -28,6 +35,27 @@ final class BuildScheduler {
     int fromPage = builtPageCount;
     builtPageCount = findFirstDeferredPage(analyzedCount);
     return graph.listChangedPages(fromPage, builtPageCount);
+  }
+
+  /**
+   * Returns the built pages whose late edges have stopped for a third of their age. A rebuild then
+   * finds their columns in the page cache, which one at the end of the history would not.
+   */
+  List<GraphPage> selectSettledPages(long analyzedCount) {
+    List<GraphPage> settled = new ArrayList<>();
+    Map<GraphPage, Observation> updated = new HashMap<>();
+    for (GraphPage page : graph.listChangedPages(0, builtPageCount)) {
+      Observation last = observations.get(page);
+      if (last != null && analyzedCount < last.dueRank()) {
+        updated.put(page, last);
+      } else if (last != null && last.changeCount() == page.getChangeCount()) { settled.add(page);
+      } else {
+        long ageRanks = analyzedCount - page.getBaseVertex();
+        updated.put(page, new Observation(page.getChangeCount(), analyzedCount + ageRanks / 2));
+      }
+    }
+    observations = updated;
+    return settled;
   }
 
   /** Returns the built pages that have changed, if their queued edges exceed the budget. */

@@ -118,10 +118,12 @@ public final class Inference {
     List<GroupedBlock> decoded = List.of();
     while (decodedBlockCount < blockCount || !decoded.isEmpty()) {
       List<WorkerPool.Task> tasks = new ArrayList<>();
-      List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
+      List<GraphPage> settledPages = buildScheduler.selectSettledPages(getAnalyzedCount());
+ List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
       addBuildTasks(buildScheduler.selectSweepPages(getAnalyzedCount()), tasks);
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
-      addBuildTasks(laggingPages, tasks);
+      addBuildTasks(settledPages, tasks);
+ addBuildTasks(laggingPages, tasks);
       addAnalysisTasks(decoded, tasks);
       pool.runTasks(tasks, worker -> workers.get(worker).flushEdges());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));

@@ -34,6 +34,9 @@ class StorageTest {
 
         assertThat(IntStream.range(0, column.size()).mapToLong(column::get).toArray())
             .isEqualTo(values);
+        long[] copy = new long[values.length + 1];
+        column.copyValues(copy, 1);
+        assertThat(copy).endsWith(values);
       }
     }
   }
