@@ -18,10 +18,17 @@ public record Adjacency(
     PackedColumn offsets,
     PackedColumn edges,
     PackedColumn roots,
+    IndeterminateSources indeterminateSources,
     int dependencyCount,
     int staleReadCount) {
   static final Adjacency EMPTY =
-      new Adjacency(PackedColumn.EMPTY, PackedColumn.EMPTY, PackedColumn.EMPTY, 0, 0);
+      new Adjacency(
+          PackedColumn.EMPTY,
+          PackedColumn.EMPTY,
+          PackedColumn.EMPTY,
+          IndeterminateSources.NONE,
+          0,
+          0);
 
   public void requestColumns(ReadAhead readAhead) {
     readAhead.requestColumn(offsets);

@@ -1,10 +1,9 @@
 package io.isoproof.checker.graph;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.checker.storage.PackedColumnWriter;
-import it.unimi.dsi.fastutil.longs.LongList;
+import io.isoproof.checker.storage.ReadAhead;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,8 @@ record DeferredChanges(
 
   /** Adds the whole list to {@code target}, and releases its columns. */
   void moveTo(GraphPage.Changes target, PackedColumnWriter writer, ReadAhead readAhead) {
- readAhead.requestColumn(additions);
- readAhead.requestColumn(removals);
+    readAhead.requestColumn(additions);
+    readAhead.requestColumn(removals);
     moveColumn(additions, target.additions(), writer);
     moveColumn(removals, target.removals(), writer);
     if (earlier != null) {
@@ -35,7 +34,8 @@ record DeferredChanges(
     }
   }
 
-  private static void moveColumn(PackedColumn column, LongArrayList target, PackedColumnWriter writer) {
+  private static void moveColumn(
+      PackedColumn column, LongArrayList target, PackedColumnWriter writer) {
     int offset = target.size();
     target.size(offset + column.size());
     column.copyValues(target.elements(), offset);

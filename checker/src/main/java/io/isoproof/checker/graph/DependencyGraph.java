@@ -1,15 +1,15 @@
 package io.isoproof.checker.graph;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.Collection;
-import java.util.NavigableMap;
 import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 
@@ -25,7 +25,7 @@ public final class DependencyGraph {
   private final List<GraphPage> pages = new ArrayList<>();
   private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
   private final LongAdder pendingEdgeCount = new LongAdder();
-  
+
   /** By base vertex, a superset of the pages with queued or deferred changes. */
   private final NavigableMap<Long, GraphPage> changedPages = new ConcurrentSkipListMap<>();
 
@@ -114,7 +114,9 @@ public final class DependencyGraph {
     transactionCount = newTransactionCount;
     long vertexCount = transactionCount + auxiliaryCount;
     while ((long) pages.size() << pageShift < vertexCount) {
-      pages.add(new GraphPage((long) pages.size() << pageShift, spareLists, pendingEdgeCount, changedPages));
+      pages.add(
+          new GraphPage(
+              (long) pages.size() << pageShift, spareLists, pendingEdgeCount, changedPages));
     }
     indeterminateRanks.ensureCapacity(vertexCount);
     sweepKinds.ensureCapacity(vertexCount);
@@ -127,7 +129,10 @@ public final class DependencyGraph {
     getPage(getPageIndex(target)).queueRemoval(PendingEdge.pack(getRow(target), source, kind));
   }
 
-  /** Between phases, returns the pages in {@code [fromPage, toPage)} that have queued or deferred changes. */
+  /**
+   * Between phases, returns the pages in {@code [fromPage, toPage)} that have queued or deferred
+   * changes.
+   */
   public List<GraphPage> listChangedPages(int fromPage, int toPage) {
     Collection<GraphPage> candidates =
         changedPages.subMap((long) fromPage << pageShift, (long) toPage << pageShift).values();

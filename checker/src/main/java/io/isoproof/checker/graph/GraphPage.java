@@ -1,9 +1,9 @@
 package io.isoproof.checker.graph;
 
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -43,8 +43,12 @@ public final class GraphPage {
   /** Only the page's current builder modifies this. */
   @Nullable DeferredChanges deferredChanges;
 
-  GraphPage(long baseVertex, Queue<LongArrayList> spareLists, LongAdder totalPendingCount, Map<Long, GraphPage> changedPages) {
- this.changedPages = changedPages;
+  GraphPage(
+      long baseVertex,
+      Queue<LongArrayList> spareLists,
+      LongAdder totalPendingCount,
+      Map<Long, GraphPage> changedPages) {
+    this.changedPages = changedPages;
     this.totalPendingCount = totalPendingCount;
     this.baseVertex = baseVertex;
     this.spareLists = spareLists;
@@ -90,8 +94,8 @@ public final class GraphPage {
 
   private void addPendingCount(int count) {
     if (pendingCount.getAndAdd(count) == 0) {
- changedPages.put(baseVertex, this);
-}
+      changedPages.put(baseVertex, this);
+    }
     totalPendingCount.add(count);
   }
 
@@ -125,7 +129,7 @@ public final class GraphPage {
       changes.additions().addElements(changes.additions().size(), edges);
     }
     int count = changes.additions().size() + changes.removals().size();
- addPendingCount(-count);
+    addPendingCount(-count);
     additions = null;
     removals = null;
     drainedCount += count;

@@ -65,8 +65,8 @@ public final class PageBuilder {
     }
     if (values.length > MAX_RETAINED_EDGES) {
       values = LongArrays.EMPTY_ARRAY;
- offsets = IntArrays.EMPTY_ARRAY;
- columnWriter.releaseBuffer();
+      offsets = IntArrays.EMPTY_ARRAY;
+      columnWriter.releaseBuffer();
     }
     edges = new LongArrayList();
   }
@@ -146,9 +146,13 @@ public final class PageBuilder {
     PackedColumn offsetColumn = columnWriter.writeColumn(values, rowCount + 1);
     int dependencyCount = sortEdgesByRow(baseVertex);
     PackedColumn edgeColumn = columnWriter.writeColumn(values, edges.size());
+    IndeterminateSources sources =
+        IndeterminateSources.scanRows(
+            graph.getIndeterminateRanks(), baseVertex, rowCount, offsets, values);
     int staleReadCount = rootFinder.classifyRows(baseVertex, rowCount, edges, offsets, values);
     PackedColumn rootColumn = columnWriter.writeColumn(values, rootFinder.listRoots(values));
-    return new Adjacency(offsetColumn, edgeColumn, rootColumn, dependencyCount, staleReadCount);
+    return new Adjacency(
+        offsetColumn, edgeColumn, rootColumn, sources, dependencyCount, staleReadCount);
   }
 
   private void unpackAndRelease(Adjacency old, long baseVertex) {
@@ -163,7 +167,8 @@ public final class PageBuilder {
       row = Math.max(row, offsets[index]);
       long edge = unpacked[first + index];
       unpacked[first + index] =
-          PendingEdge.pack(row, Adjacency.getSource(edge, baseVertex + row), Adjacency.getKind(edge));
+          PendingEdge.pack(
+              row, Adjacency.getSource(edge, baseVertex + row), Adjacency.getKind(edge));
     }
     columnWriter.releaseColumn(old.offsets());
     columnWriter.releaseColumn(old.edges());

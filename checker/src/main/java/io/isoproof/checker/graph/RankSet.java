@@ -36,6 +36,20 @@ public final class RankSet {
     return (int) (chunks[(int) (rank >>> CHUNK_SHIFT)][getWordIndex(rank)] >>> rank) & 1;
   }
 
+  /**
+   * Returns the lowest member from {@code fromRank} on, or at least {@code endRank} if none is
+   * below that.
+   */
+  long findNextRank(long fromRank, long endRank) {
+    for (long rank = fromRank; rank < endRank; rank = (rank | (Long.SIZE - 1)) + 1) {
+      long bits = chunks[(int) (rank >>> CHUNK_SHIFT)][getWordIndex(rank)] >>> rank;
+      if (bits != 0) {
+        return rank + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return endRank;
+  }
+
   public long countRanks() {
     return Arrays.stream(chunks)
         .filter(chunk -> chunk != EMPTY_CHUNK)

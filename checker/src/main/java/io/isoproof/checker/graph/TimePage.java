@@ -2,6 +2,7 @@ package io.isoproof.checker.graph;
 
 import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.history.Timing;
+import java.util.List;
 
 /**
  * The real-time intervals of one page of transactions, with minima for groups of 64 rows.
@@ -29,6 +30,10 @@ public record TimePage(
           PackedColumn.EMPTY,
           Timing.NO_START,
           false);
+
+  public List<PackedColumn> listColumns() {
+    return List.of(starts, ends, okMasks, suffixMinEnds);
+  }
 
   /** Returns the least end of an ok row from the group at {@code groupIndex} on. */
   public long getMinEndFrom(int groupIndex) {

@@ -5,7 +5,6 @@ import static io.isoproof.checker.graph.TimePage.GROUP_SIZE;
 import io.isoproof.checker.storage.PackedColumnWriter;
 import io.isoproof.history.Timing;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.List;
 
 /** Creates and releases {@link TimePage}s. One thread owns an instance. */
 public final class TimePageBuilder {
@@ -47,8 +46,7 @@ public final class TimePageBuilder {
   }
 
   void releasePage(TimePage page) {
-    List.of(page.starts(), page.ends(), page.okMasks(), page.suffixMinEnds())
-        .forEach(columnWriter::releaseColumn);
+    page.listColumns().forEach(columnWriter::releaseColumn);
   }
 
   /** Scans the rows {@code [from, to)} backward, and returns their ok mask. */

@@ -1,11 +1,11 @@
 package io.isoproof.checker.inference;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -48,7 +48,8 @@ final class BuildScheduler {
       Observation last = observations.get(page);
       if (last != null && analyzedCount < last.dueRank()) {
         updated.put(page, last);
-      } else if (last != null && last.changeCount() == page.getChangeCount()) { settled.add(page);
+      } else if (last != null && last.changeCount() == page.getChangeCount()) {
+        settled.add(page);
       } else {
         long ageRanks = analyzedCount - page.getBaseVertex();
         updated.put(page, new Observation(page.getChangeCount(), analyzedCount + ageRanks / 2));

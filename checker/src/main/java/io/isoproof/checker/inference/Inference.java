@@ -119,11 +119,11 @@ public final class Inference {
     while (decodedBlockCount < blockCount || !decoded.isEmpty()) {
       List<WorkerPool.Task> tasks = new ArrayList<>();
       List<GraphPage> settledPages = buildScheduler.selectSettledPages(getAnalyzedCount());
- List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
+      List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
       addBuildTasks(buildScheduler.selectSweepPages(getAnalyzedCount()), tasks);
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
       addBuildTasks(settledPages, tasks);
- addBuildTasks(laggingPages, tasks);
+      addBuildTasks(laggingPages, tasks);
       addAnalysisTasks(decoded, tasks);
       pool.runTasks(tasks, worker -> workers.get(worker).flushEdges());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
@@ -446,9 +446,14 @@ public final class Inference {
   }
 
   private void buildPages(List<GraphPage> pages) {
-    List<WorkerPool.Task> tasks = new ArrayList<>();
-    addBuildTasks(pages, tasks);
-    pool.runTasks(tasks);
+    List<GraphPage> _ =
+        pool.mapInputs(
+            pages,
+            page -> page.getAdjacency().requestColumns(graph.getReadAhead()),
+            (worker, page) -> {
+              workers.get(worker).pageBuilder.buildPage(page);
+              return page;
+            });
   }
 
   private void addBuildTasks(List<GraphPage> pages, List<WorkerPool.Task> tasks) {

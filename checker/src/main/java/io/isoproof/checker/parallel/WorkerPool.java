@@ -7,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * phase wrote is visible to the owner and to later phases.
  */
 public final class WorkerPool implements AutoCloseable {
+  private static final int PREFETCH_DISTANCE = 16;
+
   private final int workerCount;
   private final ExecutorService executor;
   private final Runnable afterEachTask;
@@ -86,11 +89,26 @@ public final class WorkerPool implements AutoCloseable {
 
   /** Applies {@code mapper} to each input in one phase, and returns the results in input order. */
   public <T, R> List<R> mapInputs(List<T> inputs, Mapper<T, R> mapper) {
+    return mapInputs(inputs, _ -> {}, mapper);
+  }
+
+  /**
+   * As {@link #mapInputs(List, Mapper)}, and passes each input to {@code prefetcher} several tasks
+   * earlier.
+   */
+  public <T, R> List<R> mapInputs(List<T> inputs, Consumer<T> prefetcher, Mapper<T, R> mapper) {
+    inputs.stream().limit(PREFETCH_DISTANCE).forEach(prefetcher);
     AtomicReferenceArray<R> results = new AtomicReferenceArray<>(inputs.size());
     runTasks(
         IntStream.range(0, inputs.size())
             .<Task>mapToObj(
-                index -> worker -> results.set(index, mapper.apply(worker, inputs.get(index))))
+                index ->
+                    worker -> {
+                      if (index + PREFETCH_DISTANCE < inputs.size()) {
+                        prefetcher.accept(inputs.get(index + PREFETCH_DISTANCE));
+                      }
+                      results.set(index, mapper.apply(worker, inputs.get(index)));
+                    })
             .toList());
     return IntStream.range(0, inputs.size()).mapToObj(results::get).toList();
   }

@@ -8,6 +8,7 @@ import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,7 +42,11 @@ public final class CycleSearch {
   private final List<AnomalyType> searchedTypes;
   private final long visitsPerPage;
   private final WorkerLocal<DepthFirstSearch> searches;
+  private final IndeterminateReach reach;
   private final List<PageResult> results = new ArrayList<>();
+
+  /** The pages that are cyclic or undecided for some type. */
+  private final BitSet candidatePages = new BitSet();
 
   private record GroupResult(
       IntList pageIndexes, DepthFirstSearch.Status status, List<CycleCandidate> cycles) {}
@@ -65,7 +70,8 @@ public final class CycleSearch {
             .distinct()
             .sorted()
             .toList();
-    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline));
+    reach = new IndeterminateReach(graph, timeline);
+    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline, reach));
   }
 
   /** Searches the pages that are new or that a change affects. */
@@ -84,22 +90,26 @@ public final class CycleSearch {
   }
 
   private void updatePages(Predicate<PageResult> isOutdated) {
+    reach.updateBounds();
+    PageVersions versions = new PageVersions(graph, timeline, reach);
     List<Integer> pageIndexes =
         IntStream.range(0, graph.getPageCount())
             .filter(
                 page ->
                     page >= results.size()
                         || isOutdated.test(results.get(page))
-                        || results.get(page).isStale(graph, timeline))
+                        || results.get(page).isStale(versions, timeline))
             .boxed()
             .toList();
     List<PageResult> updated =
         pool.mapInputs(
             pageIndexes,
+            this::requestPage,
             (worker, page) ->
                 new PageResult(
-                    searches.get(worker), graph, timeline, searchedTypes, page, visitsPerPage));
+                    searches.get(worker), versions, timeline, searchedTypes, page, visitsPerPage));
     for (int index = 0; index < updated.size(); index++) {
+      candidatePages.set(pageIndexes.get(index), !updated.get(index).isAcyclicForAllTypes());
       if (pageIndexes.get(index) < results.size()) {
         results.set(pageIndexes.get(index), updated.get(index));
       } else {
@@ -173,11 +183,13 @@ public final class CycleSearch {
     return listPages(result -> result.isCyclic(type) && !result.hasNarrowerCycle(type));
   }
 
+  private void requestPage(int pageIndex) {
+    graph.getPage(pageIndex).getAdjacency().requestColumns(graph.getReadAhead());
+    timeline.getPage(pageIndex).listColumns().forEach(graph.getReadAhead()::requestColumn);
+  }
+
   private List<Integer> listPages(Predicate<PageResult> filter) {
-    return IntStream.range(0, results.size())
-        .filter(page -> filter.test(results.get(page)))
-        .boxed()
-        .toList();
+    return candidatePages.stream().filter(page -> filter.test(results.get(page))).boxed().toList();
   }
 
   private List<CycleCandidate> findShortCycles(

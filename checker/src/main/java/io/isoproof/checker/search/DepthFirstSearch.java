@@ -24,8 +24,9 @@ import java.util.function.LongPredicate;
  *
  * <p>A cycle belongs to its lowest-ranked ok transaction. Roots are taken in rank order, and the
  * search from a root ignores all ok transactions below it, so it stays within the root's
- * concurrency window. Indeterminate transactions are never ignored, because they may commit long
- * after their rank. A second pass covers the cycles that consist of them alone.
+ * concurrency window. Indeterminate transactions may commit long after their rank, so only their
+ * {@link IndeterminateReach} excludes them. A second pass covers the cycles that consist of them
+ * alone.
  *
  * <p>One thread owns an instance.
  */
@@ -51,6 +52,7 @@ final class DepthFirstSearch {
   private final DependencyGraph graph;
   private final RankSet indeterminateRanks;
   private final Timeline timeline;
+  private final IndeterminateReach reach;
   private final NodeMarks marks;
   private final RealtimeCursor cursor;
   private final RootSelector rootSelector;
@@ -61,10 +63,12 @@ final class DepthFirstSearch {
   private boolean indeterminateOnly;
   private boolean usesRealtime;
   private long root;
+  private long minExcludedVertex;
   private long remainingVisits;
   private Status status = Status.ACYCLIC;
 
-  DepthFirstSearch(DependencyGraph graph, Timeline timeline) {
+  DepthFirstSearch(DependencyGraph graph, Timeline timeline, IndeterminateReach reach) {
+    this.reach = reach;
     this.graph = graph;
     this.timeline = timeline;
     indeterminateRanks = graph.getIndeterminateRanks();
@@ -80,6 +84,7 @@ final class DepthFirstSearch {
     listener = newListener;
     remainingVisits = visitBudget;
     status = Status.ACYCLIC;
+    minExcludedVertex = graph.getPage(pageIndexes.getInt(0)).getBaseVertex();
     stack.clear();
     marks.clear();
     cursor.reset();
@@ -101,16 +106,12 @@ final class DepthFirstSearch {
     return status;
   }
 
-  /** Loads a page from its scratch file, and then into the processor's cache. */
+  /** Without real-time order, a search reads too little of a page to gain from this. */
   void prefetchPage(int pageIndex) {
-    Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
-    adjacency.requestColumns(graph.getReadAhead());
     if (!timeline.isUsed()) {
-      // The search then reads too little of the page to gain from the processor's cache.
       return;
     }
-    graph.getReadAhead().requestColumn(timeline.getPage(pageIndex).starts());
-    graph.getReadAhead().requestColumn(timeline.getPage(pageIndex).ends());
+    Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
     prefetcher.prefetchColumn(adjacency.offsets());
     prefetcher.prefetchColumn(adjacency.edges());
   }
@@ -118,6 +119,13 @@ final class DepthFirstSearch {
   /** Returns the pages with nodes that the last search visited. */
   IntList getTouchedPages() {
     return marks.getTouchedPages();
+  }
+
+  /**
+   * Returns the first page whose {@link IndeterminateReach} excluded a vertex from the last search.
+   */
+  int getMinExcludedPage() {
+    return graph.getPageIndex(minExcludedVertex);
   }
 
   /** Returns the current root, during a call of the listener. */
@@ -222,8 +230,16 @@ final class DepthFirstSearch {
     if (automaton.requiresCertainCommits() && graph.mayHaveAborted(vertex)) {
       return false;
     }
-    return vertex >= root
-        ? !indeterminateOnly || indeterminateRanks.contains(vertex)
-        : !indeterminateOnly && indeterminateRanks.contains(vertex);
+    if (vertex >= root) {
+      return !indeterminateOnly || indeterminateRanks.contains(vertex);
+    }
+    if (indeterminateOnly || !indeterminateRanks.contains(vertex)) {
+      return false;
+    }
+    if (reach.mayShareCycle(vertex, root)) {
+      return true;
+    }
+    minExcludedVertex = Math.min(minExcludedVertex, vertex);
+    return false;
   }
 }

@@ -1,6 +1,5 @@
 package io.isoproof.checker.search;
 
-import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,20 +17,23 @@ final class PageResult {
   private final Set<AnomalyType> undecidedTypes = EnumSet.noneOf(AnomalyType.class);
   private final int fullTimePageCount;
   private final long versionSum;
+
   private boolean hasSearchedWriteCycles;
+  private int minExcludedPage;
   private int minPage;
+
   private int maxPage;
 
   /** Searches a page for {@code types}, widest first, so that an acyclic graph settles others. */
   PageResult(
       DepthFirstSearch search,
-      DependencyGraph graph,
+      PageVersions versions,
       Timeline timeline,
       List<AnomalyType> types,
       int pageIndex,
       long visitBudget) {
-
     search.prefetchPage(pageIndex);
+    minExcludedPage = pageIndex;
     minPage = pageIndex;
     maxPage = pageIndex;
     List<AnomalyType> acyclicTypes = new ArrayList<>();
@@ -46,9 +48,14 @@ final class PageResult {
         case OVER_BUDGET -> undecidedTypes.add(type);
       }
       search.getTouchedPages().forEach(this::includePage);
+      minExcludedPage = Math.min(minExcludedPage, search.getMinExcludedPage());
     }
     fullTimePageCount = timeline.getFullPageCount();
-    versionSum = sumVersions(graph, timeline);
+    versionSum = sumVersions(versions);
+  }
+
+  boolean isAcyclicForAllTypes() {
+    return cyclicTypes.isEmpty() && undecidedTypes.isEmpty();
   }
 
   /** Returns false if an acyclic wider graph rules out G0, whichever transactions committed. */
@@ -76,14 +83,16 @@ final class PageResult {
   }
 
   /** Returns whether a visited vertex may have gained or lost a predecessor since the search. */
-  boolean isStale(DependencyGraph graph, Timeline timeline) {
+  boolean isStale(PageVersions versions, Timeline timeline) {
     long minNewEnd = timeline.getMinEndFrom(fullTimePageCount);
-    for (int page = minPage; page <= maxPage; page++) {
+    for (int page = minPage;
+        page <= maxPage && minNewEnd < versions.getMaxStartThrough(maxPage);
+        page++) {
       if (minNewEnd < timeline.getPage(page).maxStart()) {
         return true;
       }
     }
-    return sumVersions(graph, timeline) != versionSum
+    return sumVersions(versions) != versionSum
         || (timeline.isUsed() && maxPage >= fullTimePageCount);
   }
 
@@ -92,11 +101,8 @@ final class PageResult {
     maxPage = Math.max(maxPage, pageIndex);
   }
 
-  private long sumVersions(DependencyGraph graph, Timeline timeline) {
-    long sum = 0;
-    for (int page = minPage; page <= maxPage; page++) {
-      sum += graph.getPage(page).getVersion() + timeline.getVersion(page);
-    }
-    return sum;
+  private long sumVersions(PageVersions versions) {
+    return versions.sumEdgeVersions(minPage, maxPage)
+        + versions.sumReachVersions(Math.min(minPage, minExcludedPage), maxPage);
   }
 }
