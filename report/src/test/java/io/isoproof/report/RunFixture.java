@@ -55,6 +55,7 @@ final class RunFixture {
             List.of(MODEL),
             true,
             false,
+            false,
             new TestConfiguration.DatabaseSection("reference", 3, List.of(), 0, Map.of(), false),
             new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
             new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),

@@ -6,15 +6,22 @@ import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 
 /**
  * The reference store, except that read-only transactions find some of the run's first keys empty
- * on each node that has a file of its name in the lag directory.
+ * on each node that has a file of its name in the lag directory. With the file {@link #LOSS_FILE},
+ * it acknowledges lone appends to those keys and drops them.
  */
 public final class LaggingPlugin extends ReferenceWrapperPlugin {
   static final String NAME = "lagging";
   static final String DIRECTORY_OPTION = "lag-directory";
+  static final String LOSS_FILE = "loss";
+
+  /** While this file exists, every transaction that appends times out. */
+  static final String READ_ONLY_FILE = "read-only";
+
   static final int LAGGING_KEY_COUNT = 16;
 
   public LaggingPlugin() {
@@ -29,6 +36,15 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
   private record LaggingClient(Client delegate, Path lagDirectory) implements ForwardingClient {
     @Override
     public void executeTransaction(Transaction transaction) throws Exception {
+      if (!transaction.isReadOnly() && Files.exists(lagDirectory.resolve(READ_ONLY_FILE))) {
+        throw new TimeoutException();
+      }
+      if (transaction.getOperations().size() == 1
+          && transaction.getOperations().getFirst() instanceof MicroOperation.Append(long key, _)
+          && key < LAGGING_KEY_COUNT
+          && Files.exists(lagDirectory.resolve(LOSS_FILE))) {
+        return;
+      }
       boolean lagging = Files.exists(lagDirectory.resolve(transaction.getNode().name()));
       delegate.executeTransaction(transaction);
       if (lagging && transaction.isReadOnly()) {

@@ -3,6 +3,10 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.run.log.ConvergenceSampled;
+import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,19 +24,60 @@ class LostWriteTest {
   @TempDir Path directory;
 
   @Test
-  void keysThatOneNodeReceivesAfterTheSweepAreNotLost() throws Exception {
+  void keysThatTheNodesReceiveAfterTheSweepAreNotLost() throws Exception {
     try (TestRun run = startRun("5m")) {
       stopAndAwaitRereads(run);
-      endLag("n3");
+      endLag(NODE_NAMES);
 
       run.awaitExit(0);
       assertThat(run.runCommand("check").exitCode()).isZero();
     }
   }
 
+  @ExtendedTest
+  @Test
+  void nodeThatNeverConvergesIsReportedAndCausesNoAnomaly() throws Exception {
+    try (TestRun run = startRun("reread: 1s, recovery: 8s", List.of("n2"))) {
+      stopAndAwaitRereads(run);
+      run.awaitExit(4);
+
+      try (HistorySource history = RunHistory.open(run.getDirectory())) {
+        assertThat(RunLog.readFromHistory(history).findConvergence().orElseThrow().nodes())
+            .filteredOn(node -> node.failure() != null)
+            .extracting(ConvergenceSampled.NodeSample::node)
+            .containsExactly("n2");
+      }
+      assertThat(run.readProgress()).doesNotContain("confirmed");
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void stallBeyondTheRereadTimeoutIsConfirmedAsLag() throws Exception {
+    try (TestRun run = startRun("1s")) {
+      stopAndAwaitRereads(run);
+      awaitProgress(run, "confirmed a loss in 0");
+      endLag(NODE_NAMES);
+
+      run.awaitExit(0);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void lossThatNoAppendCanConfirmIsUnknown() throws Exception {
+    try (TestRun run = startRun("reread: 5s, recovery: 8s", List.of(LaggingPlugin.LOSS_FILE))) {
+      stopAndAwaitRereads(run);
+      Files.createFile(getLagDirectory().resolve(LaggingPlugin.READ_ONLY_FILE));
+
+      run.awaitExit(2);
+      assertThat(run.readResults().get("anomaly-types")).isEmpty();
+    }
+  }
+
   @Test
   void writesBeforeAnOutageOfAllProcessesAreProvenLost() throws Exception {
-    try (TestRun run = startRun("1s")) {
+    try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
       run.awaitCommits();
       TestRun.killMarkedProcesses(run.getDirectory());
       assertThat(run.runCommand("heal").exitCode()).isZero();
@@ -51,7 +96,7 @@ class LostWriteTest {
       List<ProcessHandle> processes = run.findProcesses(commandLine);
       assertThat(processes).isNotEmpty();
       TestRun.sendSignal("KILL", processes);
-      endLag("n2");
+      endLag(NODE_NAMES);
 
       run.awaitExit(0);
       run.verifyHistoryIsWhole();
@@ -68,9 +113,7 @@ class LostWriteTest {
       run.requestStop();
       awaitProgress(run, "the final sweep took");
       Thread.sleep(3_000);
-      for (String node : NODE_NAMES) {
-        endLag(node);
-      }
+      endLag(NODE_NAMES);
       TestRun.sendSignal("CONT", checkers);
 
       assertThat(run.awaitExit(0).standardError()).contains(REREAD_MESSAGE);
@@ -88,16 +131,20 @@ class LostWriteTest {
       assertThat(check.exitCode()).as("%s", check).isEqualTo(2);
       assertThat(check.standardOutput()).contains("rereads");
 
-      endLag("n1");
+      endLag(NODE_NAMES);
       assertThat(run.runCommand("heal").exitCode()).isZero();
       assertThat(run.runCommand("check").exitCode()).isZero();
     }
   }
 
   private TestRun startRun(String rereadTimeout) throws Exception {
+    return startRun("reread: " + rereadTimeout, NODE_NAMES);
+  }
+
+  private TestRun startRun(String timeouts, List<String> lagFiles) throws Exception {
     Files.createDirectory(getLagDirectory());
-    for (String node : NODE_NAMES) {
-      Files.createFile(getLagDirectory().resolve(node));
+    for (String file : lagFiles) {
+      Files.createFile(getLagDirectory().resolve(file));
     }
     String testFile =
         """
@@ -106,14 +153,14 @@ class LostWriteTest {
         database: {plugin: %s, plugin-jars: %s, nodes: 3, options: {%s: "%s"}}
         workload: {workers: 4, processes: 2, rate: 1000, live-keys: 32, key-distribution: uniform, appends-per-key: 8}
         faults: none
-        timeouts: {settle: 100ms, reread: %s}
+        timeouts: {settle: 100ms, %s}
         """
             .formatted(
                 LaggingPlugin.NAME,
                 ReferenceWrapperPlugin.installPlugin(directory, LaggingPlugin.class),
                 LaggingPlugin.DIRECTORY_OPTION,
                 getLagDirectory(),
-                rereadTimeout);
+                timeouts);
     return new TestRun(directory.resolve("run"), testFile);
   }
 
@@ -121,8 +168,10 @@ class LostWriteTest {
     return directory.resolve("lag");
   }
 
-  private void endLag(String node) throws IOException {
-    Files.delete(getLagDirectory().resolve(node));
+  private void endLag(List<String> nodes) throws IOException {
+    for (String node : nodes) {
+      Files.delete(getLagDirectory().resolve(node));
+    }
   }
 
   private static void stopAndAwaitRereads(TestRun run) throws Exception {

@@ -12,6 +12,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** The reference store with wrapped clients, which share a directory with the test. */
@@ -49,6 +50,11 @@ public abstract class ReferenceWrapperPlugin extends ForwardingPlugin {
     @Override
     public Client openClient(Node node, Duration timeout) throws Exception {
       return clientWrapper.apply(delegate.openClient(node, timeout));
+    }
+
+    @Override
+    public Optional<Client> openPinnedClient(Node node, Duration timeout) throws Exception {
+      return delegate.openPinnedClient(node, timeout).map(clientWrapper);
     }
   }
 }

@@ -13,13 +13,13 @@ import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;
 import io.isoproof.transport.Request;
 import io.isoproof.workload.Histograms;
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -33,7 +33,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
 
   private final String name;
   private final CountDownLatch faultBarrier;
-  private final List<Long> completedTaskIds = new CopyOnWriteArrayList<>();
+  private volatile TaskResult lastResult;
   private volatile AgentRequest.StartWorker worker;
   private volatile WorkerStatus.Phase phase = WorkerStatus.Phase.IDLE;
 
@@ -104,8 +104,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
   private void processWorkerRequest(WorkerRequest request) {
     switch (request) {
       case WorkerRequest.Start _ -> phase = WorkerStatus.Phase.RUNNING;
-      case WorkerRequest.Probe probe -> completedTaskIds.add(probe.taskId());
-      case WorkerRequest.Sweep sweep -> completedTaskIds.add(sweep.taskId());
+      case WorkerRequest.Probe probe -> lastResult = TaskResult.of(probe.taskId());
+      case WorkerRequest.Sweep sweep -> lastResult = TaskResult.of(sweep.taskId());
       default -> phase = WorkerStatus.Phase.IDLE;
     }
   }
@@ -129,7 +129,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
           new WorkerStatus(
               worker.parameters().streamId(),
               phase,
-              List.copyOf(completedTaskIds),
+              lastResult,
               0,
               0,
               0,

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * A line on a worker process's standard input, after its configuration. Every request is
- * idempotent. The end of the input has the effect of {@link Exit}.
+ * idempotent. One with a {@code taskId}, which is unique in the run, cancels the earlier ones and
+ * ends with a {@link TaskResult}. The end of the input has the effect of {@link Exit}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
@@ -15,6 +16,7 @@ import java.util.List;
   @JsonSubTypes.Type(WorkerRequest.Probe.class),
   @JsonSubTypes.Type(WorkerRequest.Sweep.class),
   @JsonSubTypes.Type(WorkerRequest.Reread.class),
+  @JsonSubTypes.Type(WorkerRequest.Confirm.class),
   @JsonSubTypes.Type(WorkerRequest.Exit.class)
 })
 public sealed interface WorkerRequest {
@@ -29,29 +31,33 @@ public sealed interface WorkerRequest {
   /** Stops the workload or the probe. The phase is IDLE once every completion is recorded. */
   record Stop() implements WorkerRequest {}
 
-  /**
-   * Runs transactions until one that appends commits, then lists {@code taskId} as completed.
-   *
-   * @param taskId unique among the run's probes, sweeps and rereads
-   */
+  /** Runs transactions until one that appends commits. */
   record Probe(long taskId) implements WorkerRequest {}
 
   /**
-   * Reads one share of all keys, then lists {@code taskId} as completed. Any process can sweep any
-   * share, and tasks run in the order of their requests.
+   * Reads one share of all keys: the recent ones on each of {@code nodeIndexes}, and each other key
+   * on one node. Any process can sweep any share.
    *
    * @param invocationTotal at least the highest {@link WorkerStatus#invocationTotal()} that any
    *     process had seen when it generated its last append: the recorders' total after the probe
+   * @param recentTotal a key is recent unless it had retired at this invocation total
+   * @param retry whether each key has been read before, so that only the recent ones are read
    */
-  record Sweep(long taskId, int shareIndex, int shareCount, long invocationTotal)
+  record Sweep(
+      long taskId,
+      int shareIndex,
+      int shareCount,
+      long invocationTotal,
+      long recentTotal,
+      List<Integer> nodeIndexes,
+      boolean retry)
       implements WorkerRequest {}
 
-  /**
-   * Reads {@code keys} once more as part of the sweep, then lists {@code taskId} as completed.
-   *
-   * @param passIndex consecutive passes read a key on consecutive nodes
-   */
-  record Reread(long taskId, List<Long> keys, int passIndex) implements WorkerRequest {}
+  /** Reads {@code keys} once more on one node, as far as that node answers. */
+  record Reread(long taskId, int nodeIndex, List<Long> keys) implements WorkerRequest {}
+
+  /** For each of {@code keys}, commits a transaction that appends to it and then reads it. */
+  record Confirm(long taskId, List<Long> keys) implements WorkerRequest {}
 
   /** Abandons all tasks, waits until every completion is recorded, and exits. */
   record Exit() implements WorkerRequest {}

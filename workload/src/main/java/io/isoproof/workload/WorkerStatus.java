@@ -1,6 +1,5 @@
 package io.isoproof.workload;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * are totals for this incarnation. Histograms cover the time since the previous line, in
  * microseconds, as {@link Histograms} encodes them.
  *
+ * @param lastResult the result of the task that completed last
  * @param invocationTotal the highest run-wide total of recorded invocations that the process saw
  * @param recordedCount this stream's transactions whose completion a majority has acknowledged
  * @param lastError the latest error of the plugin since the previous line
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record WorkerStatus(
     int streamId,
     Phase phase,
-    List<Long> completedTaskIds,
+    @Nullable TaskResult lastResult,
     long okCount,
     long failCount,
     long indeterminateCount,
@@ -29,6 +29,10 @@ public record WorkerStatus(
     @Nullable String lastError,
     boolean recordingStalled,
     long appendOkCount) {
+  public boolean hasCompletedTask(long taskId) {
+    return lastResult != null && lastResult.taskId() == taskId;
+  }
+
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;
   }

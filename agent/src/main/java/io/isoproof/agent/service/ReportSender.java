@@ -10,6 +10,7 @@ import io.isoproof.workload.WorkerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,7 +85,7 @@ final class ReportSender {
     if (intervalSeconds == 1
         || previous == null
         || previous.phase() != status.phase()
-        || !previous.completedTaskIds().equals(status.completedTaskIds())) {
+        || !Objects.equals(previous.lastResult(), status.lastResult())) {
       requestReport();
     }
   }

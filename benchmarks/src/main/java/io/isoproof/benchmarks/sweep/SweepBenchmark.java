@@ -122,7 +122,15 @@ public final class SweepBenchmark implements Callable<Integer> {
     long startNanos = System.nanoTime();
     runTask(
         SWEEP_TASK_ID,
-        share -> new WorkerRequest.Sweep(SWEEP_TASK_ID, share, PROCESS_COUNT, transactionCount));
+        share ->
+            new WorkerRequest.Sweep(
+                SWEEP_TASK_ID,
+                share,
+                PROCESS_COUNT,
+                transactionCount,
+                transactionCount,
+                IntStream.range(0, NODE_COUNT).boxed().toList(),
+                false));
     System.out.printf(
         Locale.ROOT,
         "swept %,d keys in %.1f s%n%s%n%s%n",

@@ -34,7 +34,7 @@ record SweepingProcess(Process process) {
     BufferedReader output = process.inputReader(UTF_8);
     for (String line = output.readLine(); line != null; line = output.readLine()) {
       WorkerStatus status = Json.MAPPER.readValue(line, WorkerStatus.class);
-      if (status.completedTaskIds().contains(taskId)) {
+      if (status.hasCompletedTask(taskId)) {
         return status;
       }
     }

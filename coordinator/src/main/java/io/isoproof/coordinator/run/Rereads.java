@@ -2,107 +2,195 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
-import io.isoproof.coordinator.run.RereadSchedule.KeyDigest;
-import io.isoproof.coordinator.run.RereadSchedule.Progress;
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerRequest;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /**
- * Rereads the keys whose sweep reads lack a committed append, so that a database that only lags
- * gets no lost write. The live checker finds those keys in the recorded history, so a successor
- * needs no state from this class. Used once, and owned by the event loop.
+ * Follows up on the keys that some read of the sweep found incomplete: rereads them on every node
+ * until the nodes converge, and then confirms examples of what no node has. The live checker finds
+ * those keys in the recorded history, so a successor needs no state from this class. Used once, and
+ * owned by the event loop.
  */
 final class Rereads {
-  private static final int MIN_TASK_KEY_COUNT = 1_000;
+  /** Bounds the size of a request and of its result. */
+  private static final int MAX_TASK_KEY_COUNT = 25_000;
+
+  /** A reread can reveal a commit whose other appends are missing, so the keys are listed again. */
+  private static final int MAX_LISTING_COUNT = 3;
 
   private final RunContext context;
   private final WorkerTasks tasks;
   private final CheckerSupervisor checker;
+  private final SweepSample sample;
   private final Throttle messageThrottle;
+  private final Set<Long> resolvedPageHashes = new HashSet<>();
+  private OptionalLong firstPassMillis = OptionalLong.empty();
 
-  /** A pass could not list or reread its keys. */
-  private static final class PassFailedException extends Exception {
-    PassFailedException(String reason) {
+  /** The keys could not be listed, reread or confirmed. */
+  private static final class RereadException extends Exception {
+    RereadException(String reason) {
       super(reason);
     }
   }
 
-  Rereads(RunContext context, WorkerTasks tasks, CheckerSupervisor checker) {
+  Rereads(RunContext context, WorkerTasks tasks, CheckerSupervisor checker, SweepSample sample) {
     this.context = context;
-    messageThrottle = context.createThrottle(Duration.ofSeconds(5));
     this.tasks = tasks;
     this.checker = checker;
+    this.sample = sample;
+    messageThrottle = context.createThrottle(Duration.ofSeconds(10));
   }
 
-  /** Runs passes until the {@link RereadSchedule} ends. Returns any failure. */
+  /** Returns why the rereads did not finish, if they did not. */
   Optional<String> rereadIncompleteKeys() {
-    Duration stallTimeout = context.getTimeouts().resolveReread();
-    Duration overallTimeout = stallTimeout.plus(context.getTimeouts().sweep());
     try {
-      return runPasses(new RereadSchedule(stallTimeout, overallTimeout)) == Progress.OVERDUE
-          ? Optional.of(
-              "missing appends were still appearing after "
-                  + Quantities.formatDuration(overallTimeout))
-          : Optional.empty();
-    } catch (PassFailedException e) {
+      int listingCount = 1;
+      while (resolveNewPages() && listingCount < MAX_LISTING_COUNT) {
+        listingCount++;
+      }
+      return Optional.empty();
+    } catch (RereadException e) {
       return Optional.of(EventLoop.describeError(e));
     }
   }
 
-  private Progress runPasses(RereadSchedule schedule) throws PassFailedException {
-    for (int passIndex = 0; ; passIndex++) {
-      long startMillis = context.getClockMillis();
-      KeyDigest keys = runPass(passIndex);
-      Progress progress = schedule.recordPass(keys, startMillis, context.getClockMillis());
-      if (progress != Progress.PENDING) {
-        return progress;
-      }
-      if (messageThrottle.tryAcquire()) {
-        context.printMessage(
-            "rereading %d keys that lack a committed append, until none catches up for %s"
-                .formatted(
-                    keys.keyCount(),
-                    Quantities.formatDuration(context.getTimeouts().resolveReread())));
-      }
-      context.loop().runUntil(() -> false, schedule.computeDelay(context.getClockMillis()));
-    }
-  }
-
-  /** Rereads each incomplete key once, a page at a time, and returns their digest. */
-  private KeyDigest runPass(int passIndex) throws PassFailedException {
-    KeyDigest keys = KeyDigest.EMPTY;
+  /** Returns whether another listing could change the outcome. */
+  private boolean resolveNewPages() throws RereadException {
+    boolean hasReread = false;
     for (Integer cursor = 0; cursor != null; ) {
       CheckerMessage.IncompleteKeys page =
           checker
               .listIncompleteKeys(cursor)
-              .orElseThrow(() -> new PassFailedException("no checker listed the keys to reread"));
-      rereadKeys(page.keys(), passIndex);
-      keys = keys.addKeys(page.keys());
+              .orElseThrow(() -> new RereadException("no checker listed the keys to reread"));
+      if (page.hasGaps()) {
+        throw new RereadException("the checker's copy of the history has gaps");
+      }
+      if (!page.keys().isEmpty()
+          && resolvedPageHashes.add(
+              page.keys().stream().mapToLong(key -> HashCommon.murmurHash3(~key)).sum())) {
+        if (!resolvePage(page)) {
+          return false;
+        }
+        hasReread = true;
+      }
       cursor = page.nextCursor();
     }
-    return keys;
+    return hasReread;
   }
 
-  private void rereadKeys(List<Long> keys, int passIndex) throws PassFailedException {
-    int taskKeyCount =
-        Math.max(MIN_TASK_KEY_COUNT, Math.ceilDiv(keys.size(), tasks.getParallelism()));
-    for (List<Long> taskKeys :
-        keys.stream().sorted().gather(Gatherers.windowFixed(taskKeyCount)).toList()) {
-      tasks.addTask(taskId -> new WorkerRequest.Reread(taskId, taskKeys, passIndex));
+  /** Returns false if some append is still on no node, in which case the run cannot pass. */
+  private boolean resolvePage(CheckerMessage.IncompleteKeys page) throws RereadException {
+    TestConfiguration.Timeouts timeouts = context.getTimeouts();
+    firstPassMillis = OptionalLong.of(firstPassMillis.orElse(context.getClockMillis()));
+    long recoveryDeadlineMillis = firstPassMillis.getAsLong() + timeouts.recovery().toMillis();
+    Duration overallTimeout =
+        timeouts.recovery().plus(timeouts.resolveReread()).plus(timeouts.sweep());
+    var convergence =
+        new Convergence(
+            page.keys(), page.expectedLengths(), timeouts.resolveReread(), recoveryDeadlineMillis);
+    while (context.getClockMillis() - firstPassMillis.getAsLong() <= overallTimeout.toMillis()) {
+      if (messageThrottle.tryAcquire()) {
+        context.printMessage(
+            "rereading up to %d keys for which a node lacks a committed append"
+                .formatted(page.keys().size()));
+      }
+      long startMillis = context.getClockMillis();
+      runPass(convergence);
+      switch (convergence.finishPass(
+          sample.listConvergingNodes(), startMillis, context.getClockMillis())) {
+        case REREAD -> context.loop().runUntil(() -> false, convergence.getDelay());
+        case FINISH -> {
+          reportLaggingNodes(convergence);
+          return true;
+        }
+        case CONFIRM -> {
+          reportLaggingNodes(convergence);
+          if (confirmLoss(convergence)) {
+            return false;
+          }
+          if (startMillis >= recoveryDeadlineMillis) {
+            reportLaggingNodes(convergence);
+            return convergence.selectExamples().isEmpty();
+          }
+        }
+        case FAIL ->
+            throw new RereadException(
+                "no node answered a reread within "
+                    + Quantities.formatDuration(timeouts.recovery()));
+      }
     }
-    Duration timeout = context.getTimeouts().sweep();
+    throw new RereadException(
+        "missing appends were still appearing after " + Quantities.formatDuration(overallTimeout));
+  }
+
+  private void runPass(Convergence convergence) throws RereadException {
+    for (int node : sample.defaultToAllNodes(sample.listConvergingNodes())) {
+      for (List<Long> keys :
+          convergence.listKeysToReread(node).stream()
+              .gather(Gatherers.windowFixed(MAX_TASK_KEY_COUNT))
+              .toList()) {
+        tasks.addTask(
+            taskId -> new WorkerRequest.Reread(taskId, node, keys),
+            result -> {
+              for (int index = 0; index < keys.size(); index++) {
+                convergence.recordReread(node, keys.get(index), result.listLengths().get(index));
+              }
+            });
+      }
+    }
+    runTasks(context.getTimeouts().sweep(), "the incomplete keys were not reread");
+  }
+
+  /** Returns whether one of the examples is lost, and not only delayed. */
+  private boolean confirmLoss(Convergence convergence) throws RereadException {
+    List<Long> keys = convergence.selectExamples();
+    List<Long> lostKeys = new ArrayList<>();
+    tasks.addTask(
+        taskId -> new WorkerRequest.Confirm(taskId, keys),
+        result -> {
+          for (int index = 0; index < keys.size(); index++) {
+            if (convergence.recordConfirmation(keys.get(index), result.listLengths().get(index))) {
+              lostKeys.add(keys.get(index));
+            }
+          }
+        });
+    runTasks(
+        context.getTimeouts().recovery(), "the appends that tell loss from lag did not commit");
+    context.printMessage(
+        "appending to %d keys that are incomplete on every node confirmed a loss in %d"
+            .formatted(keys.size(), lostKeys.size()));
+    return !lostKeys.isEmpty();
+  }
+
+  private void reportLaggingNodes(Convergence convergence) {
+    for (int node : sample.listConvergingNodes()) {
+      List<Long> keys = convergence.listLaggingKeys(node);
+      if (!keys.isEmpty()) {
+        sample.addFailure(
+            node,
+            "lacks committed appends of at least %d keys, such as key %d,"
+                .formatted(keys.size(), keys.getFirst()));
+        // Logged at once: after a confirmation, a successor might find the node repaired.
+        sample.appendToLog();
+      }
+    }
+  }
+
+  private void runTasks(Duration timeout, String problem) throws RereadException {
     Optional<String> failure =
-        tasks.runTasks(
-            timeout,
-            () ->
-                "%d keys were not reread within %s"
-                    .formatted(keys.size(), Quantities.formatDuration(timeout)));
+        tasks.runTasks(timeout, () -> problem + " within " + Quantities.formatDuration(timeout));
     if (failure.isPresent()) {
-      throw new PassFailedException(failure.get());
+      throw new RereadException(failure.get());
     }
   }
 }

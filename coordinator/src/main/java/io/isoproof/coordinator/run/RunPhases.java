@@ -41,6 +41,7 @@ final class RunPhases {
   private final CheckerSupervisor checker;
   private final FaultScheduler faults;
   private final MetricsSampler sampler;
+  private final SweepSample sweepSample;
   private RunPhase phase;
 
   /** Whether the sweep failed for a lack of recorders, workers or a checker, which may return. */
@@ -64,6 +65,7 @@ final class RunPhases {
     faults =
         new FaultScheduler(context, predecessorLog, nodes, recorders, this::locateMovableProcesses);
     sampler = new MetricsSampler(context, metrics, recorders);
+    sweepSample = new SweepSample(context, this::isNodeExempt, predecessorLog);
     context
         .loop()
         .addPeriodicTask(
@@ -295,7 +297,7 @@ final class RunPhases {
         .awaitReadiness(GRACE_PERIOD, this::isNodeExempt, recordingFailed)
         .filter(_ -> !recordingFailed.getAsBoolean())
         .ifPresent(context::printMessage);
-    FinalSweep sweep = new FinalSweep(context, workers, recorders);
+    FinalSweep sweep = new FinalSweep(context, workers, recorders, sweepSample);
     Optional<String> failure = sweep.awaitRecovery();
     long startMillis = context.getClockMillis();
     if (failure.isEmpty()) {
@@ -314,7 +316,7 @@ final class RunPhases {
   private void rereadKeys() {
     long startMillis = context.getClockMillis();
     Optional<String> failure =
-        new Rereads(context, new WorkerTasks(context, workers, recorders), checker)
+        new Rereads(context, new WorkerTasks(context, workers, recorders), checker, sweepSample)
             .rereadIncompleteKeys();
     long durationMillis = context.getClockMillis() - startMillis;
     context

@@ -5,6 +5,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
@@ -181,8 +182,10 @@ final class WorkerSlot {
     return status != null && status.phase() == WorkerStatus.Phase.IDLE;
   }
 
-  boolean hasCompletedTask(long taskId) {
-    return status != null && status.completedTaskIds().contains(taskId);
+  Optional<TaskResult> findResult(long taskId) {
+    return Optional.ofNullable(status)
+        .filter(last -> last.hasCompletedTask(taskId))
+        .map(WorkerStatus::lastResult);
   }
 
   /** Sends {@code request} at once if it is new. Repeated calls resend it at intervals. */

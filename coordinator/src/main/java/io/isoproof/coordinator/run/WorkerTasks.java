@@ -2,6 +2,7 @@ package io.isoproof.coordinator.run;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -27,8 +29,10 @@ final class WorkerTasks {
   private final RunContext context;
   private final WorkerSupervisor workers;
   private final RecorderSupervisor recorders;
-  private final Map<Long, WorkerRequest> pendingTasks = new LinkedHashMap<>();
+  private final Map<Long, Task> pendingTasks = new LinkedHashMap<>();
   private final Map<WorkerSlot, Assignment> assignments = new HashMap<>();
+
+  private record Task(WorkerRequest request, Consumer<TaskResult> resultListener) {}
 
   private record Assignment(long taskId, long startMillis) {}
 
@@ -48,9 +52,9 @@ final class WorkerTasks {
   }
 
   /** Adds the request that {@code requestFactory} creates for a new task ID. */
-  void addTask(LongFunction<WorkerRequest> requestFactory) {
+  void addTask(LongFunction<WorkerRequest> requestFactory, Consumer<TaskResult> resultListener) {
     long taskId = context.log().allocateRequestId();
-    pendingTasks.put(taskId, requestFactory.apply(taskId));
+    pendingTasks.put(taskId, new Task(requestFactory.apply(taskId), resultListener));
   }
 
   /** Runs the added tasks. Returns why they did not all complete, if they did not. */
@@ -71,17 +75,21 @@ final class WorkerTasks {
 
   private void releaseAssignments() {
     assignments.forEach(
-        (process, assignment) -> {
-          if (process.hasCompletedTask(assignment.taskId())) {
-            pendingTasks.remove(assignment.taskId());
-          }
-        });
+        (process, assignment) ->
+            process.findResult(assignment.taskId()).ifPresent(this::completeTask));
     assignments
         .entrySet()
         .removeIf(
             entry ->
                 !entry.getKey().isResponsive()
                     || !pendingTasks.containsKey(entry.getValue().taskId()));
+  }
+
+  private void completeTask(TaskResult result) {
+    Task task = pendingTasks.remove(result.taskId());
+    if (task != null) {
+      task.resultListener().accept(result);
+    }
   }
 
   private void assignTasks() {
@@ -102,6 +110,6 @@ final class WorkerTasks {
     }
     assignments.forEach(
         (process, assignment) ->
-            process.sendRequest(requireNonNull(pendingTasks.get(assignment.taskId()))));
+            process.sendRequest(requireNonNull(pendingTasks.get(assignment.taskId())).request()));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,7 @@ class WorkloadMetricsTest {
         new WorkerStatus(
             0,
             WorkerStatus.Phase.RUNNING,
-            List.of(),
+            null,
             okCount,
             0,
             0,

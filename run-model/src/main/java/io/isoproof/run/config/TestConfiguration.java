@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * command or path: those are in {@link LocalSettings}.
  *
  * @param durability whether the run ends with the final sweep, which detects lost writes
+ * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
  * @param failFast whether the first proven anomaly ends the workload
  */
 public record TestConfiguration(
@@ -28,6 +29,7 @@ public record TestConfiguration(
     long seed,
     List<ConsistencyModel> consistencyModels,
     boolean durability,
+    boolean sweepAllNodes,
     boolean failFast,
     DatabaseSection database,
     WorkloadSection workload,

@@ -39,6 +39,7 @@ public final class TestFileParser {
           "seed",
           "consistency-models",
           "durability",
+          "sweep-all-nodes",
           "fail-fast",
           "database",
           "workload",
@@ -158,6 +159,9 @@ public final class TestFileParser {
                         .getDefaultConsistencyModel(database.options(), database.nodeCount())))
             : models,
         root.getBoolean("durability", true),
+        // Off, because it multiplies the sweep's time by the node count. Set it to find a replica
+        // that lost only a few old keys (journal/durability.md).
+        root.getBoolean("sweep-all-nodes", false),
         root.getBoolean("fail-fast", false),
         database,
         workload,

@@ -3,6 +3,7 @@ package io.isoproof.workload.generator;
 import io.isoproof.workload.WorkloadOptions;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Maps the run's total of recorded invocations to the live key of each slot, so that processes
@@ -51,6 +52,13 @@ public final class KeySpace {
   /** Returns the number of invocations in which about as many keys retire as there are slots. */
   public long getRotationPeriod() {
     return rotationPeriod;
+  }
+
+  /** Returns the number of keys that have been live up to {@code invocationTotal}. */
+  public long countKeys(long invocationTotal) {
+    return IntStream.range(0, getSlotCount())
+        .mapToLong(slot -> getGeneration(slot, invocationTotal) + 1)
+        .sum();
   }
 
   public int chooseSlot(RandomGenerator random) {

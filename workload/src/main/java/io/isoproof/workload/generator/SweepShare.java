@@ -3,9 +3,10 @@ package io.isoproof.workload.generator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 
 /**
- * Yields one share of all the keys that were ever live, in chunks. Thread-safe.
+ * Yields one share of the keys of a range of invocation totals, in chunks. Thread-safe.
  *
  * <p>Keys are grouped by time of retirement, and ascend within a group. The live checker archives
  * keys in order of retirement, so it needs only one group's state in memory at a time. Databases
@@ -16,6 +17,7 @@ public final class SweepShare {
 
   private final KeySpace keySpace;
   private final long invocationTotal;
+  private final boolean includesLiveKeys;
   private final int shareIndex;
   private final int shareCount;
   private final int chunkSize;
@@ -25,18 +27,39 @@ public final class SweepShare {
   private long windowEnd;
   private long chunkIndex;
 
+  /** Creates a share of all keys that have been live up to {@code invocationTotal}. */
   public SweepShare(
       KeySpace keySpace, long invocationTotal, int shareIndex, int shareCount, int chunkSize) {
+    this(keySpace, 0, invocationTotal, true, shareIndex, shareCount, chunkSize);
+  }
+
+  /**
+   * Creates a share of the keys that retire after {@code firstTotal}, up to {@code
+   * invocationTotal}.
+   *
+   * @param includesLiveKeys whether to add the keys that are still live at {@code invocationTotal}
+   */
+  public SweepShare(
+      KeySpace keySpace,
+      long firstTotal,
+      long invocationTotal,
+      boolean includesLiveKeys,
+      int shareIndex,
+      int shareCount,
+      int chunkSize) {
     if (shareIndex < 0 || shareIndex >= shareCount) {
       throw new IllegalArgumentException(
           "shareIndex " + shareIndex + " is out of range for shareCount " + shareCount);
     }
     this.keySpace = keySpace;
     this.invocationTotal = invocationTotal;
+    this.includesLiveKeys = includesLiveKeys;
     this.shareIndex = shareIndex;
     this.shareCount = shareCount;
     this.chunkSize = chunkSize;
     nextGenerations = new long[keySpace.getSlotCount()];
+    Arrays.setAll(nextGenerations, slot -> keySpace.getGeneration(slot, firstTotal));
+    windowEnd = firstTotal;
   }
 
   /** Returns the next chunk of this share, or an empty list after the last. */
@@ -73,7 +96,7 @@ public final class SweepShare {
     for (int slot = 0; slot < nextGenerations.length; slot++) {
       long endGeneration =
           windowEnd > invocationTotal
-              ? keySpace.getGeneration(slot, invocationTotal) + 1
+              ? keySpace.getGeneration(slot, invocationTotal) + (includesLiveKeys ? 1 : 0)
               : keySpace.getGeneration(slot, windowEnd);
       while (nextGenerations[slot] < endGeneration) {
         groupKeys.add(keySpace.getKey(slot, nextGenerations[slot]++));

@@ -18,6 +18,9 @@ public final class TransactionGenerator {
   /** The number of this stream's appends to that generation. */
   private final long[] appendCounts;
 
+  /** The highest count that this stream has used for any key. */
+  private long maxAppendCount;
+
   public TransactionGenerator(WorkloadOptions options, KeySpace keySpace, int streamId) {
     this.options = options;
     this.keySpace = keySpace;
@@ -51,6 +54,14 @@ public final class TransactionGenerator {
     return allocateAppend(slot, keySpace.getGeneration(slot, invocationTotal));
   }
 
+  /** Returns an append of a unique value to {@code key}, which may have retired. */
+  public synchronized MicroOperation.Append generateAppendTo(long key) {
+    int slot = (int) (key % keySpace.getSlotCount());
+    generations[slot] = Math.max(generations[slot], key / keySpace.getSlotCount());
+    appendCounts[slot] = ++maxAppendCount;
+    return new MicroOperation.Append(key, UniqueNumbers.encodeNumber(streamId, maxAppendCount));
+  }
+
   private MicroOperation generateRead(RandomGenerator random, long invocationTotal) {
     int slot = keySpace.chooseSlot(random);
     return new MicroOperation.Read(
@@ -63,6 +74,7 @@ public final class TransactionGenerator {
       generations[slot] = generation;
       appendCounts[slot] = 0;
     }
+    maxAppendCount = Math.max(maxAppendCount, appendCounts[slot] + 1);
     return new MicroOperation.Append(
         keySpace.getKey(slot, generations[slot]),
         UniqueNumbers.encodeNumber(streamId, ++appendCounts[slot]));

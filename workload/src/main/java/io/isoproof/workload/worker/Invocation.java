@@ -1,6 +1,7 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.history.SweepKind;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 
@@ -9,7 +10,7 @@ final class Invocation {
   private static final long NO_NUMBER = -1;
 
   final List<MicroOperation> operations;
-  final boolean sweep;
+  final SweepKind sweepKind;
 
   /** Opens when a majority of recorders has acknowledged the invocation's batch. */
   final CountDownLatch recorded = new CountDownLatch(1);
@@ -17,9 +18,9 @@ final class Invocation {
   /** The number in the stream, which the log assigns when it sends the invocation. */
   volatile long number = NO_NUMBER;
 
-  Invocation(List<MicroOperation> operations, boolean sweep) {
+  Invocation(List<MicroOperation> operations, SweepKind sweepKind) {
     this.operations = operations;
-    this.sweep = sweep;
+    this.sweepKind = sweepKind;
   }
 
   boolean hasAppend() {

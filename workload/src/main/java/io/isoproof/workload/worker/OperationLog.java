@@ -92,8 +92,8 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     return writer.takeStatistics();
   }
 
-  Invocation addInvocation(List<MicroOperation> operations, boolean sweep) {
-    Invocation invocation = new Invocation(operations, sweep);
+  Invocation addInvocation(List<MicroOperation> operations, SweepKind sweepKind) {
+    Invocation invocation = new Invocation(operations, sweepKind);
     pendingEvents.add(() -> encodeInvocation(invocation));
     return invocation;
   }
@@ -214,19 +214,20 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   }
 
   private void encodeInvocation(Invocation invocation) {
-    fillRequest(invocation.operations, invocation.sweep, false);
+    fillRequest(invocation.operations, invocation.sweepKind, false);
     invocation.number = encoder.addInvocation(request);
     openBatchLatches.add(invocation.recorded);
   }
 
   private void encodeCompletion(Invocation invocation, Completion completion) {
-    fillRequest(invocation.operations, invocation.sweep, completion.outcome() == Outcome.OK);
+    fillRequest(invocation.operations, invocation.sweepKind, completion.outcome() == Outcome.OK);
     encoder.addCompletion(completion, request);
     completionCount++;
   }
 
-  private void fillRequest(List<MicroOperation> operations, boolean sweep, boolean withResults) {
-    request.reset(sweep ? SweepKind.CONCLUSIVE : SweepKind.NONE);
+  private void fillRequest(
+      List<MicroOperation> operations, SweepKind sweepKind, boolean withResults) {
+    request.reset(sweepKind);
     for (int index = 0; index < operations.size(); index++) {
       switch (operations.get(index)) {
         case MicroOperation.Append append -> request.addAppend(append.key(), append.value());

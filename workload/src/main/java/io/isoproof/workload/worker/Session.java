@@ -6,15 +6,21 @@ import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Texts;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Completion;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
-/** Runs recorded invocations on one client, and records their completions. Owned by one thread. */
-final class Session implements AutoCloseable {
+/**
+ * Runs recorded invocations on one client, and records their completions. Owned by one thread at a
+ * time.
+ */
+final class Session {
   private static final int MAX_ERROR_LENGTH = 500;
   private static final long MAX_BACKOFF_MILLIS = 100;
 
@@ -27,14 +33,25 @@ final class Session implements AutoCloseable {
   private Node node;
   private long processId;
   private @Nullable Client client;
+  private boolean prefersPinnedClient;
+  private SweepKind readKind = SweepKind.PINNED;
   private long consecutiveFailureCount;
+  private @Nullable RunningCall runningCall;
+  private Node lastContactedNode;
+
+  private record RunningCall(Invocation invocation, Transaction transaction, long startMicros) {}
 
   Session(WorkerContext context, int workerIndex) {
     this.context = context;
     this.workerIndex = workerIndex;
     guard = context.watchdog.openGuard();
     node = getNode(workerIndex);
+    lastContactedNode = node;
     processId = context.allocateProcessId(workerIndex);
+  }
+
+  void setAbandonmentListener(Runnable listener) {
+    guard.setAbandonmentListener(listener);
   }
 
   int getWorkerIndex() {
@@ -49,7 +66,7 @@ final class Session implements AutoCloseable {
   boolean tryConnect() throws InterruptedException {
     if (client == null) {
       try {
-        client = guard.callWithTimeout(() -> context.database.openClient(node, context.timeout));
+        client = openClient();
       } catch (Exception e) {
         reportError("cannot connect to " + node.name() + ": " + e);
         Thread.sleep(MAX_BACKOFF_MILLIS);
@@ -58,17 +75,47 @@ final class Session implements AutoCloseable {
     return client != null;
   }
 
-  /** Makes the next transaction run on the node with {@code nodeIndex}. */
-  void selectNode(int nodeIndex) {
+  private Client openClient() throws Exception {
+    Node target = node;
+    if (prefersPinnedClient) {
+      readKind = SweepKind.PINNED;
+      Optional<Client> pinned =
+          guard.callWithTimeout(() -> context.database.openPinnedClient(target, context.timeout));
+      if (pinned.isPresent()) {
+        return pinned.get();
+      }
+      readKind = SweepKind.ROUTED;
+    }
+    return guard.callWithTimeout(() -> context.database.openClient(target, context.timeout));
+  }
+
+  /**
+   * Records and runs {@code reads} for the sweep, pinned to a node if the plugin can do that.
+   * Returns the node that answered, or empty if they failed. The session must run nothing else.
+   */
+  Optional<Node> tryRead(int nodeIndex, List<MicroOperation> reads) throws InterruptedException {
+    prefersPinnedClient = true;
     if (node.index() != nodeIndex) {
       closeClient();
       node = getNode(nodeIndex);
+      // A database's session guarantees do not extend to another client.
+      processId = context.allocateProcessId(workerIndex);
     }
+    return tryConnect() && runInvocation(context.log.addInvocation(reads, readKind)) == Outcome.OK
+        ? Optional.of(lastContactedNode)
+        : Optional.empty();
+  }
+
+  /** Returns whether the plugin declined to pin the last {@link #tryRead}. */
+  boolean wasReadRouted() {
+    return readKind == SweepKind.ROUTED;
   }
 
   /** Records and runs one transaction, and returns whether it committed. Switches node if not. */
-  boolean tryCommit(List<MicroOperation> operations, boolean sweep) throws InterruptedException {
-    if (tryConnect() && runInvocation(context.log.addInvocation(operations, sweep)) == Outcome.OK) {
+  boolean tryCommit(List<MicroOperation> operations, SweepKind sweepKind)
+      throws InterruptedException {
+    if (tryConnect()
+        && runInvocation(context.log.addInvocation(operations, sweepKind)) == Outcome.OK) {
       return true;
     }
     closeClient();
@@ -80,10 +127,7 @@ final class Session implements AutoCloseable {
   Outcome runInvocation(Invocation invocation) throws InterruptedException {
     Client openClient = Objects.requireNonNull(client);
     context.log.awaitRecorded(invocation);
-    Completion completion = executeInvocation(openClient, invocation);
-    Outcome outcome = completion.outcome();
-    context.log.addCompletion(invocation, completion);
-    context.metrics.countTransaction(outcome, completion.timing().latencyMicros());
+    Outcome outcome = executeInvocation(openClient, invocation);
     if (outcome == Outcome.OK) {
       consecutiveFailureCount = 0;
       if (invocation.hasAppend()) {
@@ -91,28 +135,34 @@ final class Session implements AutoCloseable {
       }
       return outcome;
     }
-    if (outcome == Outcome.INDETERMINATE) {
-      // The transaction may still commit, so later ones do not follow it in process order.
-      processId = context.allocateProcessId(workerIndex);
-    }
-    if (outcome == Outcome.INDETERMINATE || !openClient.isConnected()) {
+    if (outcome == Outcome.INDETERMINATE || !callOrDefault(openClient::isConnected, false)) {
       closeClient();
     }
     backOffAfterFailure();
     return outcome;
   }
 
-  @Override
-  public void close() {
+  /** Ends the invocation, if any, whose call the watchdog abandoned, and discards its client. */
+  void recoverFromHungCall() {
+    String error =
+        reportError("a plugin call ignored its timeout and interrupts, and was abandoned");
+    if (runningCall != null) {
+      recordCompletion(Outcome.INDETERMINATE, error);
+    }
+    closeClient();
+  }
+
+  void close() {
     closeClient();
     guard.close();
   }
 
-  private Completion executeInvocation(Client openClient, Invocation invocation) {
+  private Outcome executeInvocation(Client openClient, Invocation invocation) {
     Transaction transaction = new Transaction(invocation.operations, node);
     Outcome outcome;
     String error = null;
-    long startMicros = OperationLog.toMicros(context.clock.readNanos());
+    runningCall =
+        new RunningCall(invocation, transaction, OperationLog.toMicros(context.clock.readNanos()));
     try {
       outcome =
           guard.callWithTimeout(
@@ -122,12 +172,12 @@ final class Session implements AutoCloseable {
               });
     } catch (Exception e) {
       outcome =
-          openClient.classifyError(e, transaction) == ErrorOutcome.FAILED
+          callOrDefault(() -> openClient.classifyError(e, transaction), ErrorOutcome.INDETERMINATE)
+                  == ErrorOutcome.FAILED
               ? Outcome.FAIL
               : Outcome.INDETERMINATE;
-      error = reportError(openClient.describeError(e));
+      error = reportError(callOrDefault(() -> openClient.describeError(e), e.getClass().getName()));
     }
-    long endMicros = OperationLog.toMicros(context.clock.readNanos());
     if (outcome == Outcome.OK && hasReadWithoutResult(transaction)) {
       outcome = Outcome.INDETERMINATE;
       error = reportError("the plugin returned without calling setResult on a read");
@@ -136,14 +186,40 @@ final class Session implements AutoCloseable {
     if (outcome == Outcome.OK && corruption != null) {
       error = reportError(corruption);
     }
-    return new Completion(
-        invocation.number,
-        outcome,
-        processId,
-        Timing.ofEpochMicros(context.parameters.streamId(), startMicros, endMicros),
-        transaction.getNode().name(),
-        error,
-        transaction.getDatabaseTransactionId());
+    recordCompletion(outcome, error);
+    return outcome;
+  }
+
+  private void recordCompletion(Outcome outcome, @Nullable String error) {
+    long endMicros = OperationLog.toMicros(context.clock.readNanos());
+    RunningCall call = Objects.requireNonNull(runningCall);
+    runningCall = null;
+    Invocation invocation = call.invocation();
+    lastContactedNode = call.transaction().getNode();
+    Completion completion =
+        new Completion(
+            invocation.number,
+            outcome,
+            processId,
+            Timing.ofEpochMicros(context.parameters.streamId(), call.startMicros(), endMicros),
+            lastContactedNode.name(),
+            error,
+            call.transaction().getDatabaseTransactionId());
+    context.log.addCompletion(invocation, completion);
+    context.metrics.countTransaction(outcome, completion.timing().latencyMicros());
+    if (outcome == Outcome.INDETERMINATE) {
+      // The transaction may still commit, so later ones do not follow it in process order.
+      processId = context.allocateProcessId(workerIndex);
+    }
+  }
+
+  private <T> T callOrDefault(Callable<T> call, T defaultValue) {
+    try {
+      return guard.callWithTimeout(call);
+    } catch (Exception e) {
+      reportError("the client failed to handle an error: " + e);
+      return defaultValue;
+    }
   }
 
   private static boolean hasReadWithoutResult(Transaction transaction) {

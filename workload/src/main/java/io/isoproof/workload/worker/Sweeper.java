@@ -1,17 +1,21 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.api.MicroOperation;
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.SweepShare;
-import io.isoproof.workload.generator.TransactionGenerator;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 
 /** Runs the bulk reads of the final sweep. Thread-safe. */
 final class Sweeper {
@@ -23,8 +27,6 @@ final class Sweeper {
   private final BooleanSupplier isCancelled;
   private final int chunkSize;
   private final int sessionCount;
-
-  private record RereadChunk(int nodeIndex, LongList keys) {}
 
   Sweeper(WorkerContext context, BooleanSupplier isCancelled) {
     this.context = context;
@@ -44,75 +46,88 @@ final class Sweeper {
             parameters.workerCount());
   }
 
-  /** Reads every key of the share. Returns false if it was cancelled. */
-  boolean readShare(WorkerRequest.Sweep request) throws InterruptedException {
-    SweepShare share =
-        new SweepShare(
-            context.keySpace,
-            request.invocationTotal(),
-            request.shareIndex(),
-            request.shareCount(),
-            chunkSize);
+  TaskResult readShare(WorkerRequest.Sweep request) throws InterruptedException {
+    Map<Integer, Long> keyCounts = new ConcurrentHashMap<>();
+    List<ReadJob.OnOneNode> recentJobs =
+        request.nodeIndexes().stream()
+            .map(
+                node ->
+                    new ReadJob.OnOneNode(
+                        node, context.timeout, createShare(request, true)::pollChunk, (_, _) -> {}))
+            .toList();
+    runJobs(
+        request.retry() ? List.of() : List.of(createSpreadJob(request, false, keyCounts)),
+        recentJobs,
+        request.shareIndex());
+    if (!request.retry() && recentJobs.stream().allMatch(ReadJob::hasFailed)) {
+      runJobs(List.of(createSpreadJob(request, true, keyCounts)), List.of(), request.shareIndex());
+    }
+    List<Integer> unreadNodes = new ArrayList<>();
+    for (ReadJob.OnOneNode job : recentJobs) {
+      if (!job.hasFailed()) {
+        keyCounts.merge(job.nodeIndex, job.getKeyCount(), Long::sum);
+      } else if (job.servesReads()) {
+        unreadNodes.add(job.nodeIndex);
+      }
+    }
+    return new TaskResult(request.taskId(), List.of(), keyCounts, unreadNodes);
+  }
+
+  TaskResult rereadKeys(WorkerRequest.Reread request) throws InterruptedException {
+    Queue<List<Long>> chunks =
+        new ConcurrentLinkedQueue<>(
+            request.keys().stream().gather(Gatherers.windowFixed(chunkSize)).toList());
+    Map<Long, Integer> lengths = new ConcurrentHashMap<>();
+    ReadJob job =
+        new ReadJob.OnOneNode(
+            request.nodeIndex(),
+            context.timeout,
+            () -> new LongArrayList(Objects.requireNonNullElse(chunks.poll(), List.of())),
+            (_, reads) -> reads.forEach(read -> lengths.put(read.key(), getListLength(read))));
+    runJobs(List.of(job), List.of(), 0);
+    return TaskResult.of(
+        request.taskId(),
+        request.keys().stream().map(key -> lengths.getOrDefault(key, TaskResult.UNREAD)).toList());
+  }
+
+  private static int getListLength(MicroOperation read) {
+    return Objects.requireNonNull(((MicroOperation.Read) read).getResult()).length;
+  }
+
+  private SweepShare createShare(WorkerRequest.Sweep request, boolean recent) {
+    return new SweepShare(
+        context.keySpace,
+        recent ? request.recentTotal() : 0,
+        recent ? request.invocationTotal() : request.recentTotal(),
+        recent,
+        request.shareIndex(),
+        request.shareCount(),
+        chunkSize);
+  }
+
+  private ReadJob createSpreadJob(
+      WorkerRequest.Sweep request, boolean recent, Map<Integer, Long> keyCounts) {
+    return new ReadJob.OnAnyNode(
+        request.nodeIndexes(),
+        context.cluster.nodes().size(),
+        createShare(request, recent)::pollChunk,
+        (node, reads) -> keyCounts.merge(node.index(), (long) reads.size(), Long::sum));
+  }
+
+  /**
+   * Every session works on {@code firstJobs}, and then on {@code nodeJobs} from a different one on.
+   */
+  private void runJobs(List<ReadJob> firstJobs, List<? extends ReadJob> nodeJobs, int shareIndex)
+      throws InterruptedException {
     SessionThreads.runSessions(
         context,
         sessionCount,
         session -> {
-          for (LongList keys = share.pollChunk();
-              !keys.isEmpty() && !isCancelled.getAsBoolean();
-              keys = share.pollChunk()) {
-            readKeys(session, keys);
-          }
+          int turn = shareIndex + session.getWorkerIndex() - context.parameters.firstWorkerIndex();
+          List<ReadJob> jobs = new ArrayList<>(nodeJobs);
+          Collections.rotate(jobs, -turn);
+          jobs.addAll(0, firstJobs);
+          return new SweepReader(context, session, jobs, turn, isCancelled)::readJobs;
         });
-    return !isCancelled.getAsBoolean();
-  }
-
-  /** Reads the requested keys. Returns false if it was cancelled. */
-  boolean rereadKeys(WorkerRequest.Reread request) throws InterruptedException {
-    Queue<RereadChunk> chunks = splitByNode(request);
-    SessionThreads.runSessions(
-        context,
-        Math.min(sessionCount, chunks.size()),
-        session -> {
-          for (RereadChunk chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
-            session.selectNode(chunk.nodeIndex());
-            readKeys(session, chunk.keys());
-          }
-        });
-    return !isCancelled.getAsBoolean();
-  }
-
-  /** Spreads the keys by hash, so that one pass over many keys samples every node. */
-  private Queue<RereadChunk> splitByNode(WorkerRequest.Reread request) {
-    int nodeCount = context.cluster.nodes().size();
-    Queue<RereadChunk> chunks = new ConcurrentLinkedQueue<>();
-    Map<Integer, LongList> openChunksByNode = new HashMap<>();
-    for (long key : request.keys()) {
-      int nodeIndex = Math.floorMod(HashCommon.murmurHash3(key) + request.passIndex(), nodeCount);
-      LongList keys = openChunksByNode.get(nodeIndex);
-      if (keys == null || keys.size() == chunkSize) {
-        keys = new LongArrayList();
-        openChunksByNode.put(nodeIndex, keys);
-        chunks.add(new RereadChunk(nodeIndex, keys));
-      }
-      keys.add(key);
-    }
-    return chunks;
-  }
-
-  /** Reads {@code keys} until each is in a committed transaction, or the task is cancelled. */
-  private void readKeys(Session session, LongList keys) throws InterruptedException {
-    while (!isCancelled.getAsBoolean()) {
-      if (session.tryCommit(TransactionGenerator.createReads(keys), true)) {
-        context.metrics.countSweptKeys(keys.size());
-        return;
-      }
-      if (keys.size() > 1) {
-        // The database may be unable to read this many keys within the timeout.
-        int middle = keys.size() / 2;
-        readKeys(session, keys.subList(0, middle));
-        readKeys(session, keys.subList(middle, keys.size()));
-        return;
-      }
-    }
   }
 }

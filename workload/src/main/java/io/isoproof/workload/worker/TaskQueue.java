@@ -1,19 +1,18 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus.Phase;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns requests, which may be repeated, into a sequence of tasks that each run once. Thread-safe.
  */
 final class TaskQueue {
-  /** The workload, a probe, a sweep or a reread. */
+  /** The workload, a probe, or a step of the sweep. */
   static final class Task {
     private final WorkerRequest request;
     private final Phase phase;
@@ -38,8 +37,7 @@ final class TaskQueue {
   /** The unfinished tasks. The first is running. */
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
 
-  private final Set<Long> requestedTaskIds = new HashSet<>();
-  private final List<Long> completedTaskIds = new ArrayList<>();
+  private @Nullable TaskResult lastResult;
   private boolean hasReceivedRequest;
   private boolean exitRequested;
 
@@ -53,6 +51,7 @@ final class TaskQueue {
       case WorkerRequest.Probe probe -> addTask(request, Phase.PROBING, probe.taskId());
       case WorkerRequest.Sweep sweep -> addTask(request, Phase.SWEEPING, sweep.taskId());
       case WorkerRequest.Reread reread -> addTask(request, Phase.SWEEPING, reread.taskId());
+      case WorkerRequest.Confirm confirm -> addTask(request, Phase.SWEEPING, confirm.taskId());
       case WorkerRequest.Stop _ -> cancelTasks(Phase.RUNNING, Phase.PROBING);
       case WorkerRequest.Exit _ -> {
         exitRequested = true;
@@ -71,11 +70,10 @@ final class TaskQueue {
     return exitRequested ? null : tasks.getFirst();
   }
 
-  /** Ends the running task. */
-  synchronized void finishTask(boolean completed) {
-    Task task = tasks.removeFirst();
-    if (completed && task.id != null) {
-      completedTaskIds.add(task.id);
+  /** Ends the running task. The {@code result} of a cancelled task is partial, and is discarded. */
+  synchronized void finishTask(@Nullable TaskResult result) {
+    if (!tasks.removeFirst().cancelled) {
+      lastResult = result;
     }
   }
 
@@ -83,13 +81,14 @@ final class TaskQueue {
     return tasks.isEmpty() ? Phase.IDLE : tasks.getFirst().phase;
   }
 
-  synchronized List<Long> getCompletedTaskIds() {
-    return List.copyOf(completedTaskIds);
+  synchronized @Nullable TaskResult getLastResult() {
+    return lastResult;
   }
 
   private void addTask(WorkerRequest request, Phase phase, long id) {
-    cancelTasks(Phase.RUNNING);
-    if (requestedTaskIds.add(id)) {
+    if ((lastResult == null || lastResult.taskId() != id)
+        && tasks.stream().noneMatch(task -> !task.cancelled && Objects.equals(task.id, id))) {
+      cancelTasks(Phase.values());
       tasks.add(new Task(request, phase, id));
     }
   }

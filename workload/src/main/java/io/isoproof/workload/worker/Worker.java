@@ -1,6 +1,7 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.history.SweepKind;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.generator.RetiredKeys;
 import io.isoproof.workload.generator.TransactionGenerator;
@@ -61,7 +62,7 @@ final class Worker {
     SessionThreads.runSessions(
         context,
         context.parameters.workerCount(),
-        session -> new Worker(context, session, originNanos, isCancelled).runTransactions());
+        session -> new Worker(context, session, originNanos, isCancelled)::runTransactions);
   }
 
   private void runTransactions() throws InterruptedException {
@@ -72,7 +73,7 @@ final class Worker {
         continue;
       }
       while (invocations.size() <= lookahead) {
-        invocations.add(context.log.addInvocation(generateOperations(), false));
+        invocations.add(context.log.addInvocation(generateOperations(), SweepKind.NONE));
       }
       if (waitUntil(pacer.scheduleNextStart(System.nanoTime()))) {
         session.runInvocation(invocations.remove());

@@ -5,6 +5,7 @@ import io.isoproof.history.Outcome;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.workload.Histograms;
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a worker process: runs the requested tasks and reports status. Thread-safe.
@@ -87,15 +89,15 @@ public final class WorkerProcess implements AutoCloseable {
   public void close() {
     timer.close();
     context.log.close();
-    context.database.close();
+    context.closeDatabase();
   }
 
   private void runTasks() {
     try {
       for (TaskQueue.Task task = tasks.awaitTask(); task != null; task = tasks.awaitTask()) {
-        boolean completed = runTask(task);
+        TaskResult result = runTask(task);
         recordClockSamples();
-        tasks.finishTask(completed);
+        tasks.finishTask(result);
         reportStatus();
       }
       termination.complete(true);
@@ -115,7 +117,7 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  private boolean runTask(TaskQueue.Task task) throws InterruptedException {
+  private @Nullable TaskResult runTask(TaskQueue.Task task) throws InterruptedException {
     return switch (task.getRequest()) {
       case WorkerRequest.Sweep sweep -> {
         recordClockSamples();
@@ -123,10 +125,18 @@ public final class WorkerProcess implements AutoCloseable {
       }
       case WorkerRequest.Reread reread ->
           new Sweeper(context, task::isCancelled).rereadKeys(reread);
-      case WorkerRequest.Probe _ -> CommitProbe.commitAppend(context, task::isCancelled);
+      case WorkerRequest.Confirm confirm -> {
+        recordClockSamples();
+        yield TaskResult.of(
+            confirm.taskId(), WriteProbes.confirmKeys(context, confirm.keys(), task::isCancelled));
+      }
+      case WorkerRequest.Probe probe -> {
+        WriteProbes.commitAppend(context, task::isCancelled);
+        yield TaskResult.of(probe.taskId());
+      }
       case WorkerRequest.Start start -> {
         Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), task::isCancelled);
-        yield true;
+        yield null;
       }
       default -> throw new IllegalArgumentException(task.getRequest() + " is not a task");
     };
@@ -138,7 +148,7 @@ public final class WorkerProcess implements AutoCloseable {
         new WorkerStatus(
             context.parameters.streamId(),
             tasks.getPhase(),
-            tasks.getCompletedTaskIds(),
+            tasks.getLastResult(),
             metrics.getCount(Outcome.OK),
             metrics.getCount(Outcome.FAIL),
             metrics.getCount(Outcome.INDETERMINATE),

@@ -4,17 +4,23 @@ import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Transaction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.net.ConnectException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** An in-memory serial database. */
 final class FakePlugin implements DatabasePlugin {
@@ -25,6 +31,11 @@ final class FakePlugin implements DatabasePlugin {
 
   /** The node whose reads return empty lists, or -1. */
   volatile int staleNodeIndex = -1;
+
+  volatile boolean pinsReads;
+
+  /** Receives the name of each plugin method that is called, and may block. */
+  volatile Consumer<String> callListener = _ -> {};
 
   private final Map<Long, LongList> lists = new HashMap<>();
   private final Set<Long> keysWithUnreadAppend = new HashSet<>();
@@ -41,12 +52,52 @@ final class FakePlugin implements DatabasePlugin {
 
   @Override
   public Database openDatabase(Cluster cluster) {
-    return (_, _) ->
-        transaction -> {
-          transactionCount.incrementAndGet();
-          interceptor.executeTransaction(transaction);
-          applyTransaction(transaction);
-        };
+    return new Database() {
+      @Override
+      public Client openClient(Node node, Duration timeout) {
+        callListener.accept("openClient");
+        return new FakeClient();
+      }
+
+      @Override
+      public Optional<Client> openPinnedClient(Node node, Duration timeout) {
+        callListener.accept("openPinnedClient");
+        return pinsReads ? Optional.of(new FakeClient()) : Optional.empty();
+      }
+    };
+  }
+
+  private final class FakeClient implements Client {
+    @Override
+    public void executeTransaction(Transaction transaction) throws Exception {
+      transactionCount.incrementAndGet();
+      callListener.accept("executeTransaction");
+      interceptor.executeTransaction(transaction);
+      applyTransaction(transaction);
+    }
+
+    @Override
+    public ErrorOutcome classifyError(Exception error, Transaction transaction) {
+      callListener.accept("classifyError");
+      return error instanceof ConnectException ? ErrorOutcome.FAILED : ErrorOutcome.INDETERMINATE;
+    }
+
+    @Override
+    public String describeError(Exception error) {
+      callListener.accept("describeError");
+      return Client.super.describeError(error);
+    }
+
+    @Override
+    public boolean isConnected() {
+      callListener.accept("isConnected");
+      return false;
+    }
+
+    @Override
+    public void close() {
+      callListener.accept("close");
+    }
   }
 
   synchronized Set<Long> getKeysWithUnreadAppend() {

@@ -11,13 +11,17 @@ import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.workload.KeyDistribution;
+import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,10 +36,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class WorkerProcessTest {
   private static final int WORKER_COUNT = 4;
+  private static final int LIVE_KEY_COUNT = 200;
 
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
-  private volatile List<Long> completedTaskIds = List.of();
+  private volatile TaskResult lastResult;
   private WorkerProcess process;
 
   @AfterEach
@@ -108,22 +113,104 @@ class WorkerProcessTest {
     assertThat(readOnlyCount.get()).isBetween(1L, plugin.transactionCount.get() / 8);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "openClient",
+        "executeTransaction",
+        "classifyError",
+        "describeError",
+        "isConnected",
+        "close"
+      })
+  void workloadEndsEveryInvocationOnceAlthoughOneCallHangs(String method) throws Exception {
+    plugin.interceptor =
+        _ -> {
+          if (plugin.transactionCount.get() < 10) {
+            throw new ConnectException();
+          }
+        };
+    CompletableFuture<Boolean> release = hangOneCall(method);
+    startWorkload(2, 100);
+    runProbe();
+    assertThat(release.getNumberOfDependents()).isEqualTo(1);
+    release.complete(true);
+    exitProcess();
+
+    assertThat(writer.getCompletions()).hasSize((int) plugin.transactionCount.get());
+    assertThat(writer.endedInvocations.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, writer.invocationCount.get()).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"openPinnedClient", "executeTransaction"})
+  void sweepReadsEveryKeyAlthoughOneCallHangs(String method) throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    CompletableFuture<Boolean> release = hangOneCall(method);
+
+    TaskResult result = runSweep(writer.invocationCount.get());
+
+    assertThat(release.getNumberOfDependents()).isEqualTo(1);
+    assertThat(result.unreadNodes()).isEmpty();
+    assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
+  }
+
   @Test
-  void rereadPassesReachEveryNode() throws Exception {
-    plugin.staleNodeIndex = 0;
+  void sweepReadsRecentKeysOnEveryNodeAndOtherKeysOnce() throws Exception {
+    plugin.pinsReads = true;
     startWorkload(2, 3_000);
     runProbe();
-    assertThat(plugin.getKeysWithUnreadAppend()).isNotEmpty();
+    Map<Long, Integer> readCounts = new ConcurrentHashMap<>();
+    plugin.interceptor =
+        transaction ->
+            transaction
+                .getOperations()
+                .forEach(read -> readCounts.merge(read.key(), 1, Integer::sum));
 
-    for (int passIndex = 0; passIndex < 2; passIndex++) {
-      long taskId = 3L + passIndex;
-      process.submitRequest(
-          new WorkerRequest.Reread(
-              taskId, List.copyOf(plugin.getKeysWithUnreadAppend()), passIndex));
-      waitUntil(() -> completedTaskIds.contains(taskId));
-    }
+    TaskResult result = runSweep(writer.invocationCount.get());
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
+    assertThat(readCounts.values())
+        .containsOnly(1, 2)
+        .filteredOn(count -> count == 2)
+        .hasSize(LIVE_KEY_COUNT);
+    assertThat(result.keyCountsByNode().get(0) + result.keyCountsByNode().get(1))
+        .isEqualTo(readCounts.size() + (long) LIVE_KEY_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodeThatRefusesReadsIsUnreadOnlyIfThePluginPinsReads(boolean pinsReads) throws Exception {
+    plugin.pinsReads = pinsReads;
+    startWorkload(2, 1_000);
+    runProbe();
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getNode().index() == 0) {
+            throw new ConnectException();
+          }
+        };
+
+    TaskResult result = runSweep(writer.invocationCount.get());
+
+    assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
+    assertThat(result.keyCountsByNode()).containsOnlyKeys(1);
+    assertThat(result.unreadNodes()).isEqualTo(pinsReads ? List.of(0) : List.of());
+  }
+
+  @Test
+  void rereadReportsOneNodesListAndConfirmationAppendsToIt() throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    plugin.staleNodeIndex = 1;
+    List<Long> keys = List.of(plugin.getKeysWithUnreadAppend().iterator().next());
+
+    assertThat(runTask(2, new WorkerRequest.Reread(2, 1, keys)).listLengths()).containsExactly(0);
+    int length = runTask(3, new WorkerRequest.Reread(3, 0, keys)).listLengths().getFirst();
+    assertThat(length).isPositive();
+    assertThat(runTask(4, new WorkerRequest.Confirm(4, keys)).listLengths())
+        .containsExactly(length + 1);
   }
 
   @Test
@@ -135,7 +222,8 @@ class WorkerProcessTest {
           }
         };
     startWorkload(2, 1_000);
-    runSweep();
+    runProbe();
+    runSweep(0);
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
   }
@@ -152,7 +240,8 @@ class WorkerProcessTest {
 
   private void startWorkload(int lookahead, int transactionCount) throws InterruptedException {
     startWorkload(
-        new WorkloadOptions(1, 4, 0.1, 200, KeyDistribution.UNIFORM, 0, 4, lookahead, 200),
+        new WorkloadOptions(
+            1, 4, 0.1, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4, lookahead, 200),
         transactionCount);
   }
 
@@ -178,20 +267,39 @@ class WorkerProcessTest {
               writer.listener = listener;
               return writer;
             },
-            status -> completedTaskIds = status.completedTaskIds());
+            status -> lastResult = status.lastResult());
     process.submitRequest(new WorkerRequest.Start(0));
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
   }
 
-  private void runProbe() throws InterruptedException {
-    process.submitRequest(new WorkerRequest.Probe(1));
-    waitUntil(() -> completedTaskIds.contains(1L));
+  /** Makes the next call of {@code method} ignore interrupts until the result is completed. */
+  private CompletableFuture<Boolean> hangOneCall(String method) {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    AtomicBoolean hasHung = new AtomicBoolean();
+    plugin.callListener =
+        name -> {
+          if (name.equals(method) && !hasHung.getAndSet(true)) {
+            release.join();
+          }
+        };
+    return release;
   }
 
-  private void runSweep() throws InterruptedException {
-    runProbe();
-    process.submitRequest(new WorkerRequest.Sweep(2, 0, 1, writer.invocationCount.get()));
-    waitUntil(() -> completedTaskIds.contains(2L));
+  private void runProbe() throws InterruptedException {
+    runTask(1, new WorkerRequest.Probe(1));
+  }
+
+  private TaskResult runSweep(long recentTotal) throws InterruptedException {
+    return runTask(
+        2,
+        new WorkerRequest.Sweep(
+            2, 0, 1, writer.invocationCount.get(), recentTotal, List.of(0, 1), false));
+  }
+
+  private TaskResult runTask(long taskId, WorkerRequest request) throws InterruptedException {
+    process.submitRequest(request);
+    waitUntil(() -> lastResult != null && lastResult.taskId() == taskId);
+    return lastResult;
   }
 
   private void exitProcess() throws Exception {

@@ -9,7 +9,9 @@ import io.isoproof.databases.reference.protocol.Frames;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** One process's connections to the reference store, shared by all its workers. Thread-safe. */
@@ -32,6 +34,15 @@ public final class ReferenceDatabase implements Database {
   public Client openClient(Node node, Duration timeout) {
     locator.extendConnectionTimeout(timeout);
     return new ReferenceClient(sender, timeout);
+  }
+
+  @Override
+  public Optional<Client> openPinnedClient(Node node, Duration timeout)
+      throws InterruptedException, ExecutionException {
+    locator.extendConnectionTimeout(timeout);
+    // The node rejects this request if it belongs to another run.
+    locator.requestStatus(node).get();
+    return Optional.of(new PinnedClient(new NodeConnection(node, eventLoop), timeout));
   }
 
   @Override

@@ -29,6 +29,12 @@ public final class Frames {
    */
   public static final byte EXECUTE = 2;
 
+  /**
+   * Request type. The body is one read-only transaction, which any node answers from the entries
+   * that it has applied.
+   */
+  public static final byte READ_APPLIED = 3;
+
   public static final byte OK = 0;
 
   /** Result: the node executed none of the transactions. */

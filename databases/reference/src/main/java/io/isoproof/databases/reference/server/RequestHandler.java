@@ -1,6 +1,8 @@
 package io.isoproof.databases.reference.server;
 
+import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
@@ -48,6 +50,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     switch (type) {
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
       case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
+      case Frames.READ_APPLIED -> readAppliedState(context, requestId, request);
       default -> throw new IllegalArgumentException("Unknown request type " + type);
     }
   }
@@ -97,6 +100,23 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       reply.release();
       throw e;
     }
+  }
+
+  private void readAppliedState(ChannelHandlerContext context, long requestId, ByteBuf request) {
+    long[] keys =
+        TransactionCodec.readOperations(request).stream().mapToLong(MicroOperation::key).toArray();
+    ByteBuf reply = Frames.createFrame(context.channel(), requestId, Frames.OK);
+    engine
+        .readAppliedState(keys, reply)
+        .whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                context.channel().writeAndFlush(reply);
+              } else {
+                reply.release();
+                exceptionCaught(context, error);
+              }
+            });
   }
 
   /** Under pacing, packets are the limit, so the results share one with the reply. */

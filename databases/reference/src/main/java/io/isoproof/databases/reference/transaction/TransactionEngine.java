@@ -118,6 +118,25 @@ public final class TransactionEngine {
     return executor.scheduleReply(transactions, batch.getCommit());
   }
 
+  /**
+   * Writes the result of reading {@code keys} from this node's applied entries to {@code output}.
+   */
+  public CompletableFuture<Void> readAppliedState(long[] keys, ByteBuf output) {
+    return CompletableFuture.runAsync(
+        () -> writeAppliedLists(keys, documents.prefetchDocuments(keys), output));
+  }
+
+  private synchronized void writeAppliedLists(
+      long[] keys, PrefetchedDocuments prefetched, ByteBuf output) {
+    documents.usePrefetched(prefetched);
+    TransactionCodec.writeOutcome(output, true);
+    long appliedIndex = documents.getAppliedPosition().index();
+    for (long key : keys) {
+      TransactionCodec.writeList(
+          output, Unpooled.wrappedBuffer(documents.readVersion(key, appliedIndex)));
+    }
+  }
+
   /** Blocks until a batch can be replicated, and closes it to further transactions. */
   public synchronized CommitBatch takeBatch() throws InterruptedException {
     while (openBatches.isEmpty() || replicatingBatches.size() >= MAX_REPLICATING_BATCHES) {

@@ -1,0 +1,28 @@
+package io.isoproof.workload;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a completed task found. Nodes are given by their indexes.
+ *
+ * @param listLengths for each key of a reread or confirmation, the length of the list that was
+ *     read, or {@link #UNREAD}
+ * @param keyCountsByNode for a sweep, the number of keys for which each node answered
+ * @param unreadNodes for a sweep, the nodes that should answer for the recent keys and did not
+ */
+public record TaskResult(
+    long taskId,
+    List<Integer> listLengths,
+    Map<Integer, Long> keyCountsByNode,
+    List<Integer> unreadNodes) {
+  public static final int UNREAD = -1;
+
+  public static TaskResult of(long taskId) {
+    return of(taskId, List.of());
+  }
+
+  public static TaskResult of(long taskId, List<Integer> listLengths) {
+    return new TaskResult(taskId, listLengths, Map.of(), List.of());
+  }
+}

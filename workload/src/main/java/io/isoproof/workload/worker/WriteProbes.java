@@ -1,0 +1,59 @@
+package io.isoproof.workload.worker;
+
+import io.isoproof.api.MicroOperation;
+import io.isoproof.history.SweepKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** The appends around the final sweep. Each is repeated, on node after node, until it commits. */
+final class WriteProbes {
+  private WriteProbes() {}
+
+  /** Returns once the database has committed an append, or {@code isCancelled}. */
+  static void commitAppend(WorkerContext context, BooleanSupplier isCancelled)
+      throws InterruptedException {
+    context.log.awaitAllRecorded();
+    AtomicBoolean committed = new AtomicBoolean();
+    SessionThreads.runSessions(
+        context,
+        1,
+        session ->
+            () -> {
+              RandomGenerator random = context.createRandom(session.getProcessId());
+              while (!committed.get() && !isCancelled.getAsBoolean()) {
+                MicroOperation append =
+                    context.generator.generateAppend(random, context.log.getInvocationTotal());
+                committed.set(session.tryCommit(List.of(append), SweepKind.NONE));
+              }
+            });
+  }
+
+  /**
+   * Appends to each of {@code keys} and reads it in the same transaction. A write must build on the
+   * latest version, so that read tells loss from lag. Returns the lengths of the lists.
+   */
+  static List<Integer> confirmKeys(
+      WorkerContext context, List<Long> keys, BooleanSupplier isCancelled)
+      throws InterruptedException {
+    List<Integer> lengths = new ArrayList<>();
+    SessionThreads.runSessions(
+        context,
+        1,
+        session ->
+            () -> {
+              while (lengths.size() < keys.size() && !isCancelled.getAsBoolean()) {
+                long key = keys.get(lengths.size());
+                MicroOperation.Read read = new MicroOperation.Read(key);
+                if (session.tryCommit(
+                    List.of(context.generator.generateAppendTo(key), read), SweepKind.CONCLUSIVE)) {
+                  lengths.add(Objects.requireNonNull(read.getResult()).length);
+                }
+              }
+            });
+    return lengths;
+  }
+}
