@@ -78,7 +78,7 @@ final class DoctorCommand implements Callable<Integer> {
           configuration,
           directory,
           roles.contains(Role.RECORDER) ? historyBytes : 0,
-          roles.containsAll(List.of(Role.RECORDER, Role.CHECKER)) ? scratchBytes : 0);
+          roles.contains(Role.CHECKER) ? scratchBytes : 0);
     } catch (ConfigurationException e) {
       throw new BadInputException(e);
     }

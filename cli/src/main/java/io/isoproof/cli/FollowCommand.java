@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.coordinator.run.CheckerMessage;
-import io.isoproof.recorder.CpuPriority;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;
 import java.io.BufferedReader;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The live checker. Its standard input and output carry {@link CheckerMessage}s. */
@@ -31,30 +31,31 @@ final class FollowCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "SCRATCH_DIRECTORY")
   Path scratchDirectory = Path.of("");
 
+  @Mixin RecorderGroupOptions groupOptions = new RecorderGroupOptions();
+
   @Override
   public Integer call() throws IOException {
-    CpuPriority.lowerProcess();
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     CheckOptions defaults =
         HistoryCheck.createOptions(
             Json.MAPPER.readValue(input.readLine(), TestConfiguration.class));
-    // A recorder and an agent share the machine, so the limit is below a standalone check's.
+    // An agent and other roles share the machine, so the limit is below a standalone check's.
     CheckOptions options =
         defaults
             .withMemoryLimitBytes(defaults.memoryLimitBytes() * 2 / 3)
             .withScratchDirectory(scratchDirectory);
-    RunFollower follower = new RunFollower(directory, options, FollowCommand::printMessage);
+    RunFollower follower =
+        new RunFollower(
+            directory, groupOptions.createGroup(), options, FollowCommand::printMessage);
     Thread.ofPlatform().daemon().name("follower").start(() -> runFollower(follower));
     Thread.ofPlatform().daemon().name("progress").start(() -> printProgress(follower));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
-      // Requests arrive after the workload, when the run waits only for the checker.
-      CpuPriority.restoreProcess();
       follower.submitRequest(Json.MAPPER.readValue(line, CheckerMessage.class));
     }
     return 0;
   }
 
-  /** Exits on an error, so that the coordinator starts the check again beside another recorder. */
+  /** Exits on an error, so that the coordinator starts the check again. */
   private static void runFollower(RunFollower follower) {
     try {
       follower.serveRequests();

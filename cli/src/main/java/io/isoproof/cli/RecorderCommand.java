@@ -11,10 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one recorder until the process is terminated. */
@@ -29,16 +28,7 @@ import picocli.CommandLine.Option;
 public final class RecorderCommand implements Callable<Integer> {
   private static final Duration RESTART_DELAY = Duration.ofMillis(200);
 
-  @Option(names = "--run-id", required = true, description = "The ID of the run.")
-  private String runId = "";
-
-  @Option(
-      names = "--addresses",
-      required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "All recorders of the run, in the same order everywhere.")
-  private List<String> addresses = List.of();
+  @Mixin private RecorderGroupOptions groupOptions = new RecorderGroupOptions();
 
   @Option(
       names = "--index",
@@ -51,12 +41,6 @@ public final class RecorderCommand implements Callable<Integer> {
       required = true,
       description = "The data directory, created if missing.")
   private Path directory = Path.of("");
-
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIRECTORY",
-      description = "Mutual TLS credentials; required unless all addresses are loopback.")
-  private @Nullable String credentialsDirectory;
 
   @Option(names = "--max-bytes", description = "Limit on the size of the data directory.")
   private long maxBytes = RecorderConfiguration.UNLIMITED_BYTES;
@@ -85,7 +69,7 @@ public final class RecorderCommand implements Callable<Integer> {
 
   private RecorderServer startServer() {
     try {
-      RecorderGroup group = new RecorderGroup(runId, addresses, credentialsDirectory);
+      RecorderGroup group = groupOptions.createGroup();
       ClockFault fault = new ObjectMapper().readValue(clockFault, ClockFault.class);
       return RecorderServer.start(
           new RecorderConfiguration(group, index, directory, maxBytes, fault));

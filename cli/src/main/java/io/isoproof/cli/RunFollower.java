@@ -4,7 +4,6 @@ import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.LiveCheck;
-import io.isoproof.checker.Verdict;
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.coordinator.run.CheckerMessage;
 import io.isoproof.coordinator.run.CheckerMessage.CheckFinished;
@@ -12,9 +11,14 @@ import io.isoproof.coordinator.run.CheckerMessage.FinishCheck;
 import io.isoproof.coordinator.run.CheckerMessage.IncompleteKeys;
 import io.isoproof.coordinator.run.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.run.HistoryChunk;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.run.StreamedHistory;
+import io.isoproof.history.storage.RunLayout;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.recorder.HistoryReader;
+import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.ReportWarmUp;
 import io.isoproof.run.log.RunLog;
@@ -27,9 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +45,11 @@ import org.jspecify.annotations.Nullable;
 final class RunFollower {
   private static final int KEYS_PER_PAGE = 100_000;
 
-  /** How often the history is read while a request waits for it. */
-  private static final Duration REQUEST_POLL_INTERVAL = Duration.ofMillis(25);
+  /** How long no recorder may deliver a sealed batch before it counts as missing. */
+  private static final Duration SEALED_READ_TIMEOUT = Duration.ofSeconds(45);
+
+  /** Without a seal, the history ends when no recorder has delivered a batch for this long. */
+  private static final Duration UNSEALED_READ_TIMEOUT = Duration.ofSeconds(5);
 
   /** The pause between warm-ups grows by this much each time, so a night has about 20. */
   private static final Duration WARM_UP_PAUSE_STEP = Duration.ofSeconds(30);
@@ -50,20 +57,31 @@ final class RunFollower {
   private final Path directory;
   private final CheckOptions options;
   private final Consumer<CheckerMessage> output;
-  private final RunHistory history;
+  private final RecorderGroup recorders;
+  private final HistoryReader reader;
+  private final StreamedHistory history;
   private final LiveCheck check;
-  private final BlockingQueue<CheckerMessage> requests = new LinkedBlockingQueue<>();
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final AtomicReference<@Nullable CheckerMessage> pendingRequest = new AtomicReference<>();
   private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
   private @Nullable IncompleteKeys lastKeys;
   private volatile long analyzedCount;
+  private volatile long readProgressNanos;
+  private volatile @Nullable FinishCheck lastFinishRequest;
   private int warmUpCount;
   private long nextWarmUpNanos = System.nanoTime();
 
-  RunFollower(Path directory, CheckOptions options, Consumer<CheckerMessage> output) {
+  RunFollower(
+      Path directory,
+      RecorderGroup recorders,
+      CheckOptions options,
+      Consumer<CheckerMessage> output) {
     this.directory = directory;
+    this.recorders = recorders;
     this.options = options.withAnomalyListener(this::announceAnomaly);
     this.output = output;
-    history = RunHistory.follow(directory);
+    reader = HistoryReader.open(recorders, wakeUps::release);
+    history = new StreamedHistory(options.scratchDirectory());
     check = new LiveCheck(history, this.options);
   }
 
@@ -71,40 +89,108 @@ final class RunFollower {
     return analyzedCount;
   }
 
+  /** Replaces any unanswered request. Its batches are read while the current step still runs. */
   void submitRequest(CheckerMessage request) {
-    requests.add(request);
+    if (request instanceof ListIncompleteKeys list) {
+      reader.requireLengths(list.batchCounts());
+    } else if (request instanceof FinishCheck finish && !finish.equals(lastFinishRequest)) {
+      lastFinishRequest = finish;
+      readProgressNanos = System.nanoTime();
+      reader.finishRun(finish.sealedLengths());
+    }
+    pendingRequest.set(request);
+    wakeUps.release();
   }
 
-  /** Runs until it is interrupted, because the coordinator may ask for the result again. */
+  /** Runs until it is interrupted, because a coordinator may ask for the result again. */
   void serveRequests() throws InterruptedException {
-    CheckFinished reply = finishCheck(followUntilFinish());
-    while (true) {
-      output.accept(reply);
-      requests.take();
+    FinishCheck request = followUntilFinish();
+    history.finishHistory(request.sealedLengths());
+    if (history.getGaps().isEmpty() || !hasMajorityOfDirectories()) {
+      serveResult(history, check.awaitResult(), request);
+    } else {
+      check.close();
+      try (HistorySource survivingHistory = RunHistory.open(directory)) {
+        serveResult(
+            survivingHistory, Checker.checkTransactions(survivingHistory, options), request);
+      }
     }
   }
 
   private FinishCheck followUntilFinish() throws InterruptedException {
-    CheckerMessage request = null;
     while (true) {
-      history.refresh();
-      if (request instanceof FinishCheck finish && (history.isComplete() || !finish.sealed())) {
+      CheckerMessage request = pendingRequest.get();
+      readChunks();
+      if (request instanceof FinishCheck finish && hasFinishedReading(finish)) {
         return finish;
       }
       if (request instanceof ListIncompleteKeys list && tryListKeys(list)) {
-        request = null;
+        pendingRequest.compareAndSet(request, null);
       }
       if (check.hasSweepBegun()) {
         // Blocks that wait for their clock samples would leave seconds of the sweep for the end.
-        history.tryPublishBatches(Map.of());
+        history.publishUnsettledBlocks();
       }
       Duration pause = check.analyzeNewBlocks();
       analyzedCount = history.getTransactionCount();
-      if (request == null && requests.isEmpty() && isWarmUpDue()) {
+      if (pendingRequest.get() == null && isWarmUpDue()) {
         warmUpReporting();
       }
-      request = pollLatestRequest(request, request == null ? pause : REQUEST_POLL_INTERVAL);
+      awaitWakeUp(pause);
     }
+  }
+
+  /** A coordinator that takes over seals again, with the same transactions and a longer run log. */
+  private void serveResult(
+      HistorySource checkedHistory, CheckResult result, FinishCheck firstRequest)
+      throws InterruptedException {
+    analyzedCount = checkedHistory.getTransactionCount();
+    FinishCheck answered = firstRequest;
+    CheckFinished reply = reportResult(checkedHistory, result, answered);
+    while (true) {
+      readChunks();
+      if (pendingRequest.get() instanceof FinishCheck request && hasFinishedReading(request)) {
+        if (request.sealedLengths() != null && !request.equals(answered)) {
+          if (!request.hasSameWorkerStreams(firstRequest)) {
+            throw new IllegalStateException(
+                "the run has a new seal, so the check must start again");
+          }
+          answered = request;
+          reply = reportResult(checkedHistory, result, request);
+        }
+        output.accept(reply);
+        pendingRequest.compareAndSet(request, null);
+      }
+      awaitWakeUp(UNSEALED_READ_TIMEOUT);
+    }
+  }
+
+  private void awaitWakeUp(Duration timeout) throws InterruptedException {
+    if (wakeUps.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      wakeUps.drainPermits();
+    }
+  }
+
+  private void readChunks() {
+    List<HistoryChunk> chunks = reader.takeChunks();
+    if (!chunks.isEmpty()) {
+      history.addChunks(chunks);
+      readProgressNanos = System.nanoTime();
+    }
+  }
+
+  private boolean hasFinishedReading(FinishCheck request) {
+    Map<Integer, Long> sealedLengths = request.sealedLengths();
+    long stallNanos = System.nanoTime() - readProgressNanos;
+    return sealedLengths == null
+        ? stallNanos > UNSEALED_READ_TIMEOUT.toNanos()
+        : history.coversBatches(sealedLengths) || stallNanos > SEALED_READ_TIMEOUT.toNanos();
+  }
+
+  /** In a local run, the directories of dead recorders can still hold the whole history. */
+  private boolean hasMajorityOfDirectories() {
+    String[] names = directory.resolve(RunLayout.RECORDERS_DIRECTORY).toFile().list();
+    return names != null && names.length > recorders.addresses().size() / 2;
   }
 
   private boolean isWarmUpDue() {
@@ -125,24 +211,13 @@ final class RunFollower {
     nextWarmUpNanos = System.nanoTime() + WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos();
   }
 
-  /** Returns the request that replaces {@code pending}, or else {@code pending}. */
-  private @Nullable CheckerMessage pollLatestRequest(
-      @Nullable CheckerMessage pending, Duration timeout) throws InterruptedException {
-    CheckerMessage latest = pending;
-    for (CheckerMessage next = requests.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        next != null;
-        next = requests.poll()) {
-      latest = next;
-    }
-    return latest;
-  }
-
   /** Returns false if the history does not yet have the batches that {@code request} names. */
   private boolean tryListKeys(ListIncompleteKeys request) {
     if (lastKeys == null || lastKeys.requestId() != request.requestId()) {
-      if (!history.tryPublishBatches(request.batchCounts())) {
+      if (!history.coversBatches(request.batchCounts())) {
         return false;
       }
+      history.publishUnsettledBlocks();
       Optional<KeyPage> listed = check.listIncompleteKeys(request.cursor(), KEYS_PER_PAGE);
       KeyPage page = listed.orElse(new KeyPage(List.of(), null));
       lastKeys =
@@ -155,26 +230,6 @@ final class RunFollower {
     }
     output.accept(lastKeys);
     return true;
-  }
-
-  private CheckFinished finishCheck(FinishCheck request) throws InterruptedException {
-    if (request.sealed()) {
-      CheckResult result = check.awaitResult();
-      if (isFinalResult(result)) {
-        return reportResult(history, result, request);
-      }
-    }
-    check.close();
-    try (HistorySource survivingHistory = RunHistory.open(directory)) {
-      return reportResult(
-          survivingHistory, Checker.checkTransactions(survivingHistory, options), request);
-    }
-  }
-
-  /** Returns false if the seal or a recorder's catch-up could give a cold check another verdict. */
-  private boolean isFinalResult(CheckResult result) {
-    return result.gaps().isEmpty()
-        && (result.verdict() == Verdict.INVALID || history.matchesColdReading());
   }
 
   private CheckFinished reportResult(

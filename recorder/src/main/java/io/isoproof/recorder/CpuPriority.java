@@ -43,34 +43,6 @@ public final class CpuPriority {
     }
   }
 
-  /** Lowers all threads. Those that they start later inherit the priority. */
-  public static void lowerProcess() {
-    setProcessNiceValue(BACKGROUND_NICE_VALUE);
-  }
-
-  /** Undoes {@link #lowerProcess}. Without root, only the session's priority can rise. */
-  public static void restoreProcess() {
-    setProcessNiceValue(0);
-  }
-
-  private static void setProcessNiceValue(int niceValue) {
-    if (HAS_ONE_CORE) {
-      setNiceValues("", niceValue);
-      if (callFunction("getsid", CALLER_ID) == ProcessHandle.current().pid()) {
-        setSessionNiceValue(niceValue);
-      }
-    }
-  }
-
-  /** With autogroup scheduling, the nice values of threads apply only within their session. */
-  private static void setSessionNiceValue(int niceValue) {
-    try {
-      Files.writeString(Path.of("/proc/self/autogroup"), String.valueOf(niceValue));
-    } catch (IOException e) {
-      LOGGER.info("Cannot set the priority of the session: {}", e.toString());
-    }
-  }
-
   private static void setNiceValues(String nameSubstring, int niceValue) {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {

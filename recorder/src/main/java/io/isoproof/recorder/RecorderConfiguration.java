@@ -38,13 +38,9 @@ public record RecorderConfiguration(
   public List<String> toArguments() {
     List<String> arguments = new ArrayList<>();
     arguments.add("recorder");
-    arguments.add("--run-id=" + group.runId());
-    arguments.add("--addresses=" + String.join(",", group.addresses()));
+    arguments.addAll(group.toArguments());
     arguments.add("--index=" + index);
     arguments.add("--directory=" + directory);
-    if (group.credentialsDirectory() != null) {
-      arguments.add("--credentials=" + group.credentialsDirectory());
-    }
     if (maxBytes != UNLIMITED_BYTES) {
       arguments.add("--max-bytes=" + maxBytes);
     }

@@ -1,5 +1,6 @@
 package io.isoproof.recorder;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,5 +25,16 @@ public record RecorderGroup(
     if (new HashSet<>(addresses).size() != addresses.size()) {
       throw new IllegalArgumentException("recorder addresses must be distinct: " + addresses);
     }
+  }
+
+  /** Returns the options that name this group to {@code isoproof recorder} and {@code follow}. */
+  public List<String> toArguments() {
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--run-id=" + runId);
+    arguments.add("--addresses=" + String.join(",", addresses));
+    if (credentialsDirectory != null) {
+      arguments.add("--credentials=" + credentialsDirectory);
+    }
+    return arguments;
   }
 }

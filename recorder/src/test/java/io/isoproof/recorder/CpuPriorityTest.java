@@ -17,20 +17,18 @@ final class CpuPriorityTest {
       int initialValue = readNiceValue();
       switch (arguments[0]) {
         case "thread" -> CpuPriority.lowerCurrentThread();
-        case "compilers" -> CpuPriority.lowerCompilerThreads();
-        default -> CpuPriority.lowerProcess();
+        default -> CpuPriority.lowerCompilerThreads();
       }
       System.exit(readNiceValue() - initialValue);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"thread,1,true", "process,1,true", "compilers,1,false", "process,2,false"})
+  @CsvSource({"thread,1,true", "compilers,1,false", "thread,2,false"})
   void lowersOnlyTheSelectedThreadsAndOnlyOnOneCore(String scope, int coreCount, boolean isLowered)
       throws Exception {
     Process probe =
         new ProcessBuilder(
-                "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-cp",

@@ -58,11 +58,13 @@ final class LaunchPlanner {
               Role.CHECKER,
               JvmRole.LIVE_CHECKER,
               List.of(),
-              List.of(
-                  "follow",
-                  runDirectory.root().toString(),
-                  Objects.requireNonNullElse(
-                      configuration.scratchDirectory(), runDirectory.root().toString())),
+              Commands.concatenate(
+                  List.of(
+                      "follow",
+                      runDirectory.root().toString(),
+                      Objects.requireNonNullElse(
+                          configuration.scratchDirectory(), runDirectory.root().toString())),
+                  createRecorderGroup().toArguments()),
               checker.configuration());
     };
   }

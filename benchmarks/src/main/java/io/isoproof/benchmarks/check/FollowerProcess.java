@@ -3,6 +3,7 @@ package io.isoproof.benchmarks.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;
 import java.io.IOException;
@@ -20,10 +21,15 @@ final class FollowerProcess implements AutoCloseable {
 
   private final Process process;
 
-  FollowerProcess(List<String> launcher, Path runDirectory, TestConfiguration configuration)
+  FollowerProcess(
+      List<String> launcher,
+      Path runDirectory,
+      RecorderGroup recorders,
+      TestConfiguration configuration)
       throws IOException {
     List<String> command = new ArrayList<>(launcher);
     command.addAll(List.of("follow", runDirectory.toString(), runDirectory.toString()));
+    command.addAll(recorders.toArguments());
     process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
     sendLine(configuration);
   }

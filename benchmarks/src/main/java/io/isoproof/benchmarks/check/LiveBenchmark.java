@@ -96,9 +96,15 @@ public final class LiveBenchmark implements Callable<Integer> {
   private String followReplay(
       List<String> launcher, TestConfiguration configuration, Path run, Path replayDirectory)
       throws IOException, InterruptedException {
-    RunReplay replay = new RunReplay(run, replayDirectory);
-    ListIncompleteKeys listRequest = new ListIncompleteKeys(1, replay.readBatchCounts(), 0);
-    try (FollowerProcess follower = new FollowerProcess(launcher, replayDirectory, configuration)) {
+    try (ReplayRecorder recorder = new ReplayRecorder();
+        FollowerProcess follower =
+            new FollowerProcess(
+                launcher,
+                Files.createDirectories(replayDirectory),
+                recorder.getGroup(),
+                configuration)) {
+      RunReplay replay = new RunReplay(run, recorder::addSegment);
+      ListIncompleteKeys listRequest = new ListIncompleteKeys(1, replay.readBatchCounts(), 0);
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
       follower.awaitIdleness();
       Duration workloadCpuTime = follower.getCpuTime();
@@ -106,9 +112,9 @@ public final class LiveBenchmark implements Callable<Integer> {
       long sweepEndNanos = System.nanoTime();
       IncompleteKeys _ = follower.sendRequest(listRequest, IncompleteKeys.class);
       long sealNanos = System.nanoTime();
-      replay.replaySeal();
       CheckFinished result =
-          follower.sendRequest(new FinishCheck(true, List.of()), CheckFinished.class);
+          follower.sendRequest(
+              new FinishCheck(listRequest.batchCounts(), List.of()), CheckFinished.class);
       double cpuSeconds = follower.getCpuTime().toMillis() / 1e3;
       command
           .commandLine()

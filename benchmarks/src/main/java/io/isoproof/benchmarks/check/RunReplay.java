@@ -12,36 +12,33 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** Makes a sealed run appear again in another directory, file by file. One thread owns it. */
+/** Passes on the segment files of a sealed run, at an even pace. One thread owns it. */
 final class RunReplay {
-  private final Path source;
-  private final Path target;
+  private final SegmentSink sink;
   private final List<Path> segments;
   private final int workloadSegmentCount;
 
+  interface SegmentSink {
+    void addSegment(Path file) throws IOException;
+  }
+
   /** Prepares the replay of a generated run, which has one copy and one segment for each block. */
-  RunReplay(Path source, Path target) throws IOException {
-    this.source = source;
-    this.target = target;
+  RunReplay(Path source, SegmentSink sink) throws IOException {
+    this.sink = sink;
     segments =
         HistoryDirectory.listFiles(source).stream()
             .filter(file -> file.toString().endsWith(RunLayout.SEGMENT_SUFFIX))
             .sorted()
             .toList();
     workloadSegmentCount = countWorkloadBlocks(source);
-    Files.createDirectories(resolveTarget(segments.getFirst().resolveSibling("")));
   }
 
   void replayWorkload(Duration duration) throws IOException, InterruptedException {
-    linkEvenly(segments.subList(0, workloadSegmentCount), duration);
+    replayEvenly(segments.subList(0, workloadSegmentCount), duration);
   }
 
   void replaySweep(Duration duration) throws IOException, InterruptedException {
-    linkEvenly(segments.subList(workloadSegmentCount, segments.size()), duration);
-  }
-
-  void replaySeal() throws IOException, InterruptedException {
-    linkEvenly(List.of(resolveSeal()), Duration.ZERO);
+    replayEvenly(segments.subList(workloadSegmentCount, segments.size()), duration);
   }
 
   Map<Integer, Long> readBatchCounts() throws IOException {
@@ -52,7 +49,7 @@ final class RunReplay {
     return segments.getFirst().resolveSibling(RunLayout.SEAL_FILE);
   }
 
-  private void linkEvenly(List<Path> files, Duration duration)
+  private void replayEvenly(List<Path> files, Duration duration)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (int index = 0; index < files.size(); index++) {
@@ -61,12 +58,8 @@ final class RunReplay {
               .multipliedBy(index + 1L)
               .dividedBy(files.size())
               .minusNanos(System.nanoTime() - startNanos));
-      Files.createLink(resolveTarget(files.get(index)), files.get(index));
+      sink.addSegment(files.get(index));
     }
-  }
-
-  private Path resolveTarget(Path file) {
-    return target.resolve(source.relativize(file));
   }
 
   private static int countWorkloadBlocks(Path run) {

@@ -3,7 +3,6 @@ package io.isoproof.benchmarks.recording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.JvmRole;
-import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.transport.Json;
@@ -11,26 +10,22 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
-/** A live checker that follows one recorder on that recorder's cores. Confined to one thread. */
+/** A live checker on one recorder's cores. Confined to one thread. */
 final class LiveCheckerProcess implements AutoCloseable {
   /** The heap that an agent gives the checker on a machine with 4 GiB. */
   private static final List<String> JAVA_OPTIONS = JvmRole.LIVE_CHECKER.listOptions("-Xmx2g");
 
   private final Process process;
 
-  /** Starts the checker in the new {@code directory}, which links to the recorder's files. */
+  /** Starts the checker in the new {@code directory}. */
   LiveCheckerProcess(Path directory, LaunchOptions launch, RecorderProcesses recorders, int index)
       throws IOException {
-    Files.createSymbolicLink(
-        Files.createDirectories(directory.resolve(RunLayout.RECORDERS_DIRECTORY)).resolve("r"),
-        recorders.getDirectory(index).toAbsolutePath());
-    List<String> arguments =
-        List.of(
-            "follow",
-            directory.toString(),
-            Files.createDirectory(directory.resolve("scratch")).toString());
+    String path = Files.createDirectories(directory).toString();
+    List<String> arguments = new ArrayList<>(List.of("follow", path, path));
+    arguments.addAll(recorders.getGroup().toArguments());
     process =
         new ProcessBuilder(launch.createCommand(index, JAVA_OPTIONS, arguments))
             .redirectError(ProcessBuilder.Redirect.INHERIT)

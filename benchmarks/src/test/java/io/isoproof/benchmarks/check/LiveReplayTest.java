@@ -9,9 +9,13 @@ import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.LiveCheck;
+import io.isoproof.history.run.HistoryChunk;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.run.StreamedHistory;
+import io.isoproof.history.segment.Segments;
 import io.isoproof.proof.AnomalyType;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,18 +33,25 @@ class LiveReplayTest {
     CheckOptions options =
         CheckOptions.forModels(expected.model()).withAllModels(true).withThreadCount(2);
     HistoryGenerator.generateRun(expected.options(), run);
-    RunReplay replay = new RunReplay(run, replayDirectory);
-    try (RunHistory history = RunHistory.follow(replayDirectory);
+
+    try (StreamedHistory history = new StreamedHistory(replayDirectory);
         LiveCheck check = new LiveCheck(history, options);
         RunHistory coldHistory = RunHistory.open(run)) {
+      RunReplay replay =
+          new RunReplay(
+              run,
+              file ->
+                  history.addChunks(
+                      List.of(
+                          new HistoryChunk(
+                              Segments.readRanges(file), List.of(), Files.readAllBytes(file)))));
       replay.replayWorkload(Duration.ZERO);
       replay.replaySweep(Duration.ZERO);
-      history.refresh();
-      assertThat(history.tryPublishBatches(replay.readBatchCounts())).isTrue();
+      history.publishUnsettledBlocks();
       assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
       List<Long> incompleteKeys =
           check.listIncompleteKeys(0, Integer.MAX_VALUE).orElseThrow().listKeys();
-      replay.replaySeal();
+      history.finishHistory(replay.readBatchCounts());
 
       CheckResult result = check.awaitResult();
 

@@ -60,7 +60,7 @@ public final class AgentSession {
     invalidateOpenRun();
   }
 
-  void closeConnection() {
+  public void closeConnection() {
     connection.close();
   }
 

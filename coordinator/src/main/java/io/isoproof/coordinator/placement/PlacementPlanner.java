@@ -23,7 +23,8 @@ public final class PlacementPlanner {
   /** A night of the standard workload takes 16. The rest is room for unmerged logs. */
   private static final int HISTORY_BYTES_PER_TRANSACTION = 20;
 
-  private static final int SCRATCH_BYTES_PER_TRANSACTION = 30;
+  /** The checker's own files take up to 30, and its copy of the history 17. */
+  private static final int SCRATCH_BYTES_PER_TRANSACTION = 47;
 
   /** A recorder serves all workers, so its load is a share of the whole run's. */
   private static final int PROCESSES_PER_RECORDER_LOAD = 10;
@@ -50,6 +51,7 @@ public final class PlacementPlanner {
       throw new ConfigurationException("no connected agent allows the role 'worker'.");
     }
     List<Location> recorders = placeRecorders(separateRecorders);
+    requireCheckerAgent(recorders);
     return new Placement(
         recorders, configuration.database().managesNodes() ? placeNodes(portsPerNode) : List.of());
   }
@@ -69,6 +71,15 @@ public final class PlacementPlanner {
         ((double) estimateHistoryBytes(configuration)
             / HISTORY_BYTES_PER_TRANSACTION
             * SCRATCH_BYTES_PER_TRANSACTION);
+  }
+
+  /** Returns whether {@code agent} has the disk space for a checker beside its recorders. */
+  public static boolean hasSpaceForChecker(
+      TestConfiguration configuration, List<Location> recorders, AgentDescription agent) {
+    long copyCount =
+        recorders.stream().filter(recorder -> recorder.agent().equals(agent.name())).count();
+    return agent.hasDiskSpace(
+        copyCount * estimateHistoryBytes(configuration), estimateScratchBytes(configuration));
   }
 
   /** Counts the processes of an earlier placement as load. */
@@ -154,32 +165,20 @@ public final class PlacementPlanner {
     candidates.sort(
         Comparator.<AgentDescription>comparingInt(agent -> agent.roles().size())
             .thenComparingLong(agent -> -agent.freeDiskBytes()));
-    AgentDescription checkerAgent = selectCheckerAgent(candidates, requiredBytes);
-    candidates.remove(checkerAgent);
-    candidates.addFirst(checkerAgent);
     return candidates;
   }
 
-  /** The checker reads a recorder's disk, so one recorder's agent must allow both roles. */
-  private AgentDescription selectCheckerAgent(
-      List<AgentDescription> recorderCandidates, long historyBytes) {
-    List<AgentDescription> candidates =
-        recorderCandidates.stream().filter(agent -> agent.roles().contains(Role.CHECKER)).toList();
-    if (candidates.isEmpty()) {
-      throw new ConfigurationException(
-          "no agent allows both roles 'recorder' and 'checker'. Add 'checker' to the roles of the recorders' agents.");
+  private void requireCheckerAgent(List<Location> recorders) {
+    if (agents.stream().noneMatch(agent -> agent.roles().contains(Role.CHECKER))) {
+      throw new ConfigurationException("no connected agent allows the role 'checker'.");
     }
-    long scratchBytes = estimateScratchBytes(configuration);
-    return candidates.stream()
-        .filter(agent -> agent.hasDiskSpace(historyBytes, scratchBytes))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ConfigurationException(
-                    "the live checker needs %s of free disk in addition to the history's %s. Delete old runs, lower the duration or the rate, or set scratch-directory on a fleet's agents."
-                        .formatted(
-                            Quantities.formatSize(scratchBytes),
-                            Quantities.formatSize(historyBytes))));
+    if (agents.stream().noneMatch(agent -> hasSpaceForChecker(configuration, recorders, agent))) {
+      throw new ConfigurationException(
+          "the live checker needs %s of free disk, in addition to %s for each recorder on its machine. Delete old runs, lower the duration or the rate, or set scratch-directory on a fleet's agents."
+              .formatted(
+                  Quantities.formatSize(estimateScratchBytes(configuration)),
+                  Quantities.formatSize(estimateHistoryBytes(configuration))));
+    }
   }
 
   private List<Location> placeNodes(int portsPerNode) {

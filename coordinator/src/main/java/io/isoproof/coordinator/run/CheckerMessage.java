@@ -2,10 +2,14 @@ package io.isoproof.coordinator.run;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +54,25 @@ public sealed interface CheckerMessage {
   /**
    * Input: recording has ended. Each one is answered with {@link CheckFinished}.
    *
-   * @param sealed false if no seal will come, so that the checker must use what is on its disk
+   * @param sealedLengths the batches of each stream in the seal, or null if the run has none
    * @param unacknowledgedRecords control records that the history may lack
    */
-  record FinishCheck(boolean sealed, List<ControlRecord> unacknowledgedRecords)
-      implements CheckerMessage {}
+  record FinishCheck(
+      @Nullable Map<Integer, Long> sealedLengths, List<ControlRecord> unacknowledgedRecords)
+      implements CheckerMessage {
+    public boolean hasSameWorkerStreams(FinishCheck other) {
+      return selectWorkerLengths().equals(other.selectWorkerLengths());
+    }
+
+    private Optional<Set<Map.Entry<Integer, Long>>> selectWorkerLengths() {
+      return Optional.ofNullable(sealedLengths)
+          .map(
+              lengths ->
+                  lengths.entrySet().stream()
+                      .filter(entry -> !StreamIds.isControl(entry.getKey()))
+                      .collect(Collectors.toSet()));
+    }
+  }
 
   /** Output, once a second: the number of transactions that are analyzed. */
   record Progress(long analyzedCount) implements CheckerMessage {}
@@ -62,7 +80,11 @@ public sealed interface CheckerMessage {
   /** Output: the first proof of an anomaly type. */
   record AnomalyProven(String anomalyType) implements CheckerMessage {}
 
-  /** Output: the results are written to {@code directory} on the checker's machine. */
+  /**
+   * Output: the results are written to {@code directory} on the checker's machine.
+   *
+   * @param gapCount 0 only if the checker has read exactly the batches of the seal
+   */
   record CheckFinished(RunOutcome.Kind kind, String summary, String directory, int gapCount)
       implements CheckerMessage {}
 }

@@ -3,20 +3,16 @@ package io.isoproof.coordinator.run;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
-import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.TestConfiguration;
-import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.transport.Json;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,46 +22,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one live checker running beside a recorder, and moves it beside another when it dies. Owned
- * by the event loop.
+ * Sends the coordinator's requests to all live checkers, and takes the first answer. Owned by the
+ * event loop.
  */
 final class CheckerSupervisor {
   private static final String NAME = TestConfiguration.CHECKER_NAME;
   private static final List<String> RESULT_PATHS =
       List.of("results.json", "report.html", "junit.xml", "proofs");
-  private static final int MAX_FINAL_ATTEMPT_COUNT = 5;
-
-  /** How long the checker's recorder may lag behind a request. Moving repeats the whole check. */
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(45);
+  private static final int MAX_TRANSFER_COUNT = 5;
+  private static final Duration TRANSFER_ABORT_TIMEOUT = Duration.ofSeconds(1);
 
   private final RunContext context;
   private final RecorderSupervisor recorders;
-  private final ExitMonitor exitMonitor;
-  private final Throttle restartThrottle;
-  private final Map<String, Integer> startCountByAgent = new HashMap<>();
+  private final CheckerPool pool;
+  private final CheckerLagTracker lagTracker = new CheckerLagTracker();
   private final Set<String> anomalyTypes = new LinkedHashSet<>();
-  private Supplier<List<Placement.Location>> eligibleRecorders;
-  private @Nullable String agentName;
-  private CheckerMessage.@Nullable CheckFinished result;
+  private final Map<AgentSession, CheckerMessage.CheckFinished> resultsByAgent =
+      new LinkedHashMap<>();
   private CheckerMessage.@Nullable IncompleteKeys incompleteKeys;
   private long keyRequestId;
-  private int startCount;
-  private long analyzedCount;
-  private final CheckerLagTracker lagTracker = new CheckerLagTracker();
 
   CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
     this.context = context;
-    restartThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
     this.recorders = recorders;
-    this.exitMonitor = exitMonitor;
-    eligibleRecorders = () -> recorders.listRecorders(RecorderSupervisor::isActive);
+    pool = new CheckerPool(context, exitMonitor);
     context.fleet().addReportListener(this::processReport);
-    context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::reconcileChecker);
   }
 
   List<String> listAnomalyTypes() {
@@ -73,62 +57,30 @@ final class CheckerSupervisor {
   }
 
   CheckerLag measureLag(long recordedTotal) {
-    return lagTracker.measureLag(recordedTotal, analyzedCount, context.getClockMillis());
+    return lagTracker.measureLag(recordedTotal, pool.getAnalyzedCount(), context.getClockMillis());
   }
 
+  /** Returns the agent of the checker that a fault hits. */
   Optional<AgentSession> findReadyAgent() {
-    return Optional.ofNullable(agentName).flatMap(context.fleet()::findReadyAgent);
-  }
-
-  private void reconcileChecker() {
-    if (agentName != null
-        && (context.isAgentLost(agentName)
-            || findReadyAgent().filter(agent -> agent.needsStart(NAME)).isPresent())) {
-      agentName = null;
-    }
-    if (agentName == null) {
-      // A checker that a predecessor started is adopted.
-      eligibleRecorders.get().stream()
-          .flatMap(recorder -> context.fleet().findReadyAgent(recorder.agent()).stream())
-          .filter(agent -> agent.getDescription().roles().contains(Role.CHECKER))
-          .min(
-              Comparator.comparingInt(
-                  agent ->
-                      agent.isRunning(NAME)
-                          ? -1
-                          : startCountByAgent.getOrDefault(agent.getName(), 0)))
-          .filter(_ -> restartThrottle.tryAcquire())
-          .ifPresent(this::startChecker);
-    }
-  }
-
-  private void startChecker(AgentSession agent) {
-    agentName = agent.getName();
-    startCountByAgent.merge(agent.getName(), 1, Integer::sum);
-    if (startCount++ > 0) {
-      context.printMessage("restarting the checker on " + agent.getName());
-    }
-    exitMonitor.startProcess(
-        agent,
-        new AgentRequest.StartChecker(NAME, Json.MAPPER.valueToTree(context.getConfiguration())));
+    return pool.listReadyAgents().stream().findFirst();
   }
 
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
-    if (agentName != null && !agent.getName().equals(agentName) && agent.isRunning(NAME)) {
-      agent.postRequest(new AgentRequest.StopProcess(NAME, Duration.ZERO));
-    }
     for (JsonNode line : report.checkerOutput()) {
       CheckerMessage message = Json.MAPPER.convertValue(line, CheckerMessage.class);
-      if (message instanceof CheckerMessage.AnomalyProven(String type) && anomalyTypes.add(type)) {
+      if (message instanceof CheckerMessage.Progress(long analyzedCount)) {
+        pool.recordProgress(agent, analyzedCount);
+      } else if (message instanceof CheckerMessage.AnomalyProven(String type)
+          && anomalyTypes.add(type)) {
         context.printMessage("anomaly proven: " + type);
-      } else if (message instanceof CheckerMessage.CheckFinished finished
-          && agent.getName().equals(agentName)) {
-        result = finished;
       } else if (message instanceof CheckerMessage.IncompleteKeys page
           && page.requestId() == keyRequestId) {
         incompleteKeys = page;
-      } else if (message instanceof CheckerMessage.Progress progress) {
-        analyzedCount = progress.analyzedCount();
+      } else if (message instanceof CheckerMessage.CheckFinished result) {
+        resultsByAgent.put(agent, result);
+        if (result.gapCount() > 0) {
+          pool.disqualifyChecker(agent);
+        }
       }
     }
   }
@@ -141,10 +93,6 @@ final class CheckerSupervisor {
     long requestId = context.log().allocateRequestId();
     keyRequestId = requestId;
     incompleteKeys = null;
-    eligibleRecorders =
-        () ->
-            recorders.listRecorders(
-                status -> RecorderSupervisor.isActive(status) && !status.full());
     RecordedPrefix prefix = new RecordedPrefix();
     Consumer<Map<Integer, Long>> sendIfPending =
         lengths -> {
@@ -154,135 +102,104 @@ final class CheckerSupervisor {
                     requestId, prefix.addReading(lengths), cursor));
           }
         };
+    pool.startRequest();
     awaitAnswer(
         () -> recorders.requestWorkerStreamLengths(sendIfPending),
         () -> incompleteKeys != null || recorders.findRecordingFailure().isPresent(),
-        true,
-        context.getTimeouts().check(),
-        startCount + MAX_FINAL_ATTEMPT_COUNT);
+        context.getTimeouts().check());
+    pool.finishRequest();
     keyRequestId = 0;
     return Optional.ofNullable(incompleteKeys);
   }
 
   /**
-   * Ends the check and returns its result, or empty if no checker finished.
+   * Ends the check. Returns the first result without gaps, or else any result, or empty if no
+   * checker finished.
    *
+   * @param sealedLengths null if the run has no seal
    * @param resultDirectory receives the result files; null if the checker writes them there itself
    */
   Optional<CheckerMessage.CheckFinished> finishCheck(
-      boolean sealed, @Nullable Path resultDirectory) {
-    long startMillis = context.getClockMillis();
-    int maxStartCount = startCount + MAX_FINAL_ATTEMPT_COUNT;
-    Set<String> untriedAgents =
-        context.getPlacement().recorders().stream()
-            .map(Placement.Location::agent)
-            .collect(Collectors.toCollection(HashSet::new));
-    eligibleRecorders =
-        () ->
-            recorders
-                .listRecorders(status -> !sealed || RecorderSupervisor.hasWholeHistory(status))
-                .stream()
-                .filter(recorder -> untriedAgents.contains(recorder.agent()))
-                .toList();
-    Optional<CheckerMessage.CheckFinished> latest = Optional.empty();
-    // A gap on one disk may be local corruption, so the other disks are tried too.
-    while (!untriedAgents.isEmpty()
-        && latest.filter(check -> !sealed || check.gapCount() == 0).isEmpty()) {
-      Duration timeout =
-          context.getTimeouts().check().minusMillis(context.getClockMillis() - startMillis);
-      Optional<CheckerMessage.CheckFinished> check = awaitResult(sealed, timeout, maxStartCount);
-      if (check.isEmpty()) {
-        break;
-      }
-      if (resultDirectory == null || fetchResults(resultDirectory)) {
-        latest = check;
-      }
-      untriedAgents.remove(agentName);
-    }
-    eligibleRecorders = List::of;
-    return latest;
-  }
-
-  private Optional<CheckerMessage.CheckFinished> awaitResult(
-      boolean sealed, Duration timeout, int maxStartCount) {
-    if (result != null) {
-      agentName = null;
-      result = null;
-    }
+      @Nullable Map<Integer, Long> sealedLengths, @Nullable Path resultDirectory) {
     CheckerMessage request =
-        new CheckerMessage.FinishCheck(sealed, context.log().listUnacknowledgedRecords());
-    awaitAnswer(() -> sendMessage(request), () -> result != null, false, timeout, maxStartCount);
+        new CheckerMessage.FinishCheck(sealedLengths, context.log().listUnacknowledgedRecords());
+    long deadlineMillis = context.getClockMillis() + context.getTimeouts().check().toMillis();
+    // An answer to a predecessor lacks this coordinator's records.
+    resultsByAgent.clear();
+    pool.startRequest();
+    CheckerMessage.CheckFinished result = null;
+    for (int attempt = 0; result == null && attempt < MAX_TRANSFER_COUNT; attempt++) {
+      awaitAnswer(
+          () -> sendMessage(request),
+          () ->
+              resultsByAgent.values().stream()
+                  .anyMatch(candidate -> candidate.gapCount() == 0 || sealedLengths == null),
+          Duration.ofMillis(deadlineMillis - context.getClockMillis()));
+      result = takeBestResult(resultDirectory).orElse(null);
+    }
+    pool.stopStarting();
     return Optional.ofNullable(result);
   }
 
-  /**
-   * Repeats {@code sendRequest} to whichever checker runs, until {@code isFinished}.
-   *
-   * @param awaitsRecorders whether the wait goes on while no recorder is eligible
-   */
-  private void awaitAnswer(
-      Runnable sendRequest,
-      BooleanSupplier isFinished,
-      boolean awaitsRecorders,
-      Duration timeout,
-      int maxStartCount) {
+  /** Removes the result with the fewest gaps, and returns it unless its files cannot be fetched. */
+  private Optional<CheckerMessage.CheckFinished> takeBestResult(@Nullable Path resultDirectory) {
+    return resultsByAgent.entrySet().stream()
+        .min(Comparator.comparingInt(entry -> entry.getValue().gapCount()))
+        .map(Map.Entry::getKey)
+        .flatMap(
+            agent ->
+                Optional.ofNullable(resultsByAgent.remove(agent))
+                    .filter(_ -> resultDirectory == null || fetchResults(agent, resultDirectory)));
+  }
+
+  /** Repeats {@code sendRequest} until {@code isFinished}, or until no answer can be expected. */
+  private void awaitAnswer(Runnable sendRequest, BooleanSupplier isFinished, Duration timeout) {
     lagTracker.startRequest(context.getClockMillis());
     Throttle resendThrottle = context.createThrottle(Duration.ofSeconds(1));
-    long catchUpDeadlineMillis = context.getClockMillis() + CATCH_UP_TIMEOUT.toMillis();
     context
         .loop()
         .runUntil(
             () -> {
-              if (isFinished.getAsBoolean() || startCount > maxStartCount) {
+              if (isFinished.getAsBoolean() || pool.isExhausted()) {
                 return true;
               }
-              if (findReadyAgent().filter(agent -> agent.isRunning(NAME)).isPresent()
-                  && resendThrottle.tryAcquire()) {
+              if (resendThrottle.tryAcquire()) {
                 sendRequest.run();
               }
-              return context.getClockMillis() > catchUpDeadlineMillis
-                  && !retainEligibleAgent()
-                  && !awaitsRecorders;
+              return false;
             },
             timeout);
     lagTracker.finishRequest();
   }
 
   private void sendMessage(CheckerMessage message) {
-    findReadyAgent()
-        .ifPresent(
-            agent ->
-                agent.postRequest(
-                    new AgentRequest.SendToChecker(NAME, Json.MAPPER.valueToTree(message))));
+    var request = new AgentRequest.SendToChecker(NAME, Json.MAPPER.valueToTree(message));
+    pool.listReadyAgents().stream()
+        .filter(agent -> agent.isRunning(NAME))
+        .forEach(agent -> agent.postRequest(request));
   }
 
-  /** Abandons a checker whose recorder is not eligible. Returns false if no recorder is. */
-  private boolean retainEligibleAgent() {
-    List<String> agents =
-        eligibleRecorders.get().stream()
-            .map(Placement.Location::agent)
-            .filter(agent -> !context.isAgentLost(agent))
-            .toList();
-    if (!agents.isEmpty() && agentName != null && !agents.contains(agentName)) {
-      agentName = null;
+  private boolean fetchResults(AgentSession agent, Path directory) {
+    CompletableFuture<Void> transfer =
+        CompletableFuture.allOf(
+            RESULT_PATHS.stream()
+                .map(path -> agent.fetchFiles(context.run().runId(), path, directory.resolve(path)))
+                .toArray(CompletableFuture<?>[]::new));
+    context
+        .loop()
+        .runUntil(
+            () -> transfer.isDone() || !pool.isResponsive(agent), AgentSession.REQUEST_TIMEOUT);
+    if (!transfer.isDone()) {
+      // A transfer that resumed later would overwrite the files of another checker.
+      agent.closeConnection();
     }
-    return agentName != null || !agents.isEmpty();
-  }
-
-  private boolean fetchResults(Path directory) {
     try {
-      AgentSession agent =
-          findReadyAgent()
-              .orElseThrow(
-                  () -> new ExecutionException(new IOException("its agent is unreachable")));
-      var transfers =
-          RESULT_PATHS.stream()
-              .map(path -> agent.fetchFiles(context.run().runId(), path, directory.resolve(path)))
-              .toArray(CompletableFuture<?>[]::new);
-      context.loop().awaitResult(CompletableFuture.allOf(transfers), AgentSession.REQUEST_TIMEOUT);
+      context.loop().awaitResult(transfer, TRANSFER_ABORT_TIMEOUT);
       return true;
     } catch (ExecutionException e) {
-      context.printMessage("cannot fetch the checker's results: " + EventLoop.describeError(e));
+      context.printMessage(
+          "cannot fetch the checker's results from %s: %s"
+              .formatted(agent.getName(), EventLoop.describeError(e)));
       return false;
     }
   }

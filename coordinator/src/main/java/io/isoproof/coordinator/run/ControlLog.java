@@ -9,6 +9,7 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.run.log.ControlRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -107,9 +108,10 @@ final class ControlLog {
     return List.copyOf(unacknowledgedRecords.values());
   }
 
-  void sealRun(Duration timeout) throws ExecutionException {
+  /** Returns the number of batches in each stream. */
+  Map<Integer, Long> sealRun(Duration timeout) throws ExecutionException {
     closed = true;
-    awaitResult(client.sealRun(timeout), timeout);
+    return awaitResult(client.sealRun(timeout), timeout);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future, Duration timeout)

@@ -112,11 +112,11 @@ final class RunPhases {
       faults.getFaultLog().reportOpenFaultsAsStuck();
     }
     long sealStartMillis = context.getClockMillis();
-    boolean sealed = hasEpoch && sealHistory();
+    Map<Integer, Long> sealedLengths = hasEpoch ? sealHistory() : null;
     phase = RunPhase.CHECKING;
 
     Optional<CheckerMessage.CheckFinished> check =
-        checker.finishCheck(sealed, remoteChecker ? context.host().getRunDirectory() : null);
+        checker.finishCheck(sealedLengths, remoteChecker ? context.host().getRunDirectory() : null);
     context.printMessage(
         "sealing and checking took "
             + Quantities.formatMillis(context.getClockMillis() - sealStartMillis));
@@ -341,7 +341,8 @@ final class RunPhases {
                 .orElse(" took " + Quantities.formatMillis(durationMillis)));
   }
 
-  private boolean sealHistory() {
+  /** Returns the sealed stream lengths, or null if the history cannot be sealed. */
+  private @Nullable Map<Integer, Long> sealHistory() {
     workers.stopProcesses();
     sampler.stopSampling();
     enterPhase(RunPhase.SEALING, null);
@@ -349,19 +350,18 @@ final class RunPhases {
     context.loop().runUntil(() -> recorders.hasMajority() || recorders.isMajorityLost(), timeout);
     if (!recorders.hasMajority()) {
       context.printMessage("cannot seal the history: " + recorders.formatStates());
-      return false;
+      return null;
     }
     if (sweepPrevented && checker.listAnomalyTypes().isEmpty()) {
       context.printMessage("the history stays unsealed, so that 'isoproof heal' can sweep it");
       awaitDurableLog();
-      return false;
+      return null;
     }
     try {
-      context.log().sealRun(timeout);
-      return true;
+      return context.log().sealRun(timeout);
     } catch (ExecutionException e) {
       context.printMessage("cannot seal the history: " + EventLoop.describeError(e));
-      return false;
+      return null;
     }
   }
 

@@ -87,18 +87,18 @@ class PlacementPlannerTest {
   }
 
   @Test
-  void checkerNeedsScratchSpaceOnOneRecordersMachine() {
+  void checkerNeedsScratchSpaceOnOneMachine() {
     freeDiskBytes = 8L << 30;
     addAgents("machine", 3, ALL_ROLES);
     assertThatThrownBy(() -> planFleet("duration=2h", "workload.rate=50000"))
         .hasMessageContaining("the live checker needs");
 
-    freeScratchBytes = 12L << 30;
+    freeScratchBytes = 16L << 30;
     addAgent("two-disks", "two-disks", ALL_ROLES);
 
     assertThat(planFleet("duration=2h", "workload.rate=50000").recorders())
         .map(Location::agent)
-        .containsExactly("two-disks", "machine0", "machine1");
+        .containsExactly("machine0", "machine1", "machine2");
   }
 
   @Test

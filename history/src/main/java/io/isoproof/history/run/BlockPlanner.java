@@ -3,7 +3,6 @@ package io.isoproof.history.run;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.history.HistoryFormatException;
-import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.segment.StreamRange;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +84,7 @@ final class BlockPlanner {
 
   /** Returns whether the first {@code batchCounts} batches of each stream are planned. */
   boolean coversBatches(Map<Integer, Long> batchCounts) {
-    return batchCounts.entrySet().stream()
-        .allMatch(entry -> frontier.get((int) entry.getKey()) >= entry.getValue());
+    return StreamRanges.coversLengths(frontier, batchCounts);
   }
 
   /** Returns whether {@code segment} is known to have no usable batch that is not planned. */
@@ -158,15 +155,8 @@ final class BlockPlanner {
   }
 
   private Segment cutSegment(Segment segment, List<StreamRange> ranges) {
-    Map<Integer, StreamRange> rangesByStream =
-        ranges.stream().collect(Collectors.toMap(StreamRange::stream, range -> range));
-    List<Batch> batches = Segments.decode(segment);
-    batches.removeIf(
-        batch -> {
-          StreamRange range = rangesByStream.get(batch.stream());
-          return range == null || !range.contains(batch.sequence());
-        });
-    return spillFile.storeSegment(Segments.encode(batches));
+    return spillFile.storeSegment(
+        Segments.encode(StreamRanges.selectBatches(Segments.decode(segment), ranges)));
   }
 
   /** Advances each stream to its lowest available batch; returns whether any stream advanced. */

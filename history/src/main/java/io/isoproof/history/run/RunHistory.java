@@ -1,15 +1,8 @@
 package io.isoproof.history.run;
 
-import io.isoproof.history.ClockEvidence;
-import io.isoproof.history.ClockMeasurement;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistoryFormatException;
-import io.isoproof.history.HistorySource;
-import io.isoproof.history.InMemoryHistory;
-import io.isoproof.history.RecordedTransaction;
-import io.isoproof.history.Timing;
-import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
@@ -19,21 +12,19 @@ import io.isoproof.history.storage.Seal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The history in a run directory, assembled from whichever recorder copies survive. It verifies
- * every checksum and sequence number, and reports what no copy has as gaps. Invocations without a
- * completion form one last block of indeterminate transactions.
+ * every checksum and sequence number, and reports what no copy has as gaps.
  *
  * <p>One thread calls {@link #refresh} and {@link #finishReading}; any thread reads.
  */
-public final class RunHistory implements HistorySource {
+public final class RunHistory extends BlockHistory {
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LOG_SCAN_INTERVAL = Duration.ofMillis(200);
 
@@ -55,19 +46,16 @@ public final class RunHistory implements HistorySource {
 
   private final RunCopies copies;
   private final Duration stallTimeout;
-  private final GapList gaps = new GapList();
-  private final SpillFile spillFile = new SpillFile();
+
   private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
-  private final BlockSequence blocks = new BlockSequence();
   private long lastProgressNanos = System.nanoTime();
   private long nextLogScanNanos = lastProgressNanos;
   private boolean sealSeen;
   private @Nullable Seal finalSeal;
-  private volatile HistorySource unpaired = new InMemoryHistory(List.of());
   private volatile ImportMetadata importMetadata = ImportMetadata.NONE;
-  private volatile boolean complete;
 
   private RunHistory(Path runDirectory, Duration stallTimeout) {
+    super(Path.of(System.getProperty("java.io.tmpdir")));
     copies = new RunCopies(runDirectory);
     this.stallTimeout = stallTimeout;
   }
@@ -110,14 +98,14 @@ public final class RunHistory implements HistorySource {
 
   @Override
   public void refresh() {
-    if (!complete) {
+    if (!isComplete()) {
       copies.readSeal().ifPresentOrElse(this::refreshSealedRun, this::refreshGrowingRun);
     }
   }
 
   /** Completes the history with what the copies hold now, for a run that will not be sealed. */
   public void finishReading() {
-    if (!complete) {
+    if (!isComplete()) {
       Optional<Seal> seal = copies.readSeal();
       completeHistory(
           seal.map(Seal::batchCounts)
@@ -133,11 +121,13 @@ public final class RunHistory implements HistorySource {
    * after {@link #refresh}.
    */
   public boolean tryPublishBatches(Map<Integer, Long> batchCounts) {
-    if (complete) {
+    if (isComplete()) {
       return true;
     }
     if (!planner.coversBatches(batchCounts) && isLogScanDue()) {
-      addSegments(planner.planAvailable(copies.scanUntilCovered(batchCounts).segmentsByCopy()));
+      blocks.addBlocks(
+          createBlocks(
+              planner.planAvailable(copies.scanUntilCovered(batchCounts).segmentsByCopy())));
       nextLogScanNanos = System.nanoTime() + LOG_SCAN_INTERVAL.toNanos();
     }
     if (!planner.coversBatches(batchCounts)) {
@@ -157,100 +147,6 @@ public final class RunHistory implements HistorySource {
   }
 
   @Override
-  public List<Integer> takeRetimedBlocks() {
-    return blocks.takeRetimedBlocks();
-  }
-
-  @Override
-  public List<RecordedTransaction> listOpenInvocations() {
-    return complete
-        ? List.of()
-        : new UnpairedInvocations(blocks.getPlannedBlocks()).getTransactions();
-  }
-
-  @Override
-  public boolean isComplete() {
-    return complete;
-  }
-
-  @Override
-  public int getBlockCount() {
-    return unpaired.getBlockCount() + blocks.getPublishedCount();
-  }
-
-  @Override
-  public long getBlockBase(int blockIndex) {
-    return blockIndex <= blocks.getPublishedCount()
-        ? blocks.getBlockBase(blockIndex)
-        : blocks.getBlockBase(blockIndex - 1) + unpaired.getTransactionCount();
-  }
-
-  @Override
-  public void readBlock(int blockIndex, TransactionBlock target) {
-    decodeBlock(blockIndex, target, BlockSequence.Columns.OPERATIONS);
-  }
-
-  @Override
-  public void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
-    decodeBlock(blockIndex, target, BlockSequence.Columns.ALL);
-  }
-
-  @Override
-  public void readOperations(int blockIndex, TransactionBlock target) {
-    if (isStored(blockIndex)) {
-      blocks.readOperations(blockIndex, target);
-    } else {
-      unpaired.readBlock(0, target);
-    }
-  }
-
-  @Override
-  public void readTimes(int blockIndex, TransactionBlock target) {
-    decodeBlock(blockIndex, target, BlockSequence.Columns.TIMES);
-  }
-
-  @Override
-  public void readWallTimes(int blockIndex, TransactionBlock target) {
-    if (isStored(blockIndex)) {
-      blocks.readWallTimes(blockIndex, target);
-    } else {
-      unpaired.readBlock(0, target);
-    }
-  }
-
-  @Override
-  public List<RecordedTransaction> readTransactions(int blockIndex) {
-    return isStored(blockIndex)
-        ? blocks.readTransactions(blockIndex)
-        : unpaired.readTransactions(0);
-  }
-
-  @Override
-  public List<RecordedTransaction> readRows(
-      int blockIndex, List<Integer> rows, TransactionBlock buffer) {
-    return isStored(blockIndex)
-        ? blocks.readRows(blockIndex, rows, buffer)
-        : unpaired.readRows(0, rows, buffer);
-  }
-
-  @Override
-  public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
-    int earlierBlock = findBlockIndex(earlierRank);
-    int laterBlock = findBlockIndex(laterRank);
-    if (!isStored(earlierBlock) || !isStored(laterBlock)) {
-      return Optional.empty();
-    }
-    Timing earlier = blocks.readStamps(earlierBlock, earlierRank);
-    Timing later = blocks.readStamps(laterBlock, laterRank);
-    return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later);
-  }
-
-  @Override
-  public List<Gap> getGaps() {
-    return gaps.getGaps();
-  }
-
-  @Override
   public String formatKey(long key) {
     return importMetadata.formatValue(key);
   }
@@ -261,21 +157,9 @@ public final class RunHistory implements HistorySource {
   }
 
   @Override
-  public List<ControlRecord> getControlRecords() {
+  Stream<ControlRecord> streamControlRecords() {
     return blocks.getPlannedBlocks().parallelStream()
-        .flatMap(block -> block.readSection(Segment::readControlRecords).stream())
-        .sorted(Comparator.comparingLong(record -> Math.abs((long) record.stream())))
-        .toList();
-  }
-
-  @Override
-  public List<ClockMeasurement> getClockMeasurements() {
-    return ClockMeasurements.selectMeasurements(blocks.getPlannedBlocks());
-  }
-
-  @Override
-  public void close() {
-    spillFile.close();
+        .flatMap(block -> block.readSection(Segment::readControlRecords).stream());
   }
 
   private void refreshGrowingRun() {
@@ -290,8 +174,7 @@ public final class RunHistory implements HistorySource {
       segments = planner.planAvailable(copies.scanAllCopies());
     }
     lastProgressNanos = System.nanoTime();
-    addSegments(segments);
-    blocks.publishSettledBlocks();
+    addGrowingBlocks(createBlocks(segments));
   }
 
   /** A recorder can have the seal before it has caught up, so missing batches get one timeout. */
@@ -317,38 +200,23 @@ public final class RunHistory implements HistorySource {
 
   private void completeHistory(RunCopies.Scan scan, @Nullable Seal seal) {
     finalSeal = seal;
-    addSegments(planner.planRemaining(scan, seal, copies::scanAllCopies));
+    blocks.addBlocks(createBlocks(planner.planRemaining(scan, seal, copies::scanAllCopies)));
     if (seal != null) {
       importMetadata = seal.importMetadata();
       importMetadata.gaps().forEach(gaps::addGap);
     } else if (!scan.whole()) {
       gaps.addGap(UNPROVEN_END);
     }
-    blocks.publishAllBlocks(importMetadata.sharedClock());
-    UnpairedInvocations invocations = new UnpairedInvocations(blocks.getPlannedBlocks());
-    invocations.reportExcessCompletions(gaps);
-    unpaired = new InMemoryHistory(invocations.getTransactions(), Integer.MAX_VALUE, List.of());
-    complete = true;
+    completeBlocks(importMetadata.sharedClock());
   }
 
-  private void addSegments(List<Segment> segments) {
-    blocks.addBlocks(
-        segments.stream().map(segment -> new StoredBlock(segment, this::repairSegment)).toList());
+  private List<StoredBlock> createBlocks(List<Segment> segments) {
+    return segments.stream()
+        .map(segment -> new StoredBlock(segment, (summary, _) -> repairSegment(summary)))
+        .toList();
   }
 
   private Segment repairSegment(SegmentSummary summary) {
     return spillFile.storeSegment(new SegmentRepair(summary).rebuildSegment(copies, gaps));
-  }
-
-  private void decodeBlock(int blockIndex, TransactionBlock target, BlockSequence.Columns columns) {
-    if (isStored(blockIndex)) {
-      blocks.readBlock(blockIndex, target, columns);
-    } else {
-      unpaired.readBlock(0, target);
-    }
-  }
-
-  private boolean isStored(int blockIndex) {
-    return Objects.checkIndex(blockIndex, getBlockCount()) < blocks.getPublishedCount();
   }
 }

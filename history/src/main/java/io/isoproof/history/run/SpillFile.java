@@ -9,15 +9,22 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unlinked temporary file for the segments that a reader assembles from logs or from parts of
- * other segments. It is created when they outgrow a small share of the heap. Thread-safe.
+ * An unlinked temporary file for the segments that a reader receives, or assembles from logs or
+ * from parts of other segments. It is created when they outgrow a small share of the heap.
+ * Thread-safe.
  */
 final class SpillFile implements AutoCloseable {
   private static final long MAX_HEAP_BYTES = 16 << 20;
 
+  private final Path directory;
+
   // Unlike a FileChannel, this stays open when a reading thread is interrupted.
   private @Nullable RandomAccessFile file;
   private long byteCount;
+
+  SpillFile(Path directory) {
+    this.directory = directory;
+  }
 
   /** Returns the total length of the stored segments. */
   synchronized long getByteCount() {
@@ -37,7 +44,7 @@ final class SpillFile implements AutoCloseable {
       return new Segment(
           (offset, target, length) -> readBytes(base + offset, target, length), contents.length);
     } catch (IOException exception) {
-      throw new UncheckedIOException("cannot write a temporary file in java.io.tmpdir", exception);
+      throw new UncheckedIOException("cannot write a temporary file in " + directory, exception);
     }
   }
 
@@ -59,7 +66,7 @@ final class SpillFile implements AutoCloseable {
 
   private RandomAccessFile getFile() throws IOException {
     if (file == null) {
-      Path path = Files.createTempFile("isoproof-history", ".tmp");
+      Path path = Files.createTempFile(directory, "isoproof-history", ".tmp");
       file = new RandomAccessFile(path.toFile(), "rw");
       Files.delete(path);
     }

@@ -9,13 +9,14 @@ import io.isoproof.history.time.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One planned segment, which is rebuilt from other copies if it proves corrupt. Thread-safe. */
 final class StoredBlock {
   private final Segment original;
-  private final Function<SegmentSummary, Segment> repair;
+  private final BiFunction<SegmentSummary, HistoryFormatException, Segment> repair;
   private @Nullable Segment repaired;
 
   /** The segment whose row order readers have seen. A rebuilt segment has another order. */
@@ -24,7 +25,8 @@ final class StoredBlock {
   /** Three neighboring blocks need the same samples at about the same time. */
   private WeakReference<@Nullable BlockSamples> recentSamples = new WeakReference<>(null);
 
-  StoredBlock(Segment original, Function<SegmentSummary, Segment> repair) {
+  StoredBlock(
+      Segment original, BiFunction<SegmentSummary, HistoryFormatException, Segment> repair) {
     this.original = original;
     this.repair = repair;
   }
@@ -37,8 +39,8 @@ final class StoredBlock {
   <T> T readSection(Function<Segment, T> reader) {
     try {
       return reader.apply(original);
-    } catch (HistoryFormatException _) {
-      return reader.apply(getRepairedSegment());
+    } catch (HistoryFormatException damage) {
+      return reader.apply(getRepairedSegment(damage));
     }
   }
 
@@ -71,9 +73,9 @@ final class StoredBlock {
     }
   }
 
-  private synchronized Segment getRepairedSegment() {
+  private synchronized Segment getRepairedSegment(HistoryFormatException damage) {
     if (repaired == null) {
-      Segment segment = repair.apply(getSummary());
+      Segment segment = repair.apply(getSummary(), damage);
       checkBound(
           "the row count in other copies",
           segment.getSummary().rowCount(),

@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.StreamRange;
 import java.util.ArrayList;
@@ -50,6 +51,23 @@ final class StreamRanges {
         getCoverage(segments).stream()
             .filter(range -> range.from() == 0)
             .collect(Collectors.toMap(StreamRange::stream, StreamRange::to));
+    return coversLengths(prefixLengths, batchCounts);
+  }
+
+  /** Returns those of {@code batches} that are in {@code ranges}, which has one range a stream. */
+  static List<Batch> selectBatches(List<Batch> batches, List<StreamRange> ranges) {
+    Map<Integer, StreamRange> rangesByStream =
+        ranges.stream().collect(Collectors.toMap(StreamRange::stream, range -> range));
+    return batches.stream()
+        .filter(
+            batch -> {
+              StreamRange range = rangesByStream.get(batch.stream());
+              return range != null && range.contains(batch.sequence());
+            })
+        .toList();
+  }
+
+  static boolean coversLengths(Map<Integer, Long> prefixLengths, Map<Integer, Long> batchCounts) {
     return batchCounts.entrySet().stream()
         .allMatch(entry -> prefixLengths.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
   }

@@ -10,19 +10,23 @@ import io.isoproof.history.segment.Pairing;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Finds the invocations that have no completion. The summaries' pairing balances name the streams
- * that have any, and a backward scan of such a stream stops as soon as its balance is explained.
- * Used once, by one thread.
+ * that have any, and a backward scan of such a stream stops as soon as its balance is explained. No
+ * scan reads a block that an earlier one covered. Thread-safe.
  */
 final class UnpairedInvocations {
   private final Map<Integer, StreamState> unbalancedStreams = new TreeMap<>();
+  private final Int2LongOpenHashMap balances = new Int2LongOpenHashMap();
+  private int pairedBlockCount;
 
   private static final class StreamState {
     /** Numbers that have a completion, but no invocation in the blocks scanned so far. */
@@ -34,31 +38,59 @@ final class UnpairedInvocations {
     StreamState(long balance) {
       unexplainedBalance = balance;
     }
+
+    void addUnpaired(long invocation, Request request) {
+      unpaired.put(invocation, request);
+      unexplainedBalance -= Pairing.hashInvocation(invocation);
+    }
   }
 
-  UnpairedInvocations(List<StoredBlock> blocks) {
-    Int2LongOpenHashMap balances = new Int2LongOpenHashMap();
-    for (StoredBlock block : blocks) {
+  synchronized int getPairedBlockCount() {
+    return pairedBlockCount;
+  }
+
+  /** Pairs the blocks by which {@code blocks} has grown since the last call. */
+  synchronized void pairNewBlocks(List<StoredBlock> blocks) {
+    List<StoredBlock> newBlocks = blocks.subList(pairedBlockCount, blocks.size());
+    pairedBlockCount = blocks.size();
+    IntOpenHashSet changedStreams = new IntOpenHashSet();
+    for (StoredBlock block : newBlocks) {
       SegmentSummary summary = block.getSummary();
       for (int index = 0; index < summary.ranges().size(); index++) {
-        balances.addTo(
-            summary.ranges().get(index).stream(), summary.pairingBalances().getLong(index));
+        int stream = summary.ranges().get(index).stream();
+        changedStreams.add(stream);
+        balances.addTo(stream, summary.pairingBalances().getLong(index));
       }
     }
-    balances.forEach(
-        (stream, balance) -> {
-          if (balance != 0) {
-            unbalancedStreams.put(stream, new StreamState(balance));
+    Map<Integer, StreamState> earlierStates = new HashMap<>(unbalancedStreams);
+    Map<Integer, StreamState> unexplained = new HashMap<>();
+    for (int stream : changedStreams) {
+      unbalancedStreams.remove(stream);
+      if (balances.get(stream) != 0) {
+        unexplained.put(stream, new StreamState(balances.get(stream)));
+      }
+    }
+    unbalancedStreams.putAll(unexplained);
+    newBlocks.reversed().forEach(block -> scanBlock(block, unexplained));
+    unexplained.forEach(
+        (stream, state) -> {
+          StreamState earlier = earlierStates.get(stream);
+          if (earlier != null) {
+            earlier.unpaired.forEach(
+                (invocation, request) -> {
+                  if (!state.closed.remove((long) invocation)) {
+                    state.addUnpaired(invocation, request);
+                  }
+                });
           }
         });
-    blocks.reversed().forEach(this::scanBlock);
   }
 
   /**
    * Returns the invocations as indeterminate transactions. It is unknown when and as which process
    * they ran, so each has no start and a negative process ID of its own.
    */
-  List<RecordedTransaction> getTransactions() {
+  synchronized List<RecordedTransaction> getTransactions() {
     List<RecordedTransaction> transactions = new ArrayList<>();
     unbalancedStreams.forEach(
         (stream, state) -> {
@@ -78,7 +110,7 @@ final class UnpairedInvocations {
   }
 
   /** Reports each stream that has all its batches but a completion too many. */
-  void reportExcessCompletions(GapList gaps) {
+  synchronized void reportExcessCompletions(GapList gaps) {
     unbalancedStreams.forEach(
         (stream, state) -> {
           if (state.unexplainedBalance != 0 && !gaps.hasMissingRange(stream)) {
@@ -89,17 +121,14 @@ final class UnpairedInvocations {
         });
   }
 
-  private void scanBlock(StoredBlock block) {
+  private static void scanBlock(StoredBlock block, Map<Integer, StreamState> unexplained) {
+    unexplained.values().removeIf(state -> state.unexplainedBalance == 0);
     Pairing pairing = null;
-    for (Map.Entry<Integer, StreamState> entry : unbalancedStreams.entrySet()) {
-      StreamState state = entry.getValue();
-      if (state.unexplainedBalance == 0) {
-        continue;
-      }
+    for (Map.Entry<Integer, StreamState> entry : unexplained.entrySet()) {
       int streamIndex = block.getSummary().findStreamIndex(entry.getKey());
       if (streamIndex >= 0) {
         pairing = pairing != null ? pairing : block.readSection(Segment::readPairing);
-        scanStream(pairing, streamIndex, state);
+        scanStream(pairing, streamIndex, entry.getValue());
       }
     }
   }
@@ -110,8 +139,7 @@ final class UnpairedInvocations {
       if (!state.closed.remove(invocation)) {
         Request request = new Request();
         pairing.readRequest(streamIndex, invocation, request);
-        state.unpaired.put(invocation, request);
-        state.unexplainedBalance -= Pairing.hashInvocation(invocation);
+        state.addUnpaired(invocation, request);
       }
     }
   }

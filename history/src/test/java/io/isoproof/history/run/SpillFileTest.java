@@ -6,15 +6,19 @@ import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.simulation.SimulatedRun;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SpillFileTest {
+  @TempDir Path directory;
+
   @Test
   void segmentsBeyondTheHeapShareReadBackFromTheFile() {
     List<Batch> batches = SimulatedRun.createShortRun(1).getBatches();
     byte[] contents = Segments.encode(batches, 0);
-    try (SpillFile spillFile = new SpillFile()) {
+    try (SpillFile spillFile = new SpillFile(directory)) {
       Segment spilled = spillFile.storeSegment(contents);
       while (spillFile.getByteCount() < 17 << 20) {
         spilled = spillFile.storeSegment(contents);

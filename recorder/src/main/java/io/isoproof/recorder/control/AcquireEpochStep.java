@@ -3,6 +3,7 @@ package io.isoproof.recorder.control;
 import io.isoproof.recorder.protocol.Fence;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.SealedLengths;
+import io.isoproof.recorder.protocol.Votes;
 import java.util.function.Consumer;
 
 /**

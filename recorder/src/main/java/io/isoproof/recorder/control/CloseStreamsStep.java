@@ -5,6 +5,7 @@ import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.Votes;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -12,8 +12,10 @@ import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.recorder.protocol.Votes;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,7 +76,7 @@ public final class ControlSession implements StateMachine {
               .close()
               .thenCompose(
                   _ -> closeStreams(new Fence(fence.epoch(), fence.owner(), fence.epoch())))
-              .thenCompose(lengths -> storeSeal(new SealedLengths(fence.epoch(), lengths)));
+              .thenCompose(lengths -> storeSeal(createSeal(lengths)));
     }
     return sealing;
   }
@@ -125,6 +127,20 @@ public final class ControlSession implements StateMachine {
         fence.epoch(),
         earlierBatches.stream().sorted(EPOCH_ORDER).toList(),
         votes.getHighestFence().sealEpoch() > 0);
+  }
+
+  /**
+   * Keeps the worker streams of an earlier seal, so that a verdict for it stays right. Recorders
+   * may since have copied batches that it left out, none of which was acknowledged.
+   */
+  private SealedLengths createSeal(StreamCounts closedLengths) {
+    SealedLengths earlier = votes.getHighestSeal();
+    Map<Integer, Long> lengths = closedLengths.toMap();
+    if (earlier.epoch() > 0) {
+      lengths.keySet().removeIf(streamId -> !StreamIds.isControl(streamId));
+      earlier.lengths().toMap().forEach(lengths::putIfAbsent);
+    }
+    return new SealedLengths(fence.epoch(), StreamCounts.copyOf(lengths));
   }
 
   private CompletableFuture<SealedLengths> storeSeal(SealedLengths seal) {

@@ -74,8 +74,17 @@ public sealed interface Message {
   /** Coordinator to recorder: merge {@code group}, then reply with a {@link Summary}. */
   record ControlRequest(GroupState group) implements Message {}
 
-  /** Asks a recorder for batches of the listed streams, from the given sequence numbers on. */
-  record Fetch(long requestId, StreamCounts firstSequences) implements Message {}
+  /**
+   * Asks a recorder for batches of the listed streams, from the given sequence numbers on.
+   *
+   * @param segmentsOnly whether the reply is empty if the next batches are not compacted yet
+   */
+  record Fetch(long requestId, boolean segmentsOnly, StreamCounts firstSequences)
+      implements Message {
+    public Fetch(long requestId, StreamCounts firstSequences) {
+      this(requestId, false, firstSequences);
+    }
+  }
 
   /**
    * Some of the requested batches. An empty reply is no claim that the batches do not exist.

@@ -32,7 +32,11 @@ public final class MessageCodec {
       case Summary summary -> writeSummary(writer.writeInt(SUMMARY), summary);
       case ControlRequest request -> writer.writeInt(CONTROL_REQUEST).writeGroup(request.group());
       case Fetch fetch ->
-          writer.writeInt(FETCH).writeLong(fetch.requestId()).writeCounts(fetch.firstSequences());
+          writer
+              .writeInt(FETCH)
+              .writeLong(fetch.requestId())
+              .writeBoolean(fetch.segmentsOnly())
+              .writeCounts(fetch.firstSequences());
       case FetchReply reply -> writeFetchReply(writer.writeInt(FETCH_REPLY), reply);
     }
   }
@@ -51,7 +55,7 @@ public final class MessageCodec {
           case ACKNOWLEDGEMENT -> readAcknowledgement(reader);
           case SUMMARY -> readSummary(reader);
           case CONTROL_REQUEST -> new ControlRequest(reader.readGroup());
-          case FETCH -> new Fetch(reader.readLong(), reader.readCounts());
+          case FETCH -> new Fetch(reader.readLong(), reader.readBoolean(), reader.readCounts());
           case FETCH_REPLY -> readFetchReply(reader);
           default -> throw new HistoryFormatException("unknown message type " + type);
         };

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -20,27 +21,23 @@ final class FetchReader {
 
   private final Disk disk;
   private final FileCatalog catalog;
-  private final BackgroundExecutor executor;
   private final List<RollingLog> logs;
 
-  FetchReader(Disk disk, FileCatalog catalog, BackgroundExecutor executor, List<RollingLog> logs) {
+  FetchReader(Disk disk, FileCatalog catalog, List<RollingLog> logs) {
     this.disk = disk;
     this.catalog = catalog;
-    this.executor = executor;
     this.logs = logs;
   }
 
   void read(Fetch fetch, Consumer<FetchReply> onRead) {
-    List<DataFile> files = catalog.getFiles();
-    executor.execute(
-        () -> {
-          for (DataFile file : files) {
-            if (file.ranges().containsAny(fetch.firstSequences())) {
-              return () -> readClosedFile(file, fetch, onRead);
-            }
-          }
-          return () -> readOpenLogs(fetch, onRead);
-        });
+    Optional<DataFile> file = catalog.findOldestFile(fetch.firstSequences());
+    if (fetch.segmentsOnly() && file.filter(DataFile::isSegment).isEmpty()) {
+      onRead.accept(new FetchReply(fetch.requestId(), List.of()));
+    } else if (file.isPresent()) {
+      readClosedFile(file.get(), fetch, onRead);
+    } else {
+      readOpenLogs(fetch, onRead);
+    }
   }
 
   private void readClosedFile(DataFile file, Fetch fetch, Consumer<FetchReply> onRead) {

@@ -1,8 +1,10 @@
 package io.isoproof.recorder.storage;
 
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.recorder.protocol.StreamCounts;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -14,6 +16,7 @@ final class FileCatalog {
   private final StateFile stateFile;
   private final BackgroundExecutor executor;
   private final NavigableMap<Long, DataFile> filesByNumber = new TreeMap<>();
+  private final BatchLocator locator = new BatchLocator();
   private long lastNumber;
   private long byteCount;
 
@@ -27,6 +30,14 @@ final class FileCatalog {
   void put(DataFile file) {
     DataFile replaced = filesByNumber.put(file.number(), file);
     byteCount += file.byteCount() - (replaced == null ? 0 : replaced.byteCount());
+    if (replaced == null) {
+      locator.addFile(file);
+    }
+  }
+
+  /** Returns the oldest file that holds one of the listed batches. */
+  Optional<DataFile> findOldestFile(StreamCounts sequences) {
+    return locator.findOldestFile(sequences).map(filesByNumber::get);
   }
 
   boolean contains(long number) {

@@ -54,7 +54,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
     compactor = new Compactor(disk, catalog, options.compactionParallelism());
     workerLog = new RollingLog(disk, catalog, compactor, options);
     controlLog = new RollingLog(disk, catalog, compactor, options);
-    fetchReader = new FetchReader(disk, catalog, executor, List.of(controlLog, workerLog));
+    fetchReader = new FetchReader(disk, catalog, List.of(controlLog, workerLog));
     scrubber = new Scrubber(disk, catalog, stateFile, List.of(controlLog, workerLog));
     loadDirectory();
   }

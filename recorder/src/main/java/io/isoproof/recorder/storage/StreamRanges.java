@@ -57,16 +57,8 @@ record StreamRanges(StreamCounts firstSequences, StreamCounts endSequences) {
     return of(Segment.ofArray(contents));
   }
 
-  /** Returns whether a range contains the sequence number that is listed for its stream. */
-  boolean containsAny(StreamCounts sequences) {
-    for (int i = 0; i < sequences.size(); i++) {
-      int stream = sequences.getStreamAt(i);
-      long sequence = sequences.getCountAt(i);
-      if (sequence < endSequences.getCount(stream) && sequence >= firstSequences.getCount(stream)) {
-        return true;
-      }
-    }
-    return false;
+  boolean containsBatch(int stream, long sequence) {
+    return sequence < endSequences.getCount(stream) && sequence >= firstSequences.getCount(stream);
   }
 
   /** Control streams never share a file with worker streams. */

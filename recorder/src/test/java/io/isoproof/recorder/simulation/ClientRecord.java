@@ -45,6 +45,9 @@ final class ClientRecord {
 
   void addSeal(SealedLengths seal) {
     seals.add(seal);
+    if (!seal.lengths().toMap().tailMap(0).equals(seals.getFirst().lengths().toMap().tailMap(0))) {
+      throw new Violation("two seals differ in their worker streams: " + seals);
+    }
   }
 
   long countAcknowledged() {
@@ -86,6 +89,19 @@ final class ClientRecord {
     }
   }
 
+  void checkSealsInclude(Map<Integer, Long> readLengths) {
+    for (SealedLengths seal : seals) {
+      readLengths.forEach(
+          (stream, length) -> {
+            if (length > seal.lengths().getCount(stream)) {
+              throw new Violation(
+                  "a reader got batch %d of stream %d, which a seal leaves out"
+                      .formatted(length - 1, stream));
+            }
+          });
+    }
+  }
+
   void checkDiskIsWhole(Disk disk, SealedLengths seal) {
     Set<Batch> stored = new HashSet<>(TestBatches.readAllBatches(disk));
     stored.forEach(this::checkWasSent);
@@ -110,7 +126,7 @@ final class ClientRecord {
         });
   }
 
-  private void checkWasSent(Batch batch) {
+  void checkWasSent(Batch batch) {
     List<Batch> sent = sentBatches.getOrDefault(batch.stream(), List.of());
     if (batch.sequence() >= sent.size() || !sent.get((int) batch.sequence()).equals(batch)) {
       throw new Violation("no client sent " + batch);

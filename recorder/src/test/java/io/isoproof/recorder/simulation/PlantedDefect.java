@@ -64,7 +64,28 @@ enum PlantedDefect {
           reply.arrivalReading(),
           reply.replyReading());
     }
+  },
+
+  /** A reader counts the batches that recorders copy from each other after sealing began. */
+  READER_IGNORES_FENCE {
+    @Override
+    Message.Summary alterReaderSummary(Message.Summary summary) {
+      GroupState group = summary.group();
+      return new Message.Summary(
+          summary.recorder(),
+          new GroupState(group.vector(), Fence.NONE, group.seal(), group.established()),
+          summary.complete(),
+          summary.active(),
+          summary.sealStored(),
+          summary.lengths(),
+          summary.invocationCounts());
+    }
   };
+
+  /** Applied to each summary that a reader receives. */
+  Message.Summary alterReaderSummary(Message.Summary summary) {
+    return summary;
+  }
 
   /** Applied each time a recorder starts. */
   Storage wrapStorage(Storage storage) {

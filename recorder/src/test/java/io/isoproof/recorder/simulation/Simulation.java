@@ -9,7 +9,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * One seeded schedule. Random faults hit recorders, workers and coordinators; then the faults stop,
- * and the run must finish, seal, and hold every acknowledged batch on every recorder.
+ * and the run must finish, seal, and hold every acknowledged batch on every recorder. Live readers
+ * must get exactly the sealed batches.
  *
  * <p>Any number of recorders may crash or lose power. At most a minority may have lost synced data
  * and not yet recovered it.
@@ -46,6 +47,7 @@ final class Simulation {
   private final List<SimulatedRecorder> recorders = new ArrayList<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
+  private final List<SimulatedReader> readers = new ArrayList<>();
   private long faultCount;
 
   Simulation(long seed, PlantedDefect defect) {
@@ -63,6 +65,7 @@ final class Simulation {
     startWorker();
     startWorker();
     startCoordinator();
+    readers.add(new SimulatedReader(network, clientRecord, defect));
     runWithFaults();
     network.heal();
     recorders.forEach(recorder -> recorder.getDisk().interruptAfter(-1));
@@ -70,8 +73,16 @@ final class Simulation {
     runUntil(
         "all batches are acknowledged",
         () -> workers.stream().allMatch(SimulatedWorker::isFinished));
+    readers.add(new SimulatedReader(network, clientRecord, defect));
     SealedLengths seal = sealRun();
     clientRecord.checkFencesHeld();
+    readers.forEach(reader -> clientRecord.checkSealsInclude(reader.getLengths()));
+    for (SimulatedReader reader : readers) {
+      reader.finishRun(seal);
+      runUntil(
+          "each reader has the sealed batches",
+          () -> reader.getLengths().equals(seal.lengths().toMap()));
+    }
     for (SimulatedRecorder recorder : recorders) {
       runUntil(
           "each recorder is whole",

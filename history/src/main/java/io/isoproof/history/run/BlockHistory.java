@@ -1,0 +1,183 @@
+package io.isoproof.history.run;
+
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ClockMeasurement;
+import io.isoproof.history.ControlRecord;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A history whose blocks are segments. Invocations without a completion form one last block of
+ * indeterminate transactions. One thread adds blocks; any thread reads.
+ */
+abstract sealed class BlockHistory implements HistorySource permits RunHistory, StreamedHistory {
+  /** The most blocks of a growing history that the pairing at its end has to read. */
+  private static final int PAIRING_INTERVAL_BLOCKS = 32;
+
+  final GapList gaps = new GapList();
+  final BlockSequence blocks = new BlockSequence();
+  final SpillFile spillFile;
+  private final UnpairedInvocations invocations = new UnpairedInvocations();
+  private volatile HistorySource unpaired = new InMemoryHistory(List.of());
+  private volatile boolean complete;
+
+  BlockHistory(Path scratchDirectory) {
+    spillFile = new SpillFile(scratchDirectory);
+  }
+
+  /** Returns the control records, with each stream's in sequence. */
+  abstract Stream<ControlRecord> streamControlRecords();
+
+  /** Adds blocks of a run that is still recorded, and publishes those whose times are settled. */
+  void addGrowingBlocks(List<StoredBlock> added) {
+    blocks.addBlocks(added);
+    blocks.publishSettledBlocks();
+    List<StoredBlock> planned = blocks.getPlannedBlocks();
+    if (planned.size() - invocations.getPairedBlockCount() >= PAIRING_INTERVAL_BLOCKS) {
+      invocations.pairNewBlocks(planned);
+    }
+  }
+
+  /** Publishes the remaining blocks and the unpaired invocations. All gaps must be known. */
+  void completeBlocks(boolean sharedClock) {
+    blocks.publishAllBlocks(sharedClock);
+    unpaired = new InMemoryHistory(listOpenInvocations(), Integer.MAX_VALUE, List.of());
+    invocations.reportExcessCompletions(gaps);
+    complete = true;
+  }
+
+  @Override
+  public List<Integer> takeRetimedBlocks() {
+    return blocks.takeRetimedBlocks();
+  }
+
+  @Override
+  public List<RecordedTransaction> listOpenInvocations() {
+    if (complete) {
+      return List.of();
+    }
+    invocations.pairNewBlocks(blocks.getPlannedBlocks());
+    return invocations.getTransactions();
+  }
+
+  @Override
+  public boolean isComplete() {
+    return complete;
+  }
+
+  @Override
+  public int getBlockCount() {
+    return unpaired.getBlockCount() + blocks.getPublishedCount();
+  }
+
+  @Override
+  public long getBlockBase(int blockIndex) {
+    return blockIndex <= blocks.getPublishedCount()
+        ? blocks.getBlockBase(blockIndex)
+        : blocks.getBlockBase(blockIndex - 1) + unpaired.getTransactionCount();
+  }
+
+  @Override
+  public void readBlock(int blockIndex, TransactionBlock target) {
+    decodeBlock(blockIndex, target, BlockSequence.Columns.OPERATIONS);
+  }
+
+  @Override
+  public void readBlockWithWallTimes(int blockIndex, TransactionBlock target) {
+    decodeBlock(blockIndex, target, BlockSequence.Columns.ALL);
+  }
+
+  @Override
+  public void readOperations(int blockIndex, TransactionBlock target) {
+    if (isStored(blockIndex)) {
+      blocks.readOperations(blockIndex, target);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  @Override
+  public void readTimes(int blockIndex, TransactionBlock target) {
+    decodeBlock(blockIndex, target, BlockSequence.Columns.TIMES);
+  }
+
+  @Override
+  public void readWallTimes(int blockIndex, TransactionBlock target) {
+    if (isStored(blockIndex)) {
+      blocks.readWallTimes(blockIndex, target);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  @Override
+  public List<RecordedTransaction> readTransactions(int blockIndex) {
+    return isStored(blockIndex)
+        ? blocks.readTransactions(blockIndex)
+        : unpaired.readTransactions(0);
+  }
+
+  @Override
+  public List<RecordedTransaction> readRows(
+      int blockIndex, List<Integer> rows, TransactionBlock buffer) {
+    return isStored(blockIndex)
+        ? blocks.readRows(blockIndex, rows, buffer)
+        : unpaired.readRows(0, rows, buffer);
+  }
+
+  @Override
+  public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+    int earlierBlock = findBlockIndex(earlierRank);
+    int laterBlock = findBlockIndex(laterRank);
+    if (!isStored(earlierBlock) || !isStored(laterBlock)) {
+      return Optional.empty();
+    }
+    Timing earlier = blocks.readStamps(earlierBlock, earlierRank);
+    Timing later = blocks.readStamps(laterBlock, laterRank);
+    return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later);
+  }
+
+  @Override
+  public List<Gap> getGaps() {
+    return gaps.getGaps();
+  }
+
+  @Override
+  public List<ControlRecord> getControlRecords() {
+    return streamControlRecords()
+        .sorted(Comparator.comparingLong(record -> Math.abs((long) record.stream())))
+        .toList();
+  }
+
+  @Override
+  public List<ClockMeasurement> getClockMeasurements() {
+    return ClockMeasurements.selectMeasurements(blocks.getPlannedBlocks());
+  }
+
+  @Override
+  public void close() {
+    spillFile.close();
+  }
+
+  private void decodeBlock(int blockIndex, TransactionBlock target, BlockSequence.Columns columns) {
+    if (isStored(blockIndex)) {
+      blocks.readBlock(blockIndex, target, columns);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  private boolean isStored(int blockIndex) {
+    return Objects.checkIndex(blockIndex, getBlockCount()) < blocks.getPublishedCount();
+  }
+}
