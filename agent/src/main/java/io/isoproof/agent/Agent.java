@@ -1,5 +1,6 @@
 package io.isoproof.agent;
 
+import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,6 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class Agent implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Agent.class);
   private static final long TICK_MILLIS = 100;
+
+  /** How long a local run's nodes keep running for the successor of a dead supervisor. */
+  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(3);
+
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 1000;
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(60);
@@ -49,17 +56,39 @@ public final class Agent implements AutoCloseable {
     this.service = service;
   }
 
-  /** Runs an agent until the JVM is terminated or, in a local run, until its owner exits. */
+  /**
+   * Runs a fleet's agent until the JVM is terminated, or a local run's as {@link LocalAgent}
+   * describes.
+   */
   public static void runUntilTerminated(AgentConfiguration configuration)
       throws IOException, InterruptedException {
     Long ownerPid = configuration.ownerPid();
-    Optional<ProcessEntry> owner = Optional.ofNullable(ownerPid).flatMap(ProcessEntry::find);
-    Agent agent = start(configuration);
-    Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
-    while (ownerPid == null || owner.filter(ProcessEntry::isAlive).isPresent()) {
-      Thread.sleep(TICK_MILLIS);
+    if (ownerPid == null) {
+      Runtime.getRuntime().addShutdownHook(new Thread(start(configuration)::close));
+      Thread.currentThread().join();
+    } else {
+      serveLocalRun(configuration, ownerPid);
     }
-    LOGGER.warn("The run's process {} has exited", ownerPid);
+  }
+
+  private static void serveLocalRun(AgentConfiguration configuration, long ownerPid)
+      throws IOException, InterruptedException {
+    Optional<ProcessEntry> owner = ProcessEntry.find(ownerPid);
+    if (owner.isEmpty()) {
+      return; // The owner died during this start, and its successor starts another agent.
+    }
+    Path stateDirectory = configuration.resolveStateDirectory();
+    Heartbeat.startWriting(stateDirectory.resolve(LocalAgent.HEARTBEAT_FILE));
+    try (var _ = start(configuration)) {
+      while (!Files.exists(stateDirectory.resolve(LocalAgent.STOP_FILE))) {
+        if (owner.filter(ProcessEntry::isAlive).isEmpty()) {
+          LOGGER.warn("The run's process {} has exited", ownerPid);
+          Thread.sleep(ADOPTION_TIMEOUT);
+          return;
+        }
+        Thread.sleep(TICK_MILLIS);
+      }
+    }
   }
 
   /** Recovers the run of an earlier incarnation, heals its faults, and starts dialing. */

@@ -1,6 +1,8 @@
 package io.isoproof.cli;
 
+import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.coordinator.host.MachineHost;
+import io.isoproof.coordinator.launch.SupervisorProcess;
 import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ final class CoordinatorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RunFiles files = new RunFiles(directory);
     if (listenAddress == null) {
+      Heartbeat.startWriting(SupervisorProcess.resolveHeartbeat(files));
       try (var _ = new ParentWatcher(() -> RunLauncher.requestEnd(files, false))) {
         return RunLauncher.superviseRun(files);
       }

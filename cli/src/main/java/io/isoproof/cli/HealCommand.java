@@ -3,6 +3,7 @@ package io.isoproof.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.AgentCleanup;
+import io.isoproof.agent.LocalAgent;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,8 +64,7 @@ final class HealCommand implements Callable<Integer> {
     files.requireInactive();
     RunManifest manifest = files.readManifest();
     if (!manifest.usesFleet()) {
-      // Surviving processes are in the dead run's namespaces, which a new agent cannot join.
-      cleanUpMachine(files.directory());
+      LocalAgent.killOrphanedAgent(files.directory());
     }
     int finishExitCode = cleanUpOnly || manifest.placement() == null ? 0 : finishRun(files);
     return Math.max(
@@ -100,11 +99,7 @@ final class HealCommand implements Callable<Integer> {
   private static List<String> releaseAgents(RunFiles files)
       throws IOException, InterruptedException {
     try (FleetMaintenance fleet = new FleetMaintenance(files)) {
-      return fleet.releaseAgents(
-          files.readStatus().stream()
-              .flatMap(status -> status.faults().stream())
-              .flatMap(fault -> fault.agents().stream())
-              .collect(Collectors.toSet()));
+      return fleet.releaseAgents();
     }
   }
 

@@ -6,6 +6,7 @@ import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.coordinator.launch.RunSupervisor;
+import io.isoproof.coordinator.launch.SupervisorProcess;
 import io.isoproof.coordinator.status.MetricsEndpoint;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.outcome.RunOutcome;
@@ -14,13 +15,16 @@ import io.isoproof.run.state.RunManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What the commands that act on a run directory share. */
 final class RunLauncher {
+  private static final int MAX_SUPERVISOR_START_COUNT = 100;
+
   private RunLauncher() {}
 
   /** A command's body, which returns the exit code. */
@@ -97,18 +101,25 @@ final class RunLauncher {
 
   private static int superviseInNamespace(RunFiles files, List<String> prefix)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("setsid"));
-    command.addAll(prefix);
-    command.addAll(
+    List<String> command =
         JavaCommand.createCommand(
             JvmRole.SUPERVISOR.listOptions(ExitCode.OFFSET_OPTION),
-            List.of("coordinator", files.directory().toString())));
-    return ExitCode.removeOffset(
-        new ProcessBuilder(command)
-            .inheritIO()
-            .redirectInput(ProcessBuilder.Redirect.PIPE)
-            .start()
-            .waitFor());
+            List.of("coordinator", files.directory().toString()));
+    Optional<RunOutcome> earlierOutcome = files.readOutcome();
+    for (int startCount = 0; startCount < MAX_SUPERVISOR_START_COUNT; startCount++) {
+      OptionalInt exitCode = SupervisorProcess.runIncarnation(files, prefix, command);
+      if (exitCode.isPresent()) {
+        return ExitCode.removeOffset(exitCode.getAsInt());
+      }
+      Optional<RunOutcome> outcome = files.readOutcome();
+      if (outcome.isPresent() && !outcome.equals(earlierOutcome)) {
+        return printOutcome(outcome.get());
+      }
+      System.err.println("isoproof: the supervisor was killed or hung; restarting it");
+    }
+    throw new IllegalStateException(
+        "The supervisor died %d times. Run 'isoproof heal %s'."
+            .formatted(MAX_SUPERVISOR_START_COUNT, files.directory()));
   }
 
   static int superviseRun(RunFiles files) throws IOException, InterruptedException {

@@ -128,6 +128,9 @@ class FaultLifecycleTest {
         "the harness has exited", () -> run.findProcesses("cli.Main").isEmpty());
     assertThat(isFaultPresent()).isTrue();
     verifyHealGivesAVerdict();
+    assertThat(run.getDirectory().resolve("logs/agent.log"))
+        .content()
+        .containsOnlyOnce("Started n1 ");
   }
 
   @Test

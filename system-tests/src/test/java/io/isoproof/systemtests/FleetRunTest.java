@@ -192,13 +192,30 @@ class FleetRunTest {
 
   @ExtendedTest
   @Test
-  void fleetRefusesASecondRunUntilTheFirstIsHealed() throws Exception {
+  void machineThatMissedTheEndOfARunJoinsTheNext() throws Exception {
     try (TestRun first = startRun("first")) {
       first.awaitCommits();
-      TestRun.killMarkedProcesses(first.getDirectory());
-      try (TestRun refused = startRun("refused")) {
+      TestRun.killMarkedProcesses(resolveAgent(3));
+      first.awaitCommits();
+      first.requestStop();
+      first.awaitExit(0);
+    }
+    startAgent(3);
+    try (TestRun second = startRun("second", "--duration=5s")) {
+      second.awaitExit(0);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void fleetRefusesAConcurrentRunAndIsReleasedByHeal() throws Exception {
+    try (TestRun first = startRun("first")) {
+      first.awaitCommits();
+      try (TestRun refused =
+          startRun("refused", "--set=fleet.coordinators=[127.0.0.1:" + (firstPort + 1) + "]")) {
         assertThat(refused.awaitExit(254).standardError()).contains("the fleet is in use");
       }
+      TestRun.killMarkedProcesses(first.getDirectory());
       assertThat(first.runCommand("heal").standardOutput()).contains(": valid", "No fault remains");
     }
     try (TestRun second = startRun("second", "--duration=5s", "--leave-db-running")) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -145,6 +146,30 @@ class HarnessFailureTest {
       TestRun.sendSignal("CONT", nodes);
       assertThat(run.awaitExit(0).standardError()).contains("took over the run in phase sweeping");
       assertThat(run.readResults().at("/statistics/unread-append-count").asLong(-1)).isZero();
+    }
+  }
+
+  @Test
+  void nodesKeepRunningWhileTheSupervisorAndTheAgentAreReplaced() throws Exception {
+    try (TestRun run =
+        new TestRun(directory.resolve("run"), ENDLESS_RUN + "faults: {interval: 10m}")) {
+      run.awaitCommits();
+      List<ProcessHandle> nodes = run.findProcesses("NodeMain");
+      for (Map.Entry<String, String> failure :
+          List.of(
+              Map.entry("KILL", "Main coordinator /"),
+              Map.entry("TERM", "Main agent "),
+              Map.entry("STOP", "Main agent "),
+              Map.entry("STOP", "Main coordinator /"))) {
+        ProcessHandle process = run.findProcesses(failure.getValue()).getFirst();
+        TestRun.sendSignal(failure.getKey(), List.of(process));
+        IsoproofProcess.waitUntil("the process exits after " + failure, () -> !process.isAlive());
+        run.awaitCommits();
+        assertThat(run.findProcesses("NodeMain")).as("after %s", failure).isEqualTo(nodes);
+      }
+      run.requestStop();
+      run.awaitExit(0);
+      run.verifyHistoryIsWhole();
     }
   }
 

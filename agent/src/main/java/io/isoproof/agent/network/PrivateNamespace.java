@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Puts a local run into network and mount namespaces of its own, where it can create interfaces and
@@ -58,6 +59,36 @@ public final class PrivateNamespace {
       List<String> userOptions = List.of("--user", "--map-current-user", "--keep-caps");
       return verifyPrefix(Commands.concatenate(Commands.concatenate(unshare, userOptions), setup));
     }
+  }
+
+  /**
+   * Returns a prefix like that of {@link #createCommandPrefix} for the namespaces of a run whose
+   * node {@code nodePid} is alive. A user other than root needs an nsenter that has --keep-caps.
+   */
+  public static Optional<List<String>> findRejoinPrefix(long nodePid, Path stateDirectory)
+      throws IOException {
+    String process = "/proc/" + nodePid;
+    List<String> setup =
+        List.of(
+            "--mount=" + process + "/ns/mnt",
+            "--net=" + process + "/root" + stateDirectory.toRealPath().resolve(MOUNT_POINT_NAME),
+            "env",
+            "--chdir=" + Path.of("").toAbsolutePath(),
+            "sh",
+            "-c",
+            SETUP_SCRIPT,
+            Commands.requireProgram("ip", "iproute2"));
+    List<String> asUser =
+        List.of(
+            "nsenter", "--user=" + process + "/ns/user", "--preserve-credentials", "--keep-caps");
+    for (List<String> nsenter : List.of(List.of("nsenter"), asUser)) {
+      try {
+        return Optional.of(verifyPrefix(Commands.concatenate(nsenter, setup)));
+      } catch (IOException _) {
+        // This user cannot enter the namespaces in this way.
+      }
+    }
+    return Optional.empty();
   }
 
   private static List<String> verifyPrefix(List<String> prefix) throws IOException {

@@ -52,8 +52,8 @@ final class LinuxProcess implements ProcessControl {
       String workingDirectory,
       String displayedCommand) {}
 
-  /** What a record file holds in addition to the fields of its {@link ProcessRecord}. */
-  record StoredIncarnation(Incarnation incarnation) {}
+  /** The part of a record file that locates the process. The rest is a {@link ProcessRecord}. */
+  record StoredIncarnation(StartProcess request, Incarnation incarnation) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcess.class);
   private static final int LOG_TAIL_LENGTH = 600;

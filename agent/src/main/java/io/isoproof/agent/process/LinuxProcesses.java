@@ -4,13 +4,16 @@ import io.isoproof.agent.AgentConfiguration;
 import io.isoproof.agent.RunDirectory;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,18 @@ public final class LinuxProcesses {
 
   public List<ProcessRecord> readRecords() throws IOException {
     return readRecordFiles(stateDirectory, ProcessRecord.class);
+  }
+
+  /**
+   * Returns the process ID of a running node of the agent whose state is in {@code stateDirectory}.
+   */
+  public static Optional<Long> findLiveNode(Path stateDirectory) throws IOException {
+    return readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class).stream()
+        .filter(stored -> stored.request().role() == Role.NODE)
+        .map(stored -> stored.incarnation().tree())
+        .filter(ProcessTree::isRootAlive)
+        .map(ProcessTree::pid)
+        .findFirst();
   }
 
   private static <T> List<T> readRecordFiles(Path stateDirectory, Class<T> type)

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** One incarnation of the coordinator, whose output a reader thread relays. Thread-safe. */
 final class CoordinatorProcess implements AutoCloseable {
 
-  /** A coordinator prints its status twice a second. One that is silent this long is replaced. */
-  private static final long SILENCE_TIMEOUT_MILLIS = 45_000;
+  /**
+   * A coordinator prints its status twice a second. One that prints none for this long is replaced.
+   */
+  private static final long STATUS_TIMEOUT_MILLIS = 45_000;
 
   private final RunFiles files;
   private final Consumer<String> messageSink;
@@ -91,7 +93,7 @@ final class CoordinatorProcess implements AutoCloseable {
 
   /** Returns whether the process has exited, after waiting for at most {@code timeout}. */
   boolean awaitExit(Duration timeout) throws InterruptedException {
-    if (SystemScheduler.readClockMillis() - lastOutputMillis > SILENCE_TIMEOUT_MILLIS) {
+    if (SystemScheduler.readClockMillis() - lastOutputMillis > STATUS_TIMEOUT_MILLIS) {
       close();
     }
     return process.waitFor(timeout) && reader.join(timeout);

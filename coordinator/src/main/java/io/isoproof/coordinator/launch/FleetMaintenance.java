@@ -3,21 +3,19 @@ package io.isoproof.coordinator.launch;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentProtocols;
-import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.host.FleetEndpoint;
 import io.isoproof.coordinator.host.SystemScheduler;
+import io.isoproof.coordinator.run.AgentRelease;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -28,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -71,46 +68,11 @@ public final class FleetMaintenance implements AutoCloseable {
     }
   }
 
-  /**
-   * Heals and stops the run on each agent that still serves it.
-   *
-   * @param requiredAgents the agents that may hold a fault
-   * @return a message for each fault that may remain
-   */
-  public List<String> releaseAgents(Set<String> requiredAgents) throws InterruptedException {
+  /** Runs {@link AgentRelease}, unless another coordinator is active. */
+  public List<String> releaseAgents() throws IOException, InterruptedException {
     rejectActiveCoordinator();
-    loop.runUntil(
-        () ->
-            fleet.listConnectedAgents().size() >= section.agentCount()
-                && requiredAgents.stream().allMatch(this::isConnected),
-        section.joinTimeout());
-    List<AgentSession> serving =
-        fleet.listConnectedAgents().stream()
-            .filter(agent -> agent.servesRun(manifest.runId()))
-            .toList();
-    Placement placement = manifest.placement();
-    TestConfiguration.DatabaseSection database = manifest.configuration().database();
-    if (placement != null && (!serving.isEmpty() || database.leaveRunning())) {
-      fleet.openRun(
-          new RunDescription(manifest.runId(), manifest.configuration(), placement)
-              .createAssignment(database.options()),
-          0);
-      loop.runUntil(
-          () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
-          manifest.configuration().timeouts().agent());
-    }
-    List<String> problems = new ArrayList<>();
-    Stream.concat(
-            requiredAgents.stream().filter(agent -> !isConnected(agent)),
-            serving.stream().filter(agent -> !agent.isReady()).map(AgentSession::getName))
-        .forEach(
-            agent ->
-                problems.add(
-                    "agent "
-                        + agent
-                        + " did not answer. On its machine, start it or run 'isoproof heal AGENT_DIRECTORY'."));
-    problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
-    return problems;
+    return new AgentRelease(loop, fleet, manifest)
+        .releaseAgents(files.readStatus().map(RunStatus::faults).orElse(List.of()));
   }
 
   private void rejectActiveCoordinator() throws InterruptedException {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.LocalAgent;
+import io.isoproof.agent.os.Heartbeat;
+import io.isoproof.agent.os.Polling;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
@@ -51,6 +53,7 @@ public final class RunSupervisor {
   private final RunManifest manifest;
   private final Map<String, Integer> failureCountByName = new HashMap<>();
   private @Nullable Process agent;
+  private @Nullable Heartbeat agentHeartbeat;
 
   public RunSupervisor(RunFiles files) throws IOException {
     this.files = files;
@@ -133,10 +136,15 @@ public final class RunSupervisor {
       throws IOException {
     if (agent != null) {
       if (agent.isAlive()) {
+        if (requireNonNull(agentHeartbeat).isOverdue()) {
+          agent.destroyForcibly();
+        }
         return;
       }
       countExit(LocalAgent.NAME, agent.exitValue(), messageSink);
     }
+    agentHeartbeat =
+        new Heartbeat(LocalAgent.resolveHeartbeat(files.directory()), System::nanoTime);
     agent = builder.start();
   }
 
@@ -152,10 +160,15 @@ public final class RunSupervisor {
 
   private void stopAgent() throws IOException, InterruptedException {
     if (agent != null) {
-      agent.destroy();
-      if (!agent.waitFor(AGENT_EXIT_TIMEOUT)) {
-        agent.destroyForcibly().waitFor(AGENT_EXIT_TIMEOUT);
+      Process process = agent;
+      Heartbeat heartbeat = requireNonNull(agentHeartbeat);
+      try {
+        LocalAgent.requestStop(files.directory());
+        Polling.waitUntil(AGENT_EXIT_TIMEOUT, () -> !process.isAlive() || heartbeat.isOverdue());
+      } catch (IOException e) {
+        System.err.println("isoproof: warning: cannot ask the agent to stop: " + e);
       }
+      process.destroyForcibly().waitFor(AGENT_EXIT_TIMEOUT);
       if (!manifest.configuration().database().leaveRunning()) {
         AgentCleanup.cleanUp(files.directory());
       }

@@ -2,7 +2,8 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.AgentDescription.Availability;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -16,7 +17,9 @@ import io.isoproof.run.state.RunManifest;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -35,7 +38,7 @@ record RunPlanner(
               .formatted(name));
     }
     List<AgentDescription> agents = awaitAgents();
-    rejectOtherRun(agents);
+    rejectOtherRun();
     agents.stream()
         .filter(agent -> !agent.version().equals(Machine.VERSION))
         .findAny()
@@ -77,15 +80,48 @@ record RunPlanner(
     return agents;
   }
 
-  private static void rejectOtherRun(List<AgentDescription> agents) {
-    for (AgentDescription agent : agents) {
-      RunAssignment run = agent.activeRun();
-      if (run != null) {
-        throw new ConfigurationException(
-            "the fleet is in use: agent %s serves run %s. End that run with 'isoproof stop', or with 'isoproof heal' if its coordinator is dead."
-                .formatted(agent.name(), run.runId()));
+  /**
+   * Refuses a fleet that another run uses. An agent that has lost the coordinator of its run is
+   * asked again until that coordinator has returned or has run out of time.
+   */
+  private void rejectOtherRun() {
+    List<AgentSession> agents = fleet.listConnectedAgents();
+    agents.forEach(agent -> rejectAgentInUse(agent.getDescription()));
+    boolean announced = false;
+    for (AgentSession agent : agents) {
+      AgentDescription description = agent.getDescription();
+      try {
+        while (description.availability() == Availability.AWAITING_COORDINATOR) {
+          if (!announced) {
+            announced = true;
+            messageSink.accept(
+                "agent %s still serves run %s; waiting to see whether its coordinator returns"
+                    .formatted(agent.getName(), getRunId(description)));
+          }
+          description =
+              loop.awaitResult(
+                  agent.sendRequest(new AgentRequest.Describe()), AgentSession.REQUEST_TIMEOUT);
+          boolean decided = description.availability() != Availability.AWAITING_COORDINATOR;
+          loop.runUntil(() -> decided, Duration.ofSeconds(1));
+        }
+      } catch (ExecutionException e) {
+        messageSink.accept(
+            "agent " + agent.getName() + " did not answer: " + EventLoop.describeError(e));
       }
+      rejectAgentInUse(description);
     }
+  }
+
+  private static void rejectAgentInUse(AgentDescription agent) {
+    if (agent.availability() == Availability.IN_USE) {
+      throw new ConfigurationException(
+          "the fleet is in use: agent %s serves run %s. End that run with 'isoproof stop'."
+              .formatted(agent.name(), getRunId(agent)));
+    }
+  }
+
+  private static String getRunId(AgentDescription agent) {
+    return Objects.requireNonNull(agent.activeRun()).runId();
   }
 
   private void warnOfMissingCapabilities(List<AgentDescription> agents, Placement placement) {

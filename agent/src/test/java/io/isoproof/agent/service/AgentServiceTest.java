@@ -1,0 +1,199 @@
+package io.isoproof.agent.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.protocol.AgentDescription.Availability;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Cluster;
+import io.isoproof.transport.Json;
+import io.isoproof.transport.RequestFailedException;
+import io.isoproof.transport.RequestFailedException.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AgentServiceTest {
+  /** A coordinator that never answers a report. */
+  private static final class RecordingLink implements CoordinatorLink {
+    final List<CoordinatorRequest.Report> reports = new ArrayList<>();
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public String getLocalHost() {
+      return "127.0.0.1";
+    }
+
+    @Override
+    public CompletableFuture<Void> sendReport(CoordinatorRequest.Report report) {
+      reports.add(report);
+      return new CompletableFuture<>();
+    }
+  }
+
+  private static final Map<String, Fault> FAULTS =
+      Map.of(
+          "crash",
+          new Fault.Crash(List.of("n1")),
+          "restart",
+          new Fault.Restart(List.of("n1")),
+          "pause",
+          new Fault.Pause(List.of("n1")));
+
+  private final InMemoryHost host = new InMemoryHost();
+  private AgentService service;
+  private RecordingLink link;
+  private InMemoryHost.Control node;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    startAgent();
+    link = openRun("first", 2);
+    service.handleRequest(link, new AgentRequest.StartNode("n1"));
+    node = host.runs.get("first").processes.get("n1");
+  }
+
+  private void startAgent() throws IOException {
+    service =
+        new AgentService(
+            new AgentService.Settings("a1", List.of(Role.values()), Duration.ofMinutes(10)), host);
+    service.recoverRun();
+  }
+
+  private RecordingLink openRun(String runId, long epoch) throws IOException {
+    RecordingLink opened = new RecordingLink();
+    service.handleRequest(
+        opened,
+        new AgentRequest.OpenRun(
+            new RunAssignment("plugin", new Cluster(runId, List.of(), Map.of()), List.of(), false),
+            epoch));
+    return opened;
+  }
+
+  private void advanceClock(Duration duration) {
+    host.clockMillis += duration.toMillis();
+    service.listPeriodicTasks().forEach(Runnable::run);
+  }
+
+  private ProcessStatus getNodeStatus() throws IOException {
+    return ((AgentStatus) service.handleRequest(openRun("first", 2), new AgentRequest.GetStatus()))
+        .processes()
+        .getFirst();
+  }
+
+  private void expectRefusal(String runId, long epoch, Reason expected) {
+    assertThatThrownBy(() -> openRun(runId, epoch))
+        .matches(error -> RequestFailedException.hasReason(error, expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "crash, crash, 1",
+    "crash, restart, 2",
+    "pause, pause, 1",
+    "pause, pause, 2",
+    "crash, pause, 1",
+    "crash, pause, 2",
+    "pause, crash, 1",
+    "pause, crash, 2"
+  })
+  void overlappingFaultsEndWithTheLastOne(String firstKind, String secondKind, long firstHealedId)
+      throws IOException {
+    service.handleRequest(
+        link, new AgentRequest.ApplyFault(1, FAULTS.get(firstKind), Duration.ofMinutes(1)));
+    service.handleRequest(
+        link, new AgentRequest.ApplyFault(2, FAULTS.get(secondKind), Duration.ofMinutes(1)));
+
+    service.handleRequest(link, new AgentRequest.HealFault(firstHealedId));
+    assertThat(node.alive && !node.suspended).isFalse();
+
+    advanceClock(Duration.ofMinutes(1));
+    assertThat(node.alive && !node.suspended).isTrue();
+  }
+
+  @Test
+  void replacedCoordinatorIsRefusedAfterARestart() throws IOException {
+    startAgent();
+    expectRefusal("first", 1, Reason.STALE_EPOCH);
+  }
+
+  @Test
+  void runWithACoordinatorKeepsOtherRunsOut() throws IOException {
+    advanceClock(Duration.ofHours(1));
+    assertThat(service.describeAgent(link).availability()).isEqualTo(Availability.IN_USE);
+    expectRefusal("second", 0, Reason.BUSY);
+  }
+
+  @Test
+  void runWhoseCoordinatorDoesNotReturnIsPreempted() throws IOException {
+    startAgent();
+    advanceClock(Duration.ofSeconds(40));
+    expectRefusal("second", 0, Reason.BUSY);
+    advanceClock(Duration.ofSeconds(10));
+    assertThat(node.alive).isTrue();
+
+    openRun("second", 0);
+    assertThat(node.alive).isFalse();
+  }
+
+  @Test
+  void restartedAgentAdoptsARunningNodeAndHealsItsPause() throws IOException {
+    service.handleRequest(
+        link, new AgentRequest.ApplyFault(1, FAULTS.get("pause"), Duration.ofHours(1)));
+    startAgent();
+    assertThat(getNodeStatus().state()).isEqualTo(ProcessStatus.State.RUNNING);
+    assertThat(node.suspended).isFalse();
+    assertThat(node.launchCount).isOne();
+  }
+
+  @Test
+  void nodeThatExitsByItselfHasAnUnplannedExit() throws IOException {
+    node.alive = false;
+    advanceClock(Duration.ofSeconds(1));
+    assertThat(getNodeStatus().lastExitCode()).isEqualTo(139);
+  }
+
+  @Test
+  void nodeThatDiesWithItsMachineIsStoppedWithoutAnUnplannedExit() throws IOException {
+    node.alive = false;
+    startAgent();
+    assertThat(getNodeStatus().state()).isEqualTo(ProcessStatus.State.STOPPED);
+    assertThat(getNodeStatus().unplannedExitCount()).isZero();
+  }
+
+  @Test
+  void nodeOfAnAbandonedRunIsReportedAsStopped() throws IOException {
+    startAgent();
+    advanceClock(Duration.ofMinutes(11));
+    assertThat(node.alive).isFalse();
+    assertThat(getNodeStatus().state()).isEqualTo(ProcessStatus.State.STOPPED);
+  }
+
+  @Test
+  void unacknowledgedOutputGoesToTheNextCoordinatorInOrder() throws IOException {
+    service.handleRequest(link, new AgentRequest.StartChecker("checker", Json.MAPPER.nullNode()));
+    Consumer<String> output = host.runs.get("first").processes.get("checker").output;
+    output.accept("1");
+    assertThat(openRun("first", 3).reports.getFirst().checkerOutput()).hasToString("[1]");
+    output.accept("2");
+    assertThat(openRun("first", 4).reports.getFirst().checkerOutput()).hasToString("[1, 2]");
+  }
+}

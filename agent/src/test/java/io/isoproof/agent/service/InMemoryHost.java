@@ -1,0 +1,280 @@
+package io.isoproof.agent.service;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.NetworkFaults;
+import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A machine whose processes and files are fields, and survive a restart of its agent. */
+final class InMemoryHost implements AgentHost {
+  final Map<String, Run> runs = new TreeMap<>();
+  long clockMillis;
+
+  @Override
+  public long getClockMillis() {
+    return clockMillis;
+  }
+
+  @Override
+  public <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {
+    return inputs.stream().map(function).toList();
+  }
+
+  @Override
+  public void executeTask(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public AgentDescription describeMachine(
+      String defaultHost,
+      RunAssignment activeRun,
+      long epoch,
+      AgentDescription.Availability availability) {
+    return new AgentDescription(
+        "a1",
+        "1",
+        defaultHost,
+        1,
+        false,
+        List.of(),
+        1,
+        0,
+        0,
+        null,
+        Map.of(),
+        "",
+        activeRun,
+        epoch,
+        availability);
+  }
+
+  @Override
+  public List<AgentHost.StoredRun> listStoredRuns() {
+    return runs.values().stream()
+        .filter(run -> !run.released)
+        .map(run -> new AgentHost.StoredRun(run.assignment.runId(), false))
+        .toList();
+  }
+
+  @Override
+  public RunHost createRun(RunAssignment assignment) {
+    Run run = runs.computeIfAbsent(assignment.runId(), _ -> new Run(assignment));
+    run.released = false;
+    return run;
+  }
+
+  @Override
+  public RunHost reopenRun(String runId) {
+    return runs.get(runId);
+  }
+
+  @Override
+  public List<RunFile> listFiles(AgentRequest.ListFiles request) {
+    return List.of();
+  }
+
+  @Override
+  public byte[] readFile(AgentRequest.ReadFile request) {
+    return new byte[0];
+  }
+
+  static final class Run implements RunHost, UndoLog, NetworkFaults {
+    final Map<String, Control> processes = new TreeMap<>();
+    private final RunAssignment assignment;
+    private final List<Entry> entries = new ArrayList<>();
+    private boolean released;
+
+    Run(RunAssignment assignment) {
+      this.assignment = assignment;
+    }
+
+    @Override
+    public RunAssignment getAssignment() {
+      return assignment;
+    }
+
+    @Override
+    public void acceptSecrets(RunAssignment withSecrets) {}
+
+    @Override
+    public UndoLog getUndoLog() {
+      return this;
+    }
+
+    @Override
+    public NetworkFaults getNetworkFaults() {
+      return this;
+    }
+
+    @Override
+    public List<ProcessRecord> readProcessRecords() {
+      return processes.values().stream().map(process -> process.storedRecord).toList();
+    }
+
+    @Override
+    public ProcessControl openProcess(String name, Consumer<String> lineConsumer) {
+      Control process = processes.computeIfAbsent(name, _ -> new Control());
+      process.output = lineConsumer;
+      return process;
+    }
+
+    @Override
+    public AgentStatus createStatus(List<ProcessStatus> statuses, List<FaultStatus> activeFaults) {
+      return new AgentStatus(statuses, activeFaults, 0, null);
+    }
+
+    @Override
+    public void killAgent() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void archiveNodes(List<String> names, boolean deleteData) {}
+
+    @Override
+    public void releaseRun(boolean hasLeftovers) {
+      released = true;
+    }
+
+    @Override
+    public List<Entry> readEntries() {
+      return List.copyOf(entries);
+    }
+
+    @Override
+    public void appendEntry(Entry entry) {
+      entries.add(entry);
+    }
+
+    @Override
+    public String applyFault(
+        long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected) {
+      return "applied";
+    }
+
+    @Override
+    public String undoFault(long faultId) {
+      return "undone";
+    }
+
+    @Override
+    public String formatUndoCommand(long faultId) {
+      return "true";
+    }
+
+    @Override
+    public void removeAllRules() {}
+  }
+
+  static final class Control implements ProcessControl {
+    boolean alive;
+    boolean suspended;
+    int launchCount;
+    Consumer<String> output;
+    private ProcessRecord storedRecord;
+
+    @Override
+    public void writeRecord(ProcessRecord record) {
+      storedRecord = record;
+    }
+
+    @Override
+    public void launchProcess(
+        AgentRequest.StartProcess request, boolean firstStart, Runnable onCreated) {
+      alive = true;
+      launchCount++;
+      onCreated.run();
+    }
+
+    @Override
+    public boolean isAlive() {
+      return alive;
+    }
+
+    @Override
+    public boolean awaitExit(Duration timeout) {
+      return !alive;
+    }
+
+    @Override
+    public boolean hasPipes() {
+      return true;
+    }
+
+    @Override
+    public void writeMessage(Object message) {}
+
+    @Override
+    public void confirmServer() {}
+
+    @Override
+    public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
+      killProcess(onExitRequested);
+      return true;
+    }
+
+    @Override
+    public int killProcess(Runnable onSignalled) {
+      alive = false;
+      suspended = false;
+      return 1;
+    }
+
+    @Override
+    public int suspendProcess() {
+      suspended = true;
+      return 1;
+    }
+
+    @Override
+    public void resumeProcess() {
+      suspended = false;
+    }
+
+    @Override
+    public String applyClockOffset(long faultId, long offsetMillis) {
+      return "applied";
+    }
+
+    @Override
+    public String removeClockOffset(long faultId) {
+      return "undone";
+    }
+
+    @Override
+    public String formatUndoCommand(Fault.ProcessFault fault) {
+      return "true";
+    }
+
+    @Override
+    public OptionalInt awaitExitCode() {
+      return OptionalInt.of(139);
+    }
+
+    @Override
+    public String describeExit() {
+      return "exited";
+    }
+
+    @Override
+    public ProcessStatus describeProcess(ProcessRecord record) {
+      return record.createStatus(launchCount, 0, 0);
+    }
+  }
+}
