@@ -77,7 +77,7 @@ public record Coverage(
         timeline.computeLongestOutageMillis());
   }
 
-  /** A transaction that the fault blocks ends at most {@code timeoutMillis} later. */
+  /** The fault may block every transaction, so those that end just before it or up to {@code timeoutMillis} after it count too. */
   private static boolean isUnderLoad(
       ScheduledFault fault, WorkloadTimeline timeline, long workloadMillis, long timeoutMillis) {
     long startMillis =
@@ -92,7 +92,7 @@ public record Coverage(
             new Interval(startMillis, endMillis), WorkloadTimeline.Period::workersRan)
         && timeline.hasPeriod(
             new Interval(
-                Math.min(startMillis, workloadMillis - timeoutMillis), endMillis + timeoutMillis),
+                Math.min(startMillis - MIN_OBSERVED_MILLIS, workloadMillis - timeoutMillis), endMillis + timeoutMillis),
             WorkloadTimeline.Period::transactionsEnded);
   }
 
