@@ -79,6 +79,11 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
+  public List<String> searchLogs(String name, List<String> patterns) throws IOException {
+    return processes.searchLogs(name, patterns);
+  }
+
+  @Override
   public void archiveNodes(List<String> names, boolean deleteData) {
     processes.archiveNodes(names, deleteData);
   }

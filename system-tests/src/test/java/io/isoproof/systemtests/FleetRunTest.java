@@ -7,11 +7,15 @@ import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.state.RunFiles;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -80,6 +84,25 @@ class FleetRunTest {
         """
             .formatted(coordinators);
     return new TestRun(directory.resolve(name), test, options);
+  }
+
+  @ExtendedTest
+  @Test
+  void logPatternMatchesOnTheNodesOwnMachine() throws Exception {
+    try (TestRun run = startRun("run", "--set=health.log-patterns=['PANIC: .* page']")) {
+      run.awaitCommits();
+      Path log =
+          resolveAgent(4)
+              .resolve(new RunFiles(run.getDirectory()).readManifest().runId(), "logs", "n1.log");
+      Files.writeString(
+          log, "\u00ff PANIC: torn page\n", StandardCharsets.ISO_8859_1, StandardOpenOption.APPEND);
+      run.requestStop();
+
+      assertThat(run.awaitExit(4).standardOutput())
+          .contains("Failed log-patterns: n1", "PANIC: torn page");
+      assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
+          .contains("failures=\"1\"");
+    }
   }
 
   @Test

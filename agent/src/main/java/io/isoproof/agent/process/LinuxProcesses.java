@@ -87,6 +87,10 @@ public final class LinuxProcesses {
     return UsageSampler.describeAgent();
   }
 
+  public List<String> searchLogs(String name, List<String> patterns) throws IOException {
+    return nodePlanner.searchLogs(name, patterns);
+  }
+
   /** Copies each node's log files to the log directory, then optionally deletes its data. */
   public void archiveNodes(List<String> names, boolean deleteData) {
     for (String name : names) {

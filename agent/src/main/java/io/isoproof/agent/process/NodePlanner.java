@@ -129,6 +129,22 @@ final class NodePlanner {
   }
 
   /**
+   * Returns the first matching line of the node's output and of each log file that its plugin
+   * names.
+   */
+  List<String> searchLogs(String name, List<String> patterns) throws IOException {
+    Path directory = runDirectory.resolveNode(name);
+    Node node = settings.getPublicAssignment().getNode(name);
+    LogSearcher searcher = new LogSearcher(patterns, settings.createRedactor()::redactSecrets);
+    List<String> matches = new ArrayList<>();
+    searcher.findFirstMatch(runDirectory.resolveLog(name)).ifPresent(matches::add);
+    for (Path logFile : settings.createLauncher().getLogFiles(node, directory)) {
+      searcher.findFirstMatch(directory.resolve(logFile)).ifPresent(matches::add);
+    }
+    return matches;
+  }
+
+  /**
    * Copies the log files that the plugin names to {@code logs/NAME.FILE}, and redacts all of the
    * node's logs.
    */

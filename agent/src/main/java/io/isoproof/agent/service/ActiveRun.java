@@ -128,6 +128,7 @@ final class ActiveRun {
   private @Nullable Object dispatchRequest(RunRequest<?> request, long epoch) throws IOException {
     return switch (request) {
       case AgentRequest.GetStatus _ -> getStatus();
+      case AgentRequest.SearchLogs(var name, var patterns) -> runHost.searchLogs(name, patterns);
       case AgentRequest.StartProcess start -> supervisor.startProcess(start);
       case AgentRequest.PrepareFault(var fault) -> {
         loadFaultCodecs();

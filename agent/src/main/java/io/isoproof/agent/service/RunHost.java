@@ -38,6 +38,9 @@ public interface RunHost {
   /** Kills the agent's process, and does not return. */
   void killAgent();
 
+  /** Returns, for each log of node {@code name}, the first line that contains a pattern. */
+  List<String> searchLogs(String name, List<String> patterns) throws IOException;
+
   /** Collects the log files of the named nodes, then optionally deletes their data. */
   void archiveNodes(List<String> names, boolean deleteData);
 

@@ -109,6 +109,7 @@ final class RunPhases {
     if (hasEpoch) {
       recordHistory();
       awaitHeals(context::isAgentLost);
+      new LogSearch(context).searchLogs();
       faults.getFaultLog().reportOpenFaultsAsStuck();
     }
     long sealStartMillis = context.getClockMillis();
