@@ -15,14 +15,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens run directories that release 0.1.0 wrote. They must never be regenerated. In each archive,
  * {@code expected/} holds that release's results, proofs and export.
  *
  * <p>{@code sealed} (segments) and {@code unsealed} (logs of killed recorders) are runs with stale
- * reads and a crashed worker. {@code imported} is a Jepsen history with 14 types of anomaly.
+ * reads and a crashed worker. {@code imported} is a Jepsen history with 14 types of anomaly. {@code
+ * valid}, which the user stopped, and {@code lost-write} are runs with faults of commit 052ded1.
  */
 class StoredRunTest {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
@@ -32,9 +33,9 @@ class StoredRunTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"sealed", "unsealed", "imported"})
-  void storedRunKeepsItsTransactionsResultsAndProofs(String name) throws Exception {
-    Path run = extractArchive(name);
+  @CsvSource({"sealed, 1", "unsealed, 1", "imported, 1", "valid, 0", "lost-write, 1"})
+  void storedRunKeepsItsTransactionsResultsAndProofs(String name, int exitCode) throws Exception {
+    Path run = extractArchive(name, directory);
     Path expected = run.resolve("expected");
 
     assertThat(parseCompletions(runCommand(0, "export", run, "--format=jsonl")))
@@ -42,9 +43,11 @@ class StoredRunTest {
         .containsExactlyInAnyOrderElementsOf(
             parseCompletions(Files.readString(expected.resolve("history.jsonl"))));
     verifyResults(
-        Json.MAPPER.readTree(runCommand(1, "check", run, "--all-models", "--output=json")),
+        Json.MAPPER.readTree(runCommand(exitCode, "check", run, "--all-models", "--output=json")),
         Json.MAPPER.readTree(expected.resolve("results.json").toFile()));
-    runCommand(0, "verify", "--history", run, expected.resolve("proofs"));
+    if (exitCode != 0) {
+      runCommand(0, "verify", "--history", run, expected.resolve("proofs"));
+    }
   }
 
   /** A later release may add fields. */
@@ -75,7 +78,7 @@ class StoredRunTest {
     return result.standardOutput();
   }
 
-  private Path extractArchive(String name) throws IOException {
+  static Path extractArchive(String name, Path directory) throws IOException {
     Path run = directory.resolve(name);
     try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(name + ".zip"));
         Stream<Path> entries = Files.walk(archive.getPath(""))) {

@@ -77,7 +77,10 @@ public record Coverage(
         timeline.computeLongestOutageMillis());
   }
 
-  /** The fault may block every transaction, so those that end just before it or up to {@code timeoutMillis} after it count too. */
+  /**
+   * The fault may block every transaction, so those that end just before it or up to {@code
+   * timeoutMillis} after it count too.
+   */
   private static boolean isUnderLoad(
       ScheduledFault fault, WorkloadTimeline timeline, long workloadMillis, long timeoutMillis) {
     long startMillis =
@@ -92,7 +95,8 @@ public record Coverage(
             new Interval(startMillis, endMillis), WorkloadTimeline.Period::workersRan)
         && timeline.hasPeriod(
             new Interval(
-                Math.min(startMillis - MIN_OBSERVED_MILLIS, workloadMillis - timeoutMillis), endMillis + timeoutMillis),
+                Math.min(startMillis - MIN_OBSERVED_MILLIS, workloadMillis - timeoutMillis),
+                endMillis + timeoutMillis),
             WorkloadTimeline.Period::transactionsEnded);
   }
 

@@ -1,0 +1,79 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.Checker;
+import io.isoproof.checker.Verdict;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.proof.ConsistencyModel;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs that have no anomaly and must not pass. Every interface must give their outcome. */
+@ExtendedTest
+class RunOutcomeTest {
+  private static final String SINGLE_NODE_RUN =
+      "duration: 1h\ndatabase: {nodes: 1}\nworkload: {workers: 4, rate: 200}\nfaults: none";
+
+  @TempDir Path directory;
+
+  @Test
+  void nodeThatExitsOnItsOwnIsUnhealthy() throws Exception {
+    try (TestRun run =
+        new TestRun(directory.resolve("run"), SINGLE_NODE_RUN, "--set=timeouts.settle=5s")) {
+      run.awaitCommits();
+      run.requestStop();
+      TestRun.sendSignal("KILL", run.findProcesses("NodeMain"));
+
+      assertThat(run.awaitExit(4).standardOutput())
+          .contains(": unhealthy", "Failed node-exits: n1");
+      verifyOutcome(run, 4, Verdict.VALID);
+    }
+  }
+
+  @Test
+  void runInWhichOnlyReadsCommitIsUnknown() throws Exception {
+    try (TestRun run =
+        new TestRun(
+            directory.resolve("run"),
+            SINGLE_NODE_RUN,
+            "--duration=3s",
+            "--set=workload.read-fraction=1")) {
+      assertThat(run.awaitExit(2).standardOutput())
+          .containsPattern("Appends committed in only 0|committed an append");
+      verifyOutcome(run, 2, Verdict.UNKNOWN);
+    }
+  }
+
+  @Test
+  void runThatIsKilledAndHealedIsJudgedOnItsPlan() throws Exception {
+    try (TestRun run = new TestRun(directory.resolve("run"), SINGLE_NODE_RUN)) {
+      run.awaitCommits();
+      TestRun.killMarkedProcesses(run.getDirectory());
+
+      assertThat(run.runCommand("heal").standardOutput())
+          .contains("The workload ran for only", "of the planned 3600s");
+      verifyOutcome(run, 2, Verdict.UNKNOWN);
+    }
+  }
+
+  private static void verifyOutcome(TestRun run, int exitCode, Verdict verdict) throws Exception {
+    assertThat(run.readResults().get("exit-code").asInt()).isEqualTo(exitCode);
+    assertThat(run.getDirectory().resolve("junit.xml"))
+        .content()
+        .containsPattern("<(failure|error) ");
+    assertThat(run.getDirectory().resolve("nodes/n1")).isNotEmptyDirectory();
+    for (String command : List.of("status", "check", "report")) {
+      assertThat(run.runCommand(command).exitCode()).as(command).isEqualTo(exitCode);
+    }
+    try (RunHistory history = RunHistory.open(run.getDirectory())) {
+      assertThat(
+              Checker.check(history, CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION))
+                  .verdict())
+          .isEqualTo(verdict);
+    }
+  }
+}
