@@ -145,6 +145,11 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
+    public List<String> searchLogs(String name, List<String> patterns) {
+      return List.of();
+    }
+
+    @Override
     public void archiveNodes(List<String> names, boolean deleteData) {}
 
     @Override
