@@ -2,6 +2,7 @@ package io.isoproof.benchmarks.check;
 
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.benchmarks.generator.Isolation;
+import io.isoproof.benchmarks.generator.DataLoss;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
@@ -71,6 +72,9 @@ final class HistoryArguments {
       description = "Of the simulated database: serializable, snapshot or broken.")
   private Isolation isolation = Isolation.SNAPSHOT;
 
+@Option(names = "--data-loss", description = "What the database loses: none, key (one old key) or wipe (all data, half-way).")
+private DataLoss dataLoss = DataLoss.NONE;
+
   @Option(
       names = "--stale-fraction",
       description = "Fraction of transactions with a stale snapshot.")
@@ -139,8 +143,7 @@ final class HistoryArguments {
         new GeneratorOptions.Keys(
             permanentKeyCount, permanentKeyCount == 0 ? 0 : permanentFraction, sparse),
         new GeneratorOptions.FinalReads(retirementReadFraction, !omitsSweep),
-        isolation,
-        new GeneratorOptions.Delay(staleFraction, staleness),
+        isolation, dataLoss, new GeneratorOptions.Delay(staleFraction, staleness),
         timeoutFraction,
         new GeneratorOptions.Delay(lateFraction, lateness),
         new GeneratorOptions.Planting(

@@ -18,7 +18,7 @@ enum Scenario {
   /** Stale snapshots join legal write skew into one giant strongly connected component. */
   WRITE_SKEW,
   BROKEN_DATABASE,
-  STALE_NODE,
+  STALE_NODE, LOST_KEY, WIPE,
   TIMEOUTS,
   PERMANENT_KEYS,
   LONG_LISTS,
@@ -63,7 +63,9 @@ enum Scenario {
               transactionCount / 20,
               "--consistency-model",
               "strong-session-snapshot-isolation");
-      case TIMEOUTS ->
+      case LOST_KEY -> Map.of("--data-loss", "key");
+case WIPE -> Map.of("--data-loss", "wipe");
+case TIMEOUTS ->
           Map.of(
               "--timeout-fraction",
               0.1,

@@ -18,7 +18,7 @@ public record GeneratorOptions(
     WorkloadOptions workload,
     Keys keys,
     FinalReads finalReads,
-    Isolation isolation,
+    Isolation isolation, DataLoss dataLoss,
     Delay staleSnapshots,
     double timeoutFraction,
     Delay lateCommits,

@@ -17,6 +17,7 @@ final class SimulatedKey {
   private int length;
   private int referenceCount = 1;
   private boolean inherited;
+private boolean replaced;
 
   SimulatedKey(long id) {
     this.id = id;
@@ -35,7 +36,12 @@ final class SimulatedKey {
     inherited = true;
   }
 
-  long[] getElements() {
+  /** Returns whether a wipe gave the key a new list. */
+boolean isReplaced() { return replaced; }
+
+void markReplaced() { replaced = true; }
+
+long[] getElements() {
     return elements;
   }
 
