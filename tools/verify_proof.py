@@ -8,12 +8,75 @@ import hashlib
 import json
 import sys
 from collections import defaultdict
-from itertools import combinations, permutations, product
+from math import inf
+from operator import attrgetter
 from pathlib import Path
 from types import SimpleNamespace
 
 CYCLE_CLASSES = ["G0", "G1c", "G-single-item", "G-nonadjacent-item", "G2-item"]
 DIRECT_TYPES = {"aborted-read": "G1a", "intermediate-read": "G1b", "reordered-appends": "incompatible-order"}
+MAX_FILE_BYTES = 512 << 20
+
+# A schema is a type, a range, a literal, a tuple of alternatives, a list of one element schema, or a dict of fields.
+INT, LONG = range(-(2**31), 2**31), range(-(2**63), 2**63)
+READ, ENDS, TEXT_OR_NULL = {"transaction": LONG, "operation": INT}, {"from": LONG, "to": LONG}, (str, None)
+WRITE_EDGE = {**ENDS, "key": str, "fromElement": str, "toElement": str}
+EDGE = (
+    {"kind": ("wr", "rw"), **ENDS, "key": str, "element": str, "operation": INT},
+    {"kind": "ww", **WRITE_EDGE, "witness": READ},
+    {"kind": "snapshot-ww", **WRITE_EDGE, "operation": INT},
+    {"kind": ("process", "realtime"), **ENDS},
+)
+WRITER_CLAIM = {"read": READ, "writer": LONG, "element": str}
+CLAIM = (
+    {"kind": "cycle", "edges": [EDGE]},
+    {"kind": "cycle", "edges": [EDGE], "conflictingReads": [READ]},
+    {"kind": "internal", "read": READ},
+    {"kind": ("missed-own-append", "future-read", "duplicate-elements", "garbage-read"), "read": READ, "element": str},
+    {"kind": ("incompatible-order", "lost-update"), "read": READ, "otherRead": READ},
+    {"kind": ("aborted-read", "lost-write"), **WRITER_CLAIM},
+    {"kind": "intermediate-read", **WRITER_CLAIM, "laterElement": str},
+    {"kind": "reordered-appends", **WRITER_CLAIM, "earlierElement": str},
+    {"kind": "dirty-update", **WRITER_CLAIM, "failedWriter": LONG, "failedElement": str},
+)
+OPERATION = ({"kind": "append", "key": str, "element": str}, {"kind": "read", "key": str, "elements": ([str], None)})
+TRANSACTION = {
+    **dict.fromkeys(["rank", "process"], LONG),
+    **dict.fromkeys(["node", "error", "databaseTransactionId"], TEXT_OR_NULL),
+    "id": str,
+    "outcome": ("ok", "fail", "indeterminate"),
+    "sweep": bool,
+    "operations": [OPERATION],
+    "timing": {"stream": INT, **dict.fromkeys(["startStamp", "endStamp", "wallStartMicros", "latencyMicros"], LONG)},
+}
+SAMPLE = {"stream": INT, "recorder": INT, **dict.fromkeys(["incarnation", "sendStamp", "reading", "receiveStamp"], LONG)}
+EVIDENCE = ({"kind": "line-order"}, {"kind": "skew-bound", "bound": LONG}, {"kind": "message-chain", "samples": [SAMPLE]})
+PROOF = {
+    "format": "isoproof-proof",
+    "version": range(1, 2),
+    "type": str,
+    "claim": CLAIM,
+    "transactions": [TRANSACTION],
+    "commitWitnesses": [{"transaction": LONG, "element": str, "read": READ}],
+    "clockWitnesses": [{**ENDS, "evidence": EVIDENCE}],
+    "digest": str,
+}
+
+
+def matches_schema(value, schema):
+    match schema:
+        case type():
+            return type(value) is schema
+        case range():
+            return type(value) is int and value in schema
+        case tuple():
+            return any(matches_schema(value, alternative) for alternative in schema)
+        case list():
+            return type(value) is list and all(matches_schema(element, schema[0]) for element in value)
+        case dict():
+            has_fields = type(value) is dict and value.keys() == schema.keys()
+            return has_fields and all(matches_schema(value[name], field) for name, field in schema.items())
+    return value == schema
 
 
 def require(condition, message):
@@ -35,20 +98,26 @@ def are_incompatible(read, other):
 
 
 def index_operations(transaction):
-    """Adds `appends`, the elements by key, and `reads`, the reads that a rule may use, by operation index."""
-    transaction.appends, transaction.reads, expected, read_keys = defaultdict(list), {}, defaultdict(list), set()
+    """Adds `appends`, each element's operation index by key, and `reads`, the reads that a rule may use, by index."""
+    transaction.appends, transaction.reads = defaultdict(dict), {}
     for index, operation in enumerate(transaction.operations):
-        require(operation.kind in ("append", "read"), f"unknown operation kind {operation.kind}")
-        appends, suffix = transaction.appends[operation.key], expected[operation.key]
         if operation.kind == "append":
-            appends.append(operation.element)
-            suffix.append(operation.element)
+            transaction.appends[operation.key][operation.element] = index
         elif operation.elements is not None and transaction.outcome == "ok":
-            start = 0 if operation.key in read_keys else len(operation.elements) - len(suffix)
-            operation.is_consistent = operation.elements[start:] == suffix
-            operation.reader, operation.earlier_appends = transaction, set(appends)
-            transaction.reads[index], expected[operation.key] = operation, list(operation.elements)
-            read_keys.add(operation.key)
+            operation.reader, operation.index, transaction.reads[index] = transaction, index, operation
+
+
+def list_own_appends(read, start=0):
+    """Returns the elements that the reader appends to the key, from operation index `start` up to `read`."""
+    return [element for element, index in read.reader.appends[read.key].items() if start <= index < read.index]
+
+
+def is_internally_consistent(read):
+    earlier = [other for other in read.reader.reads.values() if other.key == read.key and other.index < read.index]
+    if earlier:
+        return read.elements == earlier[-1].elements + list_own_appends(read, earlier[-1].index)
+    appends = list_own_appends(read)
+    return not appends or read.elements[-len(appends) :] == appends
 
 
 def has_process_order(source, target):
@@ -68,15 +137,42 @@ def has_real_time_order(source, target, evidence):
     return holds and source.outcome == "ok" and stream == target.timing.stream and stamp < target.timing.startStamp
 
 
-def derive_dependencies(source, target, read):
-    """Yields (kind, elements...) for each edge from `source` to `target` that holds with `read`."""
-    pairs = list(product(source.appends[read.key], target.appends[read.key]))
-    yield from (("ww", a, b) for a, b in pairs if a in read.elements and not occurs_before(b, a, read.elements))
-    if read.reader is target:
-        yield from (("wr", element) for element in source.appends[read.key] if element in read.elements)
-    if read.reader is source:
-        yield from (("rw", element) for element in target.appends[read.key] if element not in read.elements)
-        yield from (("snapshot-ww", a, b) for a, b in pairs if b not in read.elements)
+def derive_data_relations(members, witnesses):
+    """Yields the relations of steps 1 to 3 of the minimality rule.
+
+    A relation is (kind, sources, targets), with a value for some indexes of `members` in each dict. It has an edge from
+    each source to each other target of a greater value."""
+    reads, lengths, appends = defaultdict(list), defaultdict(lambda: defaultdict(list)), defaultdict(dict)
+    for read in witnesses:
+        reads[read.key].append(read)
+    for vertex, member in enumerate(members):
+        for read in member.reads.values():
+            reads[read.key].append(read)
+            lengths[read.key][vertex].append(len(read.elements))
+        for key, elements in member.appends.items():
+            appends[key].update({vertex: elements} if elements else {})
+    for key in appends.keys() & reads.keys():
+        longest = max(reads[key], key=lambda read: len(read.elements))
+        order = {element: index for index, element in enumerate(longest.elements)}
+        if len(order) < len(longest.elements) or any(are_incompatible(read, longest) for read in reads[key]):
+            continue
+        indexes = {vertex: [order.get(element, inf) for element in elements] for vertex, elements in appends[key].items()}
+        first, last = ({vertex: select(values) for vertex, values in indexes.items()} for select in (min, max))
+        shortest = {vertex: min(values) - 1 for vertex, values in lengths[key].items()}
+        yield "ww", first, last
+        yield "wr", first, {vertex: max(values) for vertex, values in lengths[key].items()}
+        yield "rw", shortest, last
+        yield "snapshot-ww", {vertex: value for vertex, value in shortest.items() if vertex in indexes}, last
+
+
+def derive_order_relations(kind, members, get_source, get_target):
+    """Returns a relation for each group. Both functions return a transaction's (group, value)."""
+    groups = defaultdict(lambda: ({}, {}))
+    for vertex, member in enumerate(members):
+        (source_group, source_value), (target_group, target_value) = get_source(member), get_target(member)
+        groups[source_group][0][vertex] = source_value if member.outcome == "ok" else inf
+        groups[target_group][1][vertex] = target_value
+    return [(kind, sources, targets) for sources, targets in groups.values()]
 
 
 def classify_cycle(kinds):
@@ -86,19 +182,40 @@ def classify_cycle(kinds):
     return 2 if "rw" in kinds or "snapshot-ww" in kinds else int("wr" in kinds)
 
 
-def find_closed_walks(successors, start):
-    """Yields the edge kinds of walks from `start` to itself, among them a shortest one of each class."""
-    queue, visited = [(start, [])], set()
-    for rank, path in queue:
-        for kind, target in successors[rank]:
-            kinds = [*path, kind]
-            # The added ww keeps the last edge of an open path from counting as adjacent to the first.
-            state = (target, classify_cycle([*kinds, "ww"]), "rw" in kinds, kinds[0] == "rw", kind == "rw")
-            if target == start:
-                yield kinds
-            elif state not in visited:
-                visited.add(state)
-                queue.append((target, kinds))
+def index_relations(relations, cycle_class):
+    """Returns each vertex's list of (is_rw, value, targets by descending value), for the kinds that the class allows."""
+    successors = defaultdict(list)
+    for kind, sources, targets in relations:
+        if classify_cycle([kind]) <= cycle_class:
+            descending = sorted(((value, vertex) for vertex, value in targets.items()), reverse=True)
+            for vertex, value in sources.items():
+                successors[vertex].append((kind == "rw", value, descending))
+    return successors
+
+
+def measure_shortest_cycle(successors, root, cycle_class):
+    """Returns the length of a shortest closed walk of the class whose highest vertex is `root`, or infinity."""
+    queue, visited, cursors, deferred = [(root, 0, False, False)], set(), defaultdict(int), {}
+    for vertex, length, starts_with_rw, forbids_rw in queue:
+        for is_rw, value, targets in successors[vertex]:
+            if is_rw and forbids_rw:
+                continue
+            state = (starts_with_rw or is_rw and not length, is_rw and cycle_class < 4 or forbids_rw and cycle_class == 2)
+            # Each state takes a relation's targets once, except those that this vertex cannot reach: itself, for one.
+            cursor = (id(targets), state)
+            candidates, deferred[cursor] = deferred.get(cursor, []), []
+            while cursors[cursor] < len(targets) and targets[cursors[cursor]][0] > value:
+                candidates.append(targets[cursors[cursor]])
+                cursors[cursor] += 1
+            for target_value, target in candidates:
+                if target == vertex or target_value <= value:
+                    deferred[cursor].append((target_value, target))
+                elif target == root and not (cycle_class == 3 and all(state)):
+                    return length + 1
+                elif target < root and (target, state) not in visited:
+                    visited.add((target, state))
+                    queue.append((target, length + 1, *state))
+    return inf
 
 
 class Verifier:
@@ -130,6 +247,9 @@ class Verifier:
         require(writer.outcome == "indeterminate" and is_observed, f"transaction {writer.rank} is not committed")
         return read.reader
 
+    def assumes_committed_reads(self):
+        return not all(self.get_read(**vars(witness.read)).reader.sweep for witness in self.proof.commitWitnesses)
+
     def has_ended_before(self, source, target):
         return has_real_time_order(source, target, self.get_entry("clock witness", source.rank, target.rank).evidence)
 
@@ -140,25 +260,38 @@ class Verifier:
             return self.has_ended_before(source, target)
         reader = target if edge.kind == "wr" else source
         read = self.get_read(**vars(edge.witness)) if edge.kind == "ww" else self.get_read(reader.rank, edge.operation)
-        elements = [edge.element] if edge.kind in ("wr", "rw") else [edge.fromElement, edge.toElement]
-        return read.key == edge.key and (edge.kind, *elements) in derive_dependencies(source, target, read)
+        require(read.key == edge.key, f"the read of a {edge.kind} edge is of key {read.key}, not {edge.key}")
+        earlier, later = (edge.element,) * 2 if edge.kind in ("wr", "rw") else (edge.fromElement, edge.toElement)
+        has_earlier, has_later = earlier in source.appends[edge.key], later in target.appends[edge.key]
+        if edge.kind == "wr":
+            return has_earlier and earlier in read.elements
+        if edge.kind == "ww":
+            is_ordered = earlier in read.elements and not occurs_before(later, earlier, read.elements)
+            return has_earlier and has_later and is_ordered
+        return (has_earlier or edge.kind == "rw") and has_later and later not in read.elements
 
-    def derive_successors(self, members, claim):
-        """Returns the graph of steps 1 to 4 of the minimality rule, as a set of (kind, target rank) for each rank."""
+    def derive_relations(self, members, claim):
+        """Yields the relations of steps 1 to 4 of the minimality rule."""
         witnesses = [edge.witness for edge in claim.edges if edge.kind == "ww"] + getattr(claim, "conflictingReads", [])
-        reads = [self.get_read(**vars(witness)) for witness in witnesses]
-        reads += [read for member in members for read in member.reads.values()]
-        discarded_keys = {read.key for read in reads if len(set(read.elements)) < len(read.elements)}
-        discarded_keys |= {read.key for read, other in combinations(reads, 2) if are_incompatible(read, other)}
-        reads, successors = [read for read in reads if read.key not in discarded_keys], defaultdict(set)
-        for source, target in permutations(members, 2):
-            kinds = {kind for read in reads for kind, *_ in derive_dependencies(source, target, read)}
-            if self.proof.type not in CYCLE_CLASSES and has_process_order(source, target):
-                kinds.add("process")
-            if any(has_real_time_order(source, target, witness.evidence) for witness in self.proof.clockWitnesses):
-                kinds.add("realtime")
-            successors[source.rank] |= {(kind, target.rank) for kind in kinds}
-        return successors
+        yield from derive_data_relations(members, [self.get_read(**vars(witness)) for witness in witnesses])
+        if self.proof.type not in CYCLE_CLASSES:
+            get_position = attrgetter("process", "rank")
+            yield from derive_order_relations("process", members, get_position, get_position)
+        evidences = [witness.evidence for witness in self.proof.clockWitnesses]
+        bound = min((getattr(each, "bound", 0) for each in evidences if each.kind != "message-chain"), default=inf)
+        yield from derive_order_relations(
+            "realtime",
+            members,
+            lambda source: (source.timing.stream, source.timing.endStamp + bound),
+            attrgetter("timing.stream", "timing.startStamp"),
+        )
+        for first, *_, last in (each.samples for each in evidences if each.kind == "message-chain"):
+            yield from derive_order_relations(
+                "realtime",
+                members,
+                lambda source: (source.timing.stream == first.stream and source.timing.endStamp < first.sendStamp, 0),
+                lambda target: (True, target.timing.stream == last.stream and last.receiveStamp < target.timing.startStamp),
+            )
 
     def verify_cycle(self, claim):
         members = [self.get_entry("transaction", vars(edge)["from"]) for edge in claim.edges]
@@ -167,17 +300,18 @@ class Verifier:
             self.get_commit_observer(source)
             holds = edge.to == target.rank and self.is_valid_edge(edge, source, target)
             require(holds, f"{edge.kind} edge from {source.rank} to {edge.to} does not hold")
-        kinds, successors = [edge.kind for edge in claim.edges], self.derive_successors(members, claim)
-        observers = [self.get_commit_observer(member) for member in members if member.outcome != "ok"]
-        cycle_class = max(classify_cycle(kinds), int(not all(observer.sweep for observer in observers)))
-        for walk in (walk for member in members for walk in find_closed_walks(successors, member.rank)):
-            require(len(walk) >= len(kinds) or classify_cycle(walk) > cycle_class, f"not minimal: {walk}")
+        kinds = [edge.kind for edge in claim.edges]
+        cycle_class = max(classify_cycle(kinds), int(self.assumes_committed_reads()))
+        successors = index_relations(self.derive_relations(members, claim), cycle_class)
+        for root, member in enumerate(members):
+            length = measure_shortest_cycle(successors, root, cycle_class)
+            require(length >= len(members), f"not minimal: transaction {member.rank} is in a cycle of {length} edges")
         suffix = "-realtime" if "realtime" in kinds else "-process" if "process" in kinds else ""
         return CYCLE_CLASSES[cycle_class] + suffix
 
     def is_valid_writer_claim(self, claim, read):
         writer, element, elements = self.get_entry("transaction", claim.writer), claim.element, read.elements
-        appends = writer.appends[read.key]
+        appends = list(writer.appends[read.key])
         require(element in appends, f"writer {claim.writer} does not append {element} to key {read.key}")
         if claim.kind == "lost-write":
             is_ordered = self.has_ended_before(self.get_commit_observer(writer), read.reader)
@@ -198,11 +332,11 @@ class Verifier:
     def is_valid_direct_claim(self, claim):
         read = self.get_read(**vars(claim.read))
         if claim.kind == "internal":
-            return not read.is_consistent
+            return not is_internally_consistent(read)
         if claim.kind == "missed-own-append":
-            return claim.element in read.earlier_appends and claim.element not in read.elements
+            return claim.element in list_own_appends(read) and claim.element not in read.elements
         if claim.kind == "future-read":
-            return claim.element in (set(read.reader.appends[read.key]) - read.earlier_appends) & set(read.elements)
+            return claim.element in read.elements and read.reader.appends[read.key].get(claim.element, -1) > read.index
         if claim.kind == "duplicate-elements":
             return read.elements.count(claim.element) > 1
         if claim.kind == "garbage-read":
@@ -213,38 +347,42 @@ class Verifier:
         if claim.kind == "lost-update":
             other = self.get_read(**vars(claim.otherRead))
             are_equal = other.reader is not read.reader and (other.key, other.elements) == (read.key, read.elements)
-            return are_equal and all(r.reader.appends[r.key] and not r.earlier_appends for r in (read, other))
+            return are_equal and all(r.reader.appends[r.key] and not list_own_appends(r) for r in (read, other))
         return self.is_valid_writer_claim(claim, read)
 
 
 def verify_proof(text):
-    """Returns the type of the anomaly that the JSON document `text` proves."""
+    """Returns the statement that the JSON document `text` proves."""
     document = json.loads(text, object_pairs_hook=build_dict)
+    require(type(document) is dict and document.keys() == PROOF.keys(), f"expected the fields {', '.join(PROOF)}")
+    for name, schema in PROOF.items():
+        require(matches_schema(document[name], schema), f"field {name} is malformed or unsupported")
     proof = json.loads(text, object_hook=lambda fields: SimpleNamespace(**fields))
-    require((proof.format, proof.version) == ("isoproof-proof", 1), "unsupported format or version")
     del document["digest"]
     canonical = json.dumps(document, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
-    require(hashlib.sha256(canonical.encode()).hexdigest() == proof.digest, "digest does not match")
+    require(hashlib.sha256(canonical.encode(errors="replace")).hexdigest() == proof.digest, "digest does not match")
     appends, verifier, claim = [], Verifier(proof), proof.claim
     for transaction in proof.transactions:
         index_operations(transaction)
-        appends += [(key, element) for key, elements in transaction.appends.items() for element in elements]
+        appends += [(each.key, each.element) for each in transaction.operations if each.kind == "append"]
     require(len(set(appends)) == len(appends), "an element is appended to the same key twice")
     require(claim.kind == "cycle" or verifier.is_valid_direct_claim(claim), f"{claim.kind} claim does not hold")
     expected = verifier.verify_cycle(claim) if claim.kind == "cycle" else DIRECT_TYPES.get(claim.kind, claim.kind)
     require(proof.type == expected, f"type is {proof.type}, expected {expected}")
     require(not verifier.unused, f"the claim does not use {verifier.unused}")
-    return expected
+    if expected == "lost-write" and verifier.assumes_committed_reads():
+        return "lost-write holds if the database forbids dirty reads"
+    return f"{expected} holds" + (" if no other transaction appends the element" if expected == "garbage-read" else "")
 
 
 def verify_file(path):
     try:
-        anomaly_type = verify_proof(Path(path).read_text(encoding="utf-8-sig"))
+        require(Path(path).stat().st_size <= MAX_FILE_BYTES, f"the file exceeds the limit of {MAX_FILE_BYTES} bytes")
+        statement = verify_proof(Path(path).read_text(encoding="utf-8-sig"))
     except (OSError, ValueError, AttributeError, LookupError, TypeError, RecursionError) as error:
         print(f"{path}: rejected: {error}")
         return False
-    condition = " if no other transaction appends the element" if anomaly_type == "garbage-read" else ""
-    print(f"{path}: {anomaly_type} holds{condition}")
+    print(f"{path}: {statement}")
     return True
 
 

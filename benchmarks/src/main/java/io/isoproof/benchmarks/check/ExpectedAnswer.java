@@ -1,8 +1,8 @@
 package io.isoproof.benchmarks.check;
 
+import io.isoproof.benchmarks.generator.DataLoss;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.benchmarks.generator.Isolation;
-import io.isoproof.benchmarks.generator.DataLoss;
 import io.isoproof.benchmarks.generator.ProcessIds;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
@@ -34,7 +34,8 @@ record ExpectedAnswer(GeneratorOptions options, ConsistencyModel model) {
       if (proofsOfType.size() > MAX_PROOFS_PER_TYPE) {
         mismatches.add(type + " has " + proofsOfType.size() + " proofs");
       }
-      if (options.dataLoss() == DataLoss.NONE && isPreventedByDatabase(type)
+      if (options.dataLoss() == DataLoss.NONE
+          && isPreventedByDatabase(type)
           && !proofsOfType.stream().allMatch(ExpectedAnswer::hasPlantedTransaction)) {
         mismatches.add(type + " was reported among transactions that were not planted");
       }
@@ -48,7 +49,9 @@ record ExpectedAnswer(GeneratorOptions options, ConsistencyModel model) {
   private Set<AnomalyType> listRequiredTypes() {
     Set<AnomalyType> types = EnumSet.noneOf(AnomalyType.class);
     types.addAll(options.planting().types());
-if (options.dataLoss() != DataLoss.NONE && options.finalReads().sweep()) { types.add(AnomalyType.LOST_WRITE); }
+    if (options.dataLoss() != DataLoss.NONE && options.finalReads().sweep()) {
+      types.add(AnomalyType.LOST_WRITE);
+    }
     if (options.isolation() == Isolation.SNAPSHOT) {
       types.add(AnomalyType.G2_ITEM);
     }

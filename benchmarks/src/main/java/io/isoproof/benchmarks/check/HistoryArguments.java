@@ -1,8 +1,8 @@
 package io.isoproof.benchmarks.check;
 
+import io.isoproof.benchmarks.generator.DataLoss;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.benchmarks.generator.Isolation;
-import io.isoproof.benchmarks.generator.DataLoss;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
@@ -72,8 +72,11 @@ final class HistoryArguments {
       description = "Of the simulated database: serializable, snapshot or broken.")
   private Isolation isolation = Isolation.SNAPSHOT;
 
-@Option(names = "--data-loss", description = "What the database loses: none, key (one old key) or wipe (all data, half-way).")
-private DataLoss dataLoss = DataLoss.NONE;
+  @Option(
+      names = "--data-loss",
+      description =
+          "What the database loses: none, key (one old key) or wipe (all data, half-way).")
+  private DataLoss dataLoss = DataLoss.NONE;
 
   @Option(
       names = "--stale-fraction",
@@ -143,7 +146,9 @@ private DataLoss dataLoss = DataLoss.NONE;
         new GeneratorOptions.Keys(
             permanentKeyCount, permanentKeyCount == 0 ? 0 : permanentFraction, sparse),
         new GeneratorOptions.FinalReads(retirementReadFraction, !omitsSweep),
-        isolation, dataLoss, new GeneratorOptions.Delay(staleFraction, staleness),
+        isolation,
+        dataLoss,
+        new GeneratorOptions.Delay(staleFraction, staleness),
         timeoutFraction,
         new GeneratorOptions.Delay(lateFraction, lateness),
         new GeneratorOptions.Planting(

@@ -18,7 +18,9 @@ enum Scenario {
   /** Stale snapshots join legal write skew into one giant strongly connected component. */
   WRITE_SKEW,
   BROKEN_DATABASE,
-  STALE_NODE, LOST_KEY, WIPE,
+  STALE_NODE,
+  LOST_KEY,
+  WIPE,
   TIMEOUTS,
   PERMANENT_KEYS,
   LONG_LISTS,
@@ -64,8 +66,8 @@ enum Scenario {
               "--consistency-model",
               "strong-session-snapshot-isolation");
       case LOST_KEY -> Map.of("--data-loss", "key");
-case WIPE -> Map.of("--data-loss", "wipe");
-case TIMEOUTS ->
+      case WIPE -> Map.of("--data-loss", "wipe");
+      case TIMEOUTS ->
           Map.of(
               "--timeout-fraction",
               0.1,

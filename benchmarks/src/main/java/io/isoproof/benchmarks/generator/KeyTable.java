@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyTable {
   private static final long NO_WIPE = Long.MAX_VALUE;
-private static final int PENDING_BATCH_COUNT = 3;
+  private static final int PENDING_BATCH_COUNT = 3;
   private static final long FIRST_PERMANENT_KEY = 1L << 48;
 
   private final GeneratorOptions options;
@@ -35,14 +35,14 @@ private static final int PENDING_BATCH_COUNT = 3;
   private SplittableRandom random;
   private int inheritedKeyCount;
 
-/** The index of the transaction before which all lists are emptied, until that has happened. */
-private long wipeIndex;
+  /** The index of the transaction before which all lists are emptied, until that has happened. */
+  private long wipeIndex;
 
   KeyTable(GeneratorOptions options, SplittableRandom random, SimulationOutput output) {
     this.options = options;
     this.output = output;
     this.random = random;
-wipeIndex = options.dataLoss() == DataLoss.WIPE ? options.transactionCount() / 2 : NO_WIPE;
+    wipeIndex = options.dataLoss() == DataLoss.WIPE ? options.transactionCount() / 2 : NO_WIPE;
     keySpace = new KeySpace(options.workload(), options.workerCount());
     liveKeys = new SimulatedKey[keySpace.getSlotCount() + options.keys().permanentCount()];
     retirementIndexes = new long[liveKeys.length];
@@ -55,7 +55,9 @@ wipeIndex = options.dataLoss() == DataLoss.WIPE ? options.transactionCount() / 2
    */
   void beginEpoch(long transactionIndex, SplittableRandom epochRandom) {
     random = epochRandom;
-if (transactionIndex > wipeIndex) { wipeIndex = NO_WIPE; }
+    if (transactionIndex > wipeIndex) {
+      wipeIndex = NO_WIPE;
+    }
     pendingSlots.clear();
     slotIndex = slots.length;
     for (int slot = 0; slot < liveKeys.length; slot++) {
@@ -74,7 +76,9 @@ if (transactionIndex > wipeIndex) { wipeIndex = NO_WIPE; }
 
   /** Chooses a slot, and rotates its key if that has retired. */
   int chooseSlot(long transactionIndex) {
-if (transactionIndex >= wipeIndex) { wipeLiveKeys(); }
+    if (transactionIndex >= wipeIndex) {
+      wipeLiveKeys();
+    }
     if (slotIndex == slots.length) {
       requestSlots();
       slots = pendingSlots.remove().join();
@@ -106,8 +110,13 @@ if (transactionIndex >= wipeIndex) { wipeLiveKeys(); }
   void releaseKey(SimulatedKey key) {
     if (key.removeReference()) {
       inheritedKeyCount -= key.isInherited() ? 1 : 0;
-      boolean isLost = wipeIndex != NO_WIPE || (options.dataLoss() == DataLoss.KEY && key.getId() == scrambleIfSparse(keySpace.getKey(0, 0)));
-if (!key.isReplaced()) { output.addFinalList(key.getId(), key.getElements(), isLost ? 0 : key.getLength()); }
+      boolean isLost =
+          wipeIndex != NO_WIPE
+              || (options.dataLoss() == DataLoss.KEY
+                  && key.getId() == scrambleIfSparse(keySpace.getKey(0, 0)));
+      if (!key.isReplaced()) {
+        output.addFinalList(key.getId(), key.getElements(), isLost ? 0 : key.getLength());
+      }
     }
   }
 
@@ -122,16 +131,16 @@ if (!key.isReplaced()) { output.addFinalList(key.getId(), key.getElements(), isL
   }
 
   /** Transactions in flight keep the old lists, so their appends are lost too. */
-private void wipeLiveKeys() {
-wipeIndex = NO_WIPE;
-for (int slot = 0; slot < liveKeys.length; slot++) {
-liveKeys[slot].markReplaced();
-releaseKey(liveKeys[slot]);
-liveKeys[slot] = new SimulatedKey(liveKeys[slot].getId());
-}
-}
+  private void wipeLiveKeys() {
+    wipeIndex = NO_WIPE;
+    for (int slot = 0; slot < liveKeys.length; slot++) {
+      liveKeys[slot].markReplaced();
+      releaseKey(liveKeys[slot]);
+      liveKeys[slot] = new SimulatedKey(liveKeys[slot].getId());
+    }
+  }
 
-private void rotateKeyIfRetired(int slot, long transactionIndex) {
+  private void rotateKeyIfRetired(int slot, long transactionIndex) {
     if (transactionIndex >= retirementIndexes[slot]) {
       retiredKeys.add(liveKeys[slot]);
       liveKeys[slot] = createKey(slot, transactionIndex);

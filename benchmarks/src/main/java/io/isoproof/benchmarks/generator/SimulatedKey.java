@@ -17,7 +17,7 @@ final class SimulatedKey {
   private int length;
   private int referenceCount = 1;
   private boolean inherited;
-private boolean replaced;
+  private boolean replaced;
 
   SimulatedKey(long id) {
     this.id = id;
@@ -37,11 +37,15 @@ private boolean replaced;
   }
 
   /** Returns whether a wipe gave the key a new list. */
-boolean isReplaced() { return replaced; }
+  boolean isReplaced() {
+    return replaced;
+  }
 
-void markReplaced() { replaced = true; }
+  void markReplaced() {
+    replaced = true;
+  }
 
-long[] getElements() {
+  long[] getElements() {
     return elements;
   }
 

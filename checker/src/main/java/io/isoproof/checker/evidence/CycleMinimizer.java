@@ -1,45 +1,172 @@
 package io.isoproof.checker.evidence;
 
+import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
+import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
+import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.inference.KeyView;
 import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Claim;
+import io.isoproof.proof.Edge;
+import io.isoproof.proof.ReadReference;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 
-/** Reduces one closed walk to a minimal cycle. One thread owns an instance. */
+/** Reduces closed walks to minimal cycles. One thread owns an instance. */
 final class CycleMinimizer {
-  private final DependencyRelation relation;
+  private final TransactionCache history;
+  private final Timeline timeline;
+  private final LongFunction<KeyView> keyLoader;
 
-  CycleMinimizer(DependencyRelation relation) {
-    this.relation = relation;
+  CycleMinimizer(TransactionCache history, Timeline timeline, LongFunction<KeyView> keyLoader) {
+    this.history = history;
+    this.timeline = timeline;
+    this.keyLoader = keyLoader;
   }
 
-  Claim.Cycle minimizeWalk(List<LoadedTransaction> walk, AnomalyType type) {
-
-    WalkShortener shortener = new WalkShortener(relation, type);
-    return minimizeAmong(shortener.shortenWalk(walk).stream().distinct().toList(), type);
-  }
-
-  /** Takes a shortest cycle of the narrowest type. */
-  private Claim.Cycle minimizeAmong(List<LoadedTransaction> transactions, AnomalyType widestType) {
-
-    InducedSubgraph whole = new InducedSubgraph(transactions, relation);
-    InducedSubgraph committed =
-        new InducedSubgraph(
-            transactions.stream().filter(relation::hasCertainlyCommitted).toList(), relation);
+  /**
+   * Returns a minimal cycle within {@code walk}, with the narrowest type that its transactions
+   * allow.
+   */
+  Claim.Cycle minimizeWalk(List<LoadedTransaction> walk, AnomalyType widestType) {
+    List<LoadedTransaction> members = walk.stream().distinct().toList();
+    List<ReadReference> conflictingReads = new ArrayList<>();
+    InducedSubgraph graph = new InducedSubgraph(members.size());
+    addOrderEdges(graph, members);
+    groupByKey(members).forEach((key, users) -> addDataEdges(graph, key, users, conflictingReads));
+    LongList cycle = findCycle(graph, members, widestType);
+    if (cycle.isEmpty()) {
+      throw new UnprovableClaimException(
+          "transactions "
+              + members.stream().map(LoadedTransaction::getRank).toList()
+              + " form no cycle of type "
+              + widestType,
+          null);
+    }
+    if (cycle.size() < members.size()) {
+      return minimizeWalk(
+          cycle.longStream().mapToObj(vertex -> members.get((int) vertex)).toList(), widestType);
+    }
     for (AnomalyType type : CycleTypes.listIncludedTypes(widestType)) {
-      InducedSubgraph subgraph = type.isWriteCycle() ? committed : whole;
-      LongList cycle = subgraph.findShortestCycle(type);
-      if (!cycle.isEmpty()) {
-        return subgraph.createClaim(type, cycle);
+      LongList narrowerCycle = type == widestType ? LongList.of() : findCycle(graph, members, type);
+      if (!narrowerCycle.isEmpty()) {
+        return new Claim.Cycle(graph.createEdges(type, narrowerCycle), conflictingReads);
       }
     }
+    return new Claim.Cycle(graph.createEdges(widestType, cycle), conflictingReads);
+  }
 
-    throw new UnprovableClaimException(
-        "transactions "
-            + transactions.stream().map(LoadedTransaction::getRank).toList()
-            + " form no cycle of type "
-            + widestType,
-        null);
+  private LongList findCycle(
+      InducedSubgraph graph, List<LoadedTransaction> members, AnomalyType type) {
+    BitSet eligible = new BitSet();
+    for (int vertex = 0; vertex < members.size(); vertex++) {
+      eligible.set(vertex, !type.isWriteCycle() || hasCertainlyCommitted(members.get(vertex)));
+    }
+    return graph.findMinimalCycle(type, eligible::get);
+  }
+
+  /** Returns whether {@code transaction} committed even if reads are dirty. */
+  private boolean hasCertainlyCommitted(LoadedTransaction transaction) {
+    return transaction.isOk()
+        || transaction.getKeys().stream()
+            .anyMatch(key -> keyLoader.apply(key).isAnySwept(transaction.getAppends(key)));
+  }
+
+  private void addOrderEdges(InducedSubgraph graph, List<LoadedTransaction> members) {
+    Map<Long, List<Endpoint>> ranksByProcess = new HashMap<>();
+    List<Endpoint> intervals = new ArrayList<>();
+    for (int vertex = 0; vertex < members.size(); vertex++) {
+      LoadedTransaction member = members.get(vertex);
+      long rank = member.getRank();
+      ranksByProcess
+          .computeIfAbsent(member.getRecorded().process(), _ -> new ArrayList<>())
+          .add(new Endpoint(vertex, member.isOk() ? rank : InducedSubgraph.NO_SOURCE, rank));
+      if (timeline.isUsed()) {
+        intervals.add(
+            new Endpoint(
+                vertex,
+                member.isOk() ? timeline.getEnd(rank) : InducedSubgraph.NO_SOURCE,
+                timeline.getStart(rank)));
+      }
+    }
+    for (List<Endpoint> ranks : ranksByProcess.values()) {
+      graph.addRelation(
+          EdgeKind.PROCESS,
+          ranks,
+          (from, to) ->
+              new Edge.ProcessOrder(members.get(from).getRank(), members.get(to).getRank()));
+    }
+    graph.addRelation(
+        InducedSubgraph.REALTIME,
+        intervals,
+        (from, to) ->
+            new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank()));
+  }
+
+  /** Returns the transactions by vertex for each key on which two of them can conflict. */
+  private static Map<Long, Map<Integer, LoadedTransaction>> groupByKey(
+      List<LoadedTransaction> members) {
+    Map<Long, Map<Integer, LoadedTransaction>> usersByKey = new TreeMap<>();
+    for (int vertex = 0; vertex < members.size(); vertex++) {
+      for (long key : members.get(vertex).getKeys()) {
+        usersByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(vertex, members.get(vertex));
+      }
+    }
+    usersByKey
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().size() == 1
+                    || entry.getValue().values().stream()
+                        .allMatch(user -> user.getAppends(entry.getKey()).isEmpty()));
+    return usersByKey;
+  }
+
+  /**
+   * Adds the edges of one key. If it has no single order, also adds the reads that show this to
+   * {@code conflictingReads}, without which a verifier would derive shortcuts from it.
+   */
+  private void addDataEdges(
+      InducedSubgraph graph,
+      long key,
+      Map<Integer, LoadedTransaction> users,
+      List<ReadReference> conflictingReads) {
+    KeyView view = keyLoader.apply(key);
+    if (view.isOrdered()) {
+      KeyDependencies dependencies =
+          new KeyDependencies(
+              history, key, users, view.getVersionOrder(), length -> findWitness(key, length));
+      dependencies.addWriteEdges(graph);
+      dependencies.addReadEdges(graph);
+      return;
+    }
+    for (ObservedRead read : listReads(view.listWriteOrderReaders(), key)) {
+      new KeyDependencies(history, key, users, read.values(), _ -> read.reference())
+          .addWriteEdges(graph);
+    }
+    listReads(view.listConflictingReaders(), key)
+        .forEach(read -> conflictingReads.add(read.reference()));
+  }
+
+  private ReadReference findWitness(long key, int length) {
+    return history
+        .loadTransaction(keyLoader.apply(key).findWitness(length))
+        .findRead(key, read -> read.values().size() >= length)
+        .reference();
+  }
+
+  private List<ObservedRead> listReads(LongList readers, long key) {
+    return readers
+        .longStream()
+        .mapToObj(history::loadTransaction)
+        .flatMap(reader -> reader.getReads(key).stream())
+        .toList();
   }
 }

@@ -1,64 +1,145 @@
 package io.isoproof.checker.evidence;
 
-import io.isoproof.checker.evidence.DependencyRelation.Dependency;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.search.BreadthFirstSearch;
 import io.isoproof.checker.search.CycleAutomaton;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.Claim;
 import io.isoproof.proof.Edge;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
-/** All dependencies among a few transactions. Vertices are list indexes. One thread owns it. */
-final class InducedSubgraph implements BreadthFirstSearch.PredecessorSource {
+/**
+ * All dependencies among some transactions, in linear space. The order of a key, of a process and
+ * of real time is one edge however far it reaches, so each is stored as a sorted list of sources,
+ * of which a target has a prefix as predecessors. Vertices are list indexes. One thread owns an
+ * instance.
+ */
+final class InducedSubgraph {
+  /** The kind of a real-time edge, which the stored graph does not have. */
+  static final int REALTIME = EdgeKind.MASK;
+
+  static final long NO_SOURCE = Long.MAX_VALUE;
+  static final long NO_TARGET = Long.MIN_VALUE;
+
+  private static final int NONE = -1;
+
   /** Among parallel edges, a proof uses the first kind here that its type allows. */
   private static final IntList KINDS_BY_PREFERENCE =
       IntList.of(
           EdgeKind.WRITE_READ,
           EdgeKind.WRITE_WRITE,
           EdgeKind.PROCESS,
-          DependencyRelation.REALTIME,
+          REALTIME,
           EdgeKind.SNAPSHOT_WRITE_WRITE,
           EdgeKind.READ_WRITE);
 
-  private final List<LoadedTransaction> transactions;
-  private final List<Map<Integer, List<Dependency>>> predecessorsByVertex = new ArrayList<>();
+  private final List<List<Prefix>> prefixesByVertex;
   private final BreadthFirstSearch search = new BreadthFirstSearch();
 
-  /** Creates the subgraph of distinct {@code transactions}. */
-  InducedSubgraph(List<LoadedTransaction> transactions, DependencyRelation relation) {
-    this.transactions = transactions;
-    for (int target = 0; target < transactions.size(); target++) {
-      Map<Integer, List<Dependency>> predecessors = new TreeMap<>();
-      for (int source = 0; source < transactions.size(); source++) {
-        List<Dependency> dependencies =
-            source == target
-                ? List.of()
-                : relation.listDependencies(transactions.get(source), transactions.get(target));
-        if (!dependencies.isEmpty()) {
-          predecessors.put(source, dependencies);
-        }
-      }
-      predecessorsByVertex.add(predecessors);
+  /** A vertex precedes each other one whose {@code targetValue} exceeds its {@code sourceValue}. */
+  record Endpoint(int vertex, long sourceValue, long targetValue) {}
+
+  /** Creates the proof's edge between two vertices, which may load a witness. */
+  interface EdgeFactory {
+    Edge createEdge(int from, int to);
+  }
+
+  /** The edges of one kind on one key, in one process or in real time. */
+  private static final class Relation {
+    final int kind;
+    final IntList sources;
+    final EdgeFactory factory;
+
+    Relation(int kind, IntList sources, EdgeFactory factory) {
+      this.kind = kind;
+      this.sources = sources;
+      this.factory = factory;
+    }
+
+    int getNextState(CycleAutomaton automaton, int state) {
+      return kind == REALTIME
+          ? automaton.getStateAfterRealtime(state)
+          : automaton.getNextState(state, kind);
     }
   }
 
-  /** Returns the vertices of a shortest cycle that {@code type} allows, or an empty list. */
-  LongList findShortestCycle(AnomalyType type) {
+  private record Prefix(Relation relation, int length) {}
+
+  /** How many sources of a relation one search has listed in one state. */
+  private static final class Cursor {
+    int listedCount;
+
+    /** The one index below {@link #listedCount} that was omitted as its own predecessor. */
+    int omittedIndex = NONE;
+
+    void listNewSources(Prefix prefix, int target, IntConsumer consumer) {
+      IntList sources = prefix.relation().sources;
+      if (omittedIndex != NONE
+          && omittedIndex < prefix.length()
+          && sources.getInt(omittedIndex) != target) {
+        consumer.accept(sources.getInt(omittedIndex));
+        omittedIndex = NONE;
+      }
+      for (; listedCount < prefix.length(); listedCount++) {
+        if (sources.getInt(listedCount) == target) {
+          omittedIndex = listedCount;
+        } else {
+          consumer.accept(sources.getInt(listedCount));
+        }
+      }
+    }
+  }
+
+  InducedSubgraph(int vertexCount) {
+    prefixesByVertex = Stream.<List<Prefix>>generate(ArrayList::new).limit(vertexCount).toList();
+  }
+
+  /** Adds edges of an {@link EdgeKind} or of {@link #REALTIME} among distinct vertices. */
+  void addRelation(int kind, List<Endpoint> endpoints, EdgeFactory factory) {
+    List<Endpoint> sorted = new ArrayList<>(endpoints);
+    sorted.sort(Comparator.comparingLong(Endpoint::sourceValue));
+    List<Endpoint> targets = new ArrayList<>(endpoints);
+    targets.sort(Comparator.comparingLong(Endpoint::targetValue));
+    IntList sources = new IntArrayList(0);
+    Relation relation = new Relation(kind, sources, factory);
+    for (Endpoint target : targets) {
+      while (sources.size() < sorted.size()
+          && sorted.get(sources.size()).sourceValue() < target.targetValue()) {
+        sources.add(sorted.get(sources.size()).vertex());
+      }
+      if (!sources.isEmpty()) {
+        prefixesByVertex.get(target.vertex()).add(new Prefix(relation, sources.size()));
+      }
+    }
+  }
+
+  /**
+   * Returns the vertices of a cycle that {@code type} allows, of which no proper subset forms
+   * another, or an empty list. That is the shortest cycle through the highest vertex that is the
+   * lowest of any cycle. If the vertices are in the order of a walk, few others have a higher
+   * predecessor.
+   */
+  LongList findMinimalCycle(AnomalyType type, IntPredicate isEligible) {
     CycleAutomaton automaton = new CycleAutomaton(type);
     LongList shortest = LongList.of();
-    for (long node = 0; node < 2L * transactions.size(); node++) {
-      int vertex = (int) CycleAutomaton.getVertex(node);
-      // The first vertex of every cycle has a later predecessor.
-      if (predecessorsByVertex.get(vertex).keySet().stream().anyMatch(source -> source > vertex)) {
-        LongList cycle = search.findCycle(this, automaton, node, Integer.MAX_VALUE);
+    for (int root = prefixesByVertex.size() - 1; root >= 0 && shortest.isEmpty(); root--) {
+      for (int state = CycleAutomaton.RESTRICTED; state <= CycleAutomaton.UNRESTRICTED; state++) {
+        LongList cycle =
+            search.findCycle(
+                createSource(root, isEligible),
+                automaton,
+                CycleAutomaton.packNode(root, state),
+                Integer.MAX_VALUE);
         if (shortest.isEmpty() || (!cycle.isEmpty() && cycle.size() < shortest.size())) {
           shortest = cycle;
         }
@@ -67,45 +148,55 @@ final class InducedSubgraph implements BreadthFirstSearch.PredecessorSource {
     return shortest;
   }
 
-  /** Returns the claim for a cycle of {@code type}, beginning at its lowest rank. */
-  Claim.Cycle createClaim(AnomalyType type, LongList cycle) {
+  /** Returns the edges of a cycle of {@code type}, beginning at its lowest rank. */
+  List<Edge> createEdges(AnomalyType type, LongList cycle) {
     CycleAutomaton automaton = new CycleAutomaton(type);
     List<Edge> edges = new ArrayList<>();
     for (int index = 0; index < cycle.size(); index++) {
+      int source = (int) cycle.getLong(index);
       int target = (int) cycle.getLong((index + 1) % cycle.size());
       edges.add(
-          predecessorsByVertex
-              .get(target)
-              .getOrDefault((int) cycle.getLong(index), List.of())
-              .stream()
+          prefixesByVertex.get(target).stream()
               .filter(
-                  dependency ->
-                      dependency.getNextState(automaton, CycleAutomaton.UNRESTRICTED)
+                  prefix ->
+                      prefix.relation().getNextState(automaton, CycleAutomaton.UNRESTRICTED)
                           != CycleAutomaton.REJECTED)
-              .min(
-                  Comparator.comparingInt(
-                      dependency -> KINDS_BY_PREFERENCE.indexOf(dependency.kind())))
+              .filter(
+                  prefix -> prefix.relation().sources.subList(0, prefix.length()).contains(source))
+              .map(Prefix::relation)
+              .min(Comparator.comparingInt(relation -> KINDS_BY_PREFERENCE.indexOf(relation.kind)))
               .orElseThrow()
-              .edgeFactory()
-              .get());
+              .factory
+              .createEdge(source, target));
     }
     Collections.rotate(
         edges, -edges.indexOf(Collections.min(edges, Comparator.comparingLong(Edge::from))));
     preferPlainAntiDependency(edges);
-    return new Claim.Cycle(edges);
+    return edges;
   }
 
-  @Override
-  public void listPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
-    for (Map.Entry<Integer, List<Dependency>> entry :
-        predecessorsByVertex.get((int) CycleAutomaton.getVertex(node)).entrySet()) {
-      for (Dependency dependency : entry.getValue()) {
-        int state = dependency.getNextState(automaton, CycleAutomaton.getState(node));
+  /** Returns the edges for one search, which omit the predecessors that it has already seen. */
+  private BreadthFirstSearch.PredecessorSource createSource(
+      int minVertex, IntPredicate isEligible) {
+    List<Map<Relation, Cursor>> cursorsByState = List.of(new HashMap<>(), new HashMap<>());
+    return (automaton, node, predecessors) -> {
+      int target = (int) CycleAutomaton.getVertex(node);
+      for (Prefix prefix : prefixesByVertex.get(target)) {
+        int state = prefix.relation().getNextState(automaton, CycleAutomaton.getState(node));
         if (state != CycleAutomaton.REJECTED) {
-          predecessors.add(CycleAutomaton.packNode(entry.getKey(), state));
+          Cursor cursor =
+              cursorsByState.get(state).computeIfAbsent(prefix.relation(), _ -> new Cursor());
+          cursor.listNewSources(
+              prefix,
+              target,
+              source -> {
+                if (source >= minVertex && isEligible.test(source)) {
+                  predecessors.add(CycleAutomaton.packNode(source, state));
+                }
+              });
         }
       }
-    }
+    };
   }
 
   /** A G-single cycle reads better with its one rw edge than with none. */

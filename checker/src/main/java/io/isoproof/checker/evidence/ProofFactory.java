@@ -3,25 +3,18 @@ package io.isoproof.checker.evidence;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Finding;
 import io.isoproof.checker.inference.Inference;
-import io.isoproof.checker.inference.KeyView;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.CommitWitness;
-import io.isoproof.proof.Edge;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofAssembler;
-import io.isoproof.proof.ReadReference;
 import io.isoproof.proof.verify.ProofVerifier;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Builds and verifies proofs in parallel. The pipeline's thread owns an instance. */
@@ -90,31 +83,10 @@ public final class ProofFactory {
   }
 
   private Claim createCycleClaim(int workerIndex, CycleCandidate candidate) {
-    LongFunction<KeyView> keyLoader = key -> inference.loadKey(workerIndex, key);
-    List<LoadedTransaction> walk =
-        candidate.ranks().longStream().mapToObj(history::loadTransaction).toList();
-    List<Edge> edges =
-        new CycleMinimizer(new DependencyRelation(history, timeline, keyLoader))
-            .minimizeWalk(walk, candidate.type())
-            .edges();
-    return new Claim.Cycle(edges, listConflictingReads(edges, keyLoader));
-  }
-
-  /** Without these reads, a verifier would derive shortcuts from keys that have no order. */
-  private List<ReadReference> listConflictingReads(
-      List<Edge> edges, LongFunction<KeyView> keyLoader) {
-    Map<Long, Long> userCounts =
-        edges.stream()
-            .flatMap(edge -> history.loadTransaction(edge.from()).getKeys().stream())
-            .collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting()));
-    userCounts.values().removeIf(count -> count == 1);
-    List<ReadReference> reads = new ArrayList<>();
-    for (long key : userCounts.keySet()) {
-      for (long reader : keyLoader.apply(key).listConflictingReaders()) {
-        history.loadTransaction(reader).getReads(key).forEach(read -> reads.add(read.reference()));
-      }
-    }
-    return reads;
+    return new CycleMinimizer(history, timeline, key -> inference.loadKey(workerIndex, key))
+        .minimizeWalk(
+            candidate.ranks().longStream().mapToObj(history::loadTransaction).toList(),
+            candidate.type());
   }
 
   private Proof proveClaim(int workerIndex, Claim claim) {

@@ -14,6 +14,7 @@ import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -26,10 +27,11 @@ import java.util.List;
  * cannot notice a change to a value that the claim does not use.
  */
 public final class ProofJson {
-  public static final int MAX_FILE_BYTES = 64 << 20;
+  public static final int MAX_FILE_BYTES = 512 << 20;
 
   private static final String FORMAT = "isoproof-proof";
   private static final int VERSION = 1;
+  private static final List<String> OUTCOMES = List.of("ok", "fail", "indeterminate");
   private static final JsonMapper MAPPER = ProofMapper.createMapper();
 
   private ProofJson() {}
@@ -69,7 +71,8 @@ public final class ProofJson {
         parser.nextToken();
         parser.skipChildren();
       }
-      return bindDocument(MAPPER.readTree(content));
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
+      return bindDocument(MAPPER.readTree(text.startsWith("\uFEFF") ? text.substring(1) : text));
     } catch (IOException exception) {
       throw new InvalidProofException(
           "malformed proof: " + describeException(exception), exception);
@@ -103,6 +106,13 @@ public final class ProofJson {
     if (digest == null || !computeDigest(document).equals(digest.textValue())) {
       throw new InvalidProofException(
           "the digest does not match: the proof changed after it was written");
+    }
+    // Jackson ignores the case of an enum constant, and whitespace around it.
+    for (JsonNode transaction : document.path("transactions")) {
+      if (!OUTCOMES.contains(transaction.path("outcome").asText())) {
+        throw new InvalidProofException(
+            "malformed proof: outcome " + transaction.get("outcome") + " is none of " + OUTCOMES);
+      }
     }
     return MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
   }

@@ -19,7 +19,7 @@ import io.isoproof.history.ClockEvidence;
 /** Configures Jackson to bind proofs without defaults or coercions. */
 final class ProofMapper {
   private static final int MAX_NESTING_DEPTH = 16;
-  private static final int MAX_TOKEN_COUNT = 8_000_000;
+  private static final int MAX_TOKEN_COUNT = 48_000_000;
 
   private ProofMapper() {}
 

@@ -2,6 +2,7 @@ package io.isoproof.proof.verify;
 
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.Timing;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.CycleClass;
@@ -11,12 +12,15 @@ import io.isoproof.proof.OrderScope;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.proof.verify.KeyObservations.DerivedEdge;
-import java.util.BitSet;
+import io.isoproof.proof.verify.OrderedEdges.Position;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,24 +31,24 @@ import java.util.stream.Stream;
 final class InducedGraph {
   private final CycleClass cycleClass;
   private final List<ProofTransaction> vertices;
-  private final List<BitSet> dependencies;
-  private final List<BitSet> antiDependencies;
+  private final List<List<Source>> sourcesByVertex;
+
+  /** A vertex as a source of some edges. */
+  record Source(OrderedEdges edges, Position position) {}
 
   InducedGraph(Proof proof, Claim.Cycle cycle, Evidence evidence) {
     List<Edge> edges = cycle.edges();
     cycleClass = proof.type().getCycleClass();
     vertices = edges.stream().map(edge -> evidence.getTransaction(edge.from())).toList();
-    dependencies = Stream.generate(BitSet::new).limit(edges.size()).toList();
-    antiDependencies = Stream.generate(BitSet::new).limit(edges.size()).toList();
+    sourcesByVertex = Stream.<List<Source>>generate(ArrayList::new).limit(edges.size()).toList();
     Map<String, KeyObservations> keys = observeKeys(edges, evidence);
     cycle.conflictingReads().stream()
         .map(evidence::resolveRead)
         .forEach(
             read -> keys.computeIfAbsent(read.key(), _ -> new KeyObservations()).addWitness(read));
-    keys.values().forEach(key -> key.deriveEdges(this::addDataEdge));
+    keys.values().forEach(key -> key.deriveEdges(this::addDataEdges));
     if (proof.type().getOrderScope().includes(OrderScope.PROCESS)) {
-      addOrderEdges(
-          _ -> true, (from, to) -> from.process() == to.process() && from.rank() < to.rank());
+      addOrderEdges(ProofTransaction::process, ProofTransaction::rank, ProofTransaction::rank);
     }
     addRealtimeEdges(proof.clockWitnesses(), evidence);
   }
@@ -53,14 +57,8 @@ final class InducedGraph {
     return vertices;
   }
 
-  /** Returns the successors of {@code vertex} over edges other than rw. */
-  BitSet getDependencies(int vertex) {
-    return dependencies.get(vertex);
-  }
-
-  /** Returns the successors of {@code vertex} over rw edges. */
-  BitSet getAntiDependencies(int vertex) {
-    return antiDependencies.get(vertex);
+  List<Source> getSources(int vertex) {
+    return sourcesByVertex.get(vertex);
   }
 
   private Map<String, KeyObservations> observeKeys(List<Edge> edges, Evidence evidence) {
@@ -87,46 +85,79 @@ final class InducedGraph {
     return keys;
   }
 
-  private void addDataEdge(DerivedEdge kind, int from, int to) {
+  private void addDataEdges(DerivedEdge kind, List<Position> sources, List<Position> targets) {
     CycleClass requiredClass =
         switch (kind) {
           case WRITE_WRITE -> CycleClass.G0;
           case WRITE_READ -> CycleClass.G1C;
           case SNAPSHOT_WRITE_WRITE, READ_WRITE -> CycleClass.G_SINGLE;
         };
-    if (from != to && cycleClass.includes(requiredClass)) {
-      (kind == DerivedEdge.READ_WRITE ? antiDependencies : dependencies).get(from).set(to);
+    if (cycleClass.includes(requiredClass)) {
+      addEdges(kind == DerivedEdge.READ_WRITE, sources, targets);
     }
   }
 
+  /** Adds the edges for {@code witnesses}, each of which must hold for its own transactions. */
   private void addRealtimeEdges(List<ClockWitness> witnesses, Evidence evidence) {
-    Map<ClockEvidence, ProofTransaction> targets = new HashMap<>();
-    witnesses.forEach(
-        witness -> targets.put(witness.evidence(), evidence.getTransaction(witness.to())));
-    targets.forEach(
-        (clockEvidence, target) ->
-            addOrderEdges(
-                // A message chain constrains its two ends separately, so one target filters the
-                // sources.
-                from ->
-                    !(clockEvidence instanceof ClockEvidence.MessageChain)
-                        || ClockRules.provesOrder(clockEvidence, from.timing(), target.timing()),
-                (from, to) -> ClockRules.provesOrder(clockEvidence, from.timing(), to.timing())));
-  }
-
-  private void addOrderEdges(
-      Predicate<ProofTransaction> isSource,
-      BiPredicate<ProofTransaction, ProofTransaction> precedes) {
-    for (int from = 0; from < vertices.size(); from++) {
-      ProofTransaction source = vertices.get(from);
-      if (source.outcome() != Outcome.OK || !isSource.test(source)) {
-        continue;
-      }
-      for (int to = 0; to < vertices.size(); to++) {
-        if (from != to && precedes.test(source, vertices.get(to))) {
-          dependencies.get(from).set(to);
-        }
+    List<Long> bounds = new ArrayList<>();
+    for (ClockWitness witness : witnesses) {
+      switch (witness.evidence()) {
+        case ClockEvidence.LineOrder _ -> bounds.add(0L);
+        case ClockEvidence.SkewBound(long bound) -> bounds.add(bound);
+        case ClockEvidence.MessageChain chain ->
+            addChainEdges(
+                chain,
+                evidence.getTransaction(witness.from()).timing(),
+                evidence.getTransaction(witness.to()).timing());
       }
     }
+    if (!bounds.isEmpty()) {
+      long bound = Collections.min(bounds);
+      addOrderEdges(
+          each -> each.timing().stream(),
+          from -> Math.min(from.timing().endStamp(), Long.MAX_VALUE - bound) + bound,
+          to -> to.timing().startStamp());
+    }
+  }
+
+  /**
+   * A message chain constrains its two ends separately, so all its sources precede all its targets.
+   */
+  private void addChainEdges(ClockEvidence chain, Timing knownSource, Timing knownTarget) {
+    addOrderEdges(
+        _ -> 0,
+        from -> ClockRules.provesOrder(chain, from.timing(), knownTarget) ? 0 : 1,
+        to -> ClockRules.provesOrder(chain, knownSource, to.timing()) ? 1 : 0);
+  }
+
+  /** Adds edges from the ok transactions, among those with an equal {@code group}. */
+  private void addOrderEdges(
+      ToLongFunction<ProofTransaction> group,
+      ToLongFunction<ProofTransaction> sourceValue,
+      ToLongFunction<ProofTransaction> targetValue) {
+    for (List<Integer> members :
+        IntStream.range(0, vertices.size())
+            .boxed()
+            .collect(Collectors.groupingBy(vertex -> group.applyAsLong(vertices.get(vertex))))
+            .values()) {
+      addEdges(
+          false,
+          listPositions(
+              members.stream().filter(vertex -> vertices.get(vertex).outcome() == Outcome.OK),
+              sourceValue),
+          listPositions(members.stream(), targetValue));
+    }
+  }
+
+  private List<Position> listPositions(
+      Stream<Integer> members, ToLongFunction<ProofTransaction> value) {
+    return members
+        .map(vertex -> new Position(vertex, value.applyAsLong(vertices.get(vertex))))
+        .toList();
+  }
+
+  private void addEdges(boolean isAntiDependency, List<Position> sources, List<Position> targets) {
+    OrderedEdges edges = new OrderedEdges(isAntiDependency, targets);
+    sources.forEach(source -> sourcesByVertex.get(source.vertex()).add(new Source(edges, source)));
   }
 }

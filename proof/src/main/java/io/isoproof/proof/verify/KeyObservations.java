@@ -1,16 +1,18 @@
 package io.isoproof.proof.verify;
 
+import io.isoproof.proof.verify.OrderedEdges.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** What the transactions of a cycle show about one key. The verifying thread owns an instance. */
 final class KeyObservations {
-  /** Receives the edges on one key. Vertices are indexes into the cycle. */
+  /** Receives the {@link OrderedEdges} on one key. Vertices are indexes into the cycle. */
   interface EdgeConsumer {
-    void addEdge(DerivedEdge kind, int from, int to);
+    void addEdges(DerivedEdge kind, List<Position> sources, List<Position> targets);
   }
 
   /** The kinds of data dependency. */
@@ -58,32 +60,24 @@ final class KeyObservations {
         (element, writer) ->
             appendIndexes.merge(
                 writer, Range.of(indexes.getOrDefault(element, UNREAD)), Range::mergeWith));
-    appendIndexes.forEach(
-        (writer, appended) -> deriveEdgesOfWriter(writer, appended, appendIndexes, consumer));
+    List<Position> firstAppends = listPositions(appendIndexes, Range::minimum);
+    List<Position> lastAppends = listPositions(appendIndexes, Range::maximum);
+    List<Position> shortestReads = listPositions(readLengths, range -> range.minimum() - 1L);
+    consumer.addEdges(DerivedEdge.WRITE_WRITE, firstAppends, lastAppends);
+    consumer.addEdges(
+        DerivedEdge.WRITE_READ, firstAppends, listPositions(readLengths, Range::maximum));
+    consumer.addEdges(DerivedEdge.READ_WRITE, shortestReads, lastAppends);
+    consumer.addEdges(
+        DerivedEdge.SNAPSHOT_WRITE_WRITE,
+        shortestReads.stream().filter(read -> appendIndexes.containsKey(read.vertex())).toList(),
+        lastAppends);
   }
 
-  private void deriveEdgesOfWriter(
-      int writer, Range appended, Map<Integer, Range> appendIndexes, EdgeConsumer consumer) {
-    appendIndexes.forEach(
-        (otherWriter, otherAppended) -> {
-          if (appended.minimum() < otherAppended.maximum()) {
-            consumer.addEdge(DerivedEdge.WRITE_WRITE, writer, otherWriter);
-          }
-        });
-    readLengths.forEach(
-        (reader, lengths) -> {
-          if (appended.minimum() < lengths.maximum()) {
-            consumer.addEdge(DerivedEdge.WRITE_READ, writer, reader);
-          }
-          if (lengths.minimum() <= appended.maximum()) {
-            consumer.addEdge(
-                appendIndexes.containsKey(reader)
-                    ? DerivedEdge.SNAPSHOT_WRITE_WRITE
-                    : DerivedEdge.READ_WRITE,
-                reader,
-                writer);
-          }
-        });
+  private static List<Position> listPositions(
+      Map<Integer, Range> ranges, ToLongFunction<Range> value) {
+    return ranges.entrySet().stream()
+        .map(entry -> new Position(entry.getKey(), value.applyAsLong(entry.getValue())))
+        .toList();
   }
 
   private record Range(int minimum, int maximum) {

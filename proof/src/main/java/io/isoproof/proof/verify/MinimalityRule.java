@@ -3,7 +3,12 @@ package io.isoproof.proof.verify;
 import static io.isoproof.proof.verify.Requirements.requireThat;
 
 import io.isoproof.proof.CycleClass;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that no proper subset of a cycle's transactions forms a cycle of the same or a more severe
@@ -34,49 +39,42 @@ final class MinimalityRule {
    * restricted while its class admits no rw edge as the next one.
    */
   private boolean hasShorterCycle(int root, boolean startsRestricted) {
-    Frontier frontier = new Frontier(new BitSet(), new BitSet());
-    (startsRestricted ? frontier.restricted() : frontier.unrestricted()).set(root);
-    Frontier unvisited = new Frontier(new BitSet(), new BitSet());
-    unvisited.unrestricted().set(0, root);
-    unvisited.restricted().set(0, root);
     boolean mayEndRestricted = startsRestricted || cycleClass != CycleClass.G_NONADJACENT;
+    Map<TraversalKey, OrderedEdges.Traversal> traversals = new HashMap<>();
+    Set<Node> visited = new HashSet<>();
+    List<Node> frontier = List.of(new Node(root, startsRestricted));
     for (int length = 1; length < graph.getVertices().size() && !frontier.isEmpty(); length++) {
-      frontier = expandFrontier(frontier);
-      if (frontier.unrestricted().get(root)
-          || (mayEndRestricted && frontier.restricted().get(root))) {
+      List<Node> next = new ArrayList<>();
+      frontier.forEach(node -> addSuccessors(node, traversals, next));
+      if (next.stream()
+          .anyMatch(node -> node.vertex() == root && (mayEndRestricted || !node.isRestricted()))) {
         return true;
       }
-      markVisited(frontier.unrestricted(), unvisited.unrestricted());
-      markVisited(frontier.restricted(), unvisited.restricted());
+      next.removeIf(node -> node.vertex() >= root || !visited.add(node));
+      frontier = next;
     }
     return false;
   }
 
-  private Frontier expandFrontier(Frontier frontier) {
-    Frontier next = new Frontier(new BitSet(), new BitSet());
-    BitSet afterAntiDependency =
-        cycleClass == CycleClass.G2 ? next.unrestricted() : next.restricted();
-    BitSet afterRestricted =
-        cycleClass == CycleClass.G_SINGLE ? next.restricted() : next.unrestricted();
-    frontier.unrestricted().stream()
-        .forEach(
-            vertex -> {
-              next.unrestricted().or(graph.getDependencies(vertex));
-              afterAntiDependency.or(graph.getAntiDependencies(vertex));
-            });
-    frontier.restricted().stream()
-        .forEach(vertex -> afterRestricted.or(graph.getDependencies(vertex)));
-    return next;
-  }
-
-  private static void markVisited(BitSet frontier, BitSet unvisited) {
-    frontier.and(unvisited);
-    unvisited.andNot(frontier);
-  }
-
-  private record Frontier(BitSet unrestricted, BitSet restricted) {
-    boolean isEmpty() {
-      return unrestricted.isEmpty() && restricted.isEmpty();
+  private void addSuccessors(
+      Node node, Map<TraversalKey, OrderedEdges.Traversal> traversals, List<Node> successors) {
+    for (InducedGraph.Source source : graph.getSources(node.vertex())) {
+      OrderedEdges edges = source.edges();
+      if (node.isRestricted() && edges.isAntiDependency()) {
+        continue;
+      }
+      boolean isRestricted =
+          edges.isAntiDependency()
+              ? cycleClass != CycleClass.G2
+              : node.isRestricted() && cycleClass == CycleClass.G_SINGLE;
+      traversals
+          .computeIfAbsent(new TraversalKey(edges, isRestricted), _ -> edges.startTraversal())
+          .takeSuccessors(source.position())
+          .forEach(target -> successors.add(new Node(target.vertex(), isRestricted)));
     }
   }
+
+  private record Node(int vertex, boolean isRestricted) {}
+
+  private record TraversalKey(OrderedEdges edges, boolean arrivesRestricted) {}
 }

@@ -41,6 +41,9 @@ public final class ProofVerifier {
         proof.type(),
         actualType);
     if (proof.claim() instanceof Claim.Cycle cycle) {
+      cycle.conflictingReads().forEach(evidence::resolveRead);
+      // A clock witness must not give edges unless an edge has shown that it holds.
+      evidence.requireAllUsed();
       new MinimalityRule(new InducedGraph(proof, cycle, evidence), actualType.getCycleClass())
           .verifyMinimality();
     }

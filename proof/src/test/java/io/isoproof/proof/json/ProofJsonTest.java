@@ -123,12 +123,12 @@ class ProofJsonTest {
       sparseFile.setLength(ProofJson.MAX_FILE_BYTES + 1L);
     }
 
-    assertRefusedInLittleMemory(() -> ProofJson.readProof(file), "limit of 67108864 bytes");
+    assertRefusedInLittleMemory(() -> ProofJson.readProof(file), "limit of 536870912 bytes");
   }
 
   @Test
   void refusesTooManyTokensOrLevelsWithoutBuildingATree() {
-    byte[] manyTokens = ("[" + "{},".repeat(5_000_000) + "{}]").getBytes(UTF_8);
+    byte[] manyTokens = ("[" + "{},".repeat(24_000_000) + "{}]").getBytes(UTF_8);
     byte[] manyLevels = "[".repeat(1_000_000).getBytes(UTF_8);
 
     assertRefusedInLittleMemory(() -> ProofJson.parseProof(manyTokens), "Token count");
