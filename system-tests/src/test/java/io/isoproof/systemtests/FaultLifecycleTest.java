@@ -155,9 +155,8 @@ class FaultLifecycleTest {
       Files.move(directory.resolve(name), recorders.resolve(name));
     }
 
-    IsoproofProcess.Result heal = run.runCommand("heal");
-
-    assertThat(run.runCommand("check").exitCode()).as("check after %s", heal).isZero();
+    assertThat(run.runCommand("heal").exitCode()).isZero();
+    run.verifyOnlyDurationFallsShort();
     assertThat(run.findProcesses("")).isEmpty();
     run.verifyHistoryIsWhole();
   }
@@ -185,7 +184,7 @@ class FaultLifecycleTest {
 
     assertThat(heal.exitCode()).as("%s", heal).isZero();
     assertThat(run.findProcesses("")).isEmpty();
-    assertThat(run.runCommand("check").exitCode()).as("check after %s", heal).isZero();
+    run.verifyOnlyDurationFallsShort();
     run.verifyHistoryIsWhole();
   }
 

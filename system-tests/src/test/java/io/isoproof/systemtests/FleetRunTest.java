@@ -239,7 +239,9 @@ class FleetRunTest {
         assertThat(refused.awaitExit(254).standardError()).contains("the fleet is in use");
       }
       TestRun.killMarkedProcesses(first.getDirectory());
-      assertThat(first.runCommand("heal").standardOutput()).contains(": valid", "No fault remains");
+      assertThat(first.runCommand("heal").standardOutput())
+          .contains(": unknown\n  The workload ran for only", "No fault remains")
+          .doesNotContain("sweep did not finish");
     }
     try (TestRun second = startRun("second", "--duration=5s", "--leave-db-running")) {
       second.awaitExit(0);
@@ -265,7 +267,8 @@ class FleetRunTest {
           .forEach(ProcessHandle::destroyForcibly);
       run.awaitCommits();
       run.requestStop();
-      assertThat(run.awaitExit(3).standardOutput()).contains(": valid", "1 stuck", "isoproof heal");
+      assertThat(run.awaitExit(3).standardOutput())
+          .contains(": stuck-fault", "no forbidden anomaly", "1 stuck", "isoproof heal");
       assertThat(IsoproofProcess.runCommand(directory, "heal", resolveAgent(1)).exitCode())
           .isZero();
       assertThat(TestRun.listMarkedProcesses(resolveAgent(1))).isEmpty();

@@ -77,7 +77,8 @@ class HarnessFailureTest {
             ENDLESS_RUN + ENDLESS_PAUSE,
             "--set=recording.max-size=8m",
             "--rate=3000")) {
-      assertThat(run.awaitExit(0).standardError()).contains("out of disk space");
+      assertThat(run.awaitExit(2).standardError()).contains("out of disk space");
+      run.verifyOnlyDurationFallsShort();
       assertThat(run.readLog().getFaults())
           .hasSize(1)
           .allMatch(RunCommandTest::isHealedAfterEffect);

@@ -178,6 +178,16 @@ public final class TestRun implements AutoCloseable {
     }
   }
 
+  /** Checks that the run would pass, had the harness not ended it before half of its plan. */
+  public void verifyOnlyDurationFallsShort() throws Exception {
+    IsoproofProcess.Result result = runCommand("check");
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(2);
+    assertThat(result.standardOutput())
+        .containsPattern(": unknown\n  The workload ran for only .*\n")
+        .contains(" 0 stuck", "Health: node-exits passed, convergence passed")
+        .doesNotContain("sweep did not finish");
+  }
+
   /** Checks that each recorded invocation that its worker did not cancel is in the history once. */
   public void verifyHistoryIsWhole() throws IOException {
     try (RunHistory history = RunHistory.open(getDirectory())) {

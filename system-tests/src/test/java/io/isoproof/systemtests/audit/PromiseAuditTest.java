@@ -106,7 +106,7 @@ class PromiseAuditTest {
       assertThat(audit.getRun().runCommand("check").exitCode()).as("without a sweep").isEqualTo(2);
       IsoproofProcess.Result heal = audit.getRun().runCommand("heal");
       assertThat(heal.exitCode()).as("%s", heal).isZero();
-      assertThat(audit.getRun().runCommand("check").exitCode()).as("check after %s", heal).isZero();
+      audit.getRun().verifyOnlyDurationFallsShort();
       verifyPromises(audit.collectEvidence());
     }
   }

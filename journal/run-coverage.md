@@ -1,0 +1,31 @@
+# Measuring a run's coverage
+
+## Problem
+
+Commit 052ded1 passed a run if 10 transactions and 1% of the attempts committed, and any one fault took effect. A database that
+hangs gets few attempts, so one that committed for 3 s of 60 passed. So did a two-hour run that the harness ended after 504
+transactions, a run whose workers were dead during every fault, and one whose only effective fault crashed a recorder.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by working through the cases, which `CheckOutcomeTest` now holds.
+
+| Question | Option | Result |
+|---|---|---|
+| Windows | Equal lengths of three fault cycles | A fixed schedule has no cycle, and a planned 50 s outage in a 60 s run fails a correct database. A default 30 s run is one window |
+| | Equal shares of the planned time without a fault | Chosen. One rule serves random, fixed and empty schedules |
+| Window count | Any | With three windows, commits in the first 21 s of 60 are a majority |
+| | Even, or one | Chosen. Commits that end must last past the middle |
+| Source | A scan of the history | Exact, but it takes time in proportion to the history, after the last transaction |
+| | Counts in the run log's samples, for each cluster | Chosen. A night has 7,200 samples |
+| A takeover, which has no samples | Count it as empty | Workers continue, so a short run whose standby waits 12 s would fail |
+| | A running total of committed appends | It grows over every gap, because of the second before the crash. So it cannot tell live workers from dead ones |
+| | A bitmap of the last 64 seconds in each worker's report | Exact, but a second mechanism beside the counts |
+| | The growth of the recorded total, at the earlier mean rate | Chosen. It is an estimate, and applies only if appends commit afterwards |
+| Workers ran during a fault | Transactions ended | Wrong for a database that is down: workers that cannot connect complete nothing |
+| | A process reported that it runs and can record, and transactions ended near the fault | Chosen |
+
+## Wrong guesses
+
+- "Near the fault" first began at the fault's start. A crash of all nodes for 50 s then counted as a fault without workers. It now begins 2 s earlier.
+- `heal` and `stop` wrote the same request file, so a killed run looked like one that its user had stopped. They now write different files, and the log records which it was.
