@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import static io.isoproof.history.time.TimelineBuilder.NEIGHBOR_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.history.ClockEvidence;
@@ -22,12 +23,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * published again with new times. One thread adds and publishes; any thread reads.
  */
 final class BlockSequence {
-  /** How many samples on each side of a clock's last one are searched for a link. */
-  private static final int NEIGHBOR_COUNT = 64;
-
   /** What stands for a row that no copy can supply. */
   private static final RecordedTransaction LOST_ROW =
       RecordedTransaction.of(
@@ -56,6 +55,8 @@ final class BlockSequence {
   private final ProvisionalBlocks provisionalBlocks = new ProvisionalBlocks();
   private final Set<Integer> retimedBlocks = new TreeSet<>();
 
+  private volatile boolean complete;
+
   /** The timeline on which blocks were last settled. */
   private volatile @Nullable Timeline latestTimeline = Timeline.EMPTY;
 
@@ -64,9 +65,14 @@ final class BlockSequence {
    *
    * @param endRank the rank that follows the block's last row
    * @param timeline null if all stamps are on one clock and need no conversion
+   * @param maxTime the highest time of any row, or {@link Timing#NO_END} until the block is read
    */
   private record Publication(
-      long endRank, int knownBlockCount, int settledCount, @Nullable Timeline timeline) {}
+      long endRank,
+      int knownBlockCount,
+      int settledCount,
+      @Nullable Timeline timeline,
+      AtomicLong maxTime) {}
 
   /** How much of a block to decode. Each constant includes those before it. */
   enum Columns {
@@ -91,8 +97,8 @@ final class BlockSequence {
       blockCount--;
     }
     if (blockCount > provisionalBlocks.getSettledCount()) {
-      latestTimeline = timelineBuilder.buildTimeline(false);
-      settleBlocks(blockCount, false);
+      replaceTimeline(timelineBuilder.buildTimeline(false));
+      settleBlocks(blockCount);
     }
   }
 
@@ -103,12 +109,9 @@ final class BlockSequence {
 
   /** Publishes all blocks of a run that has ended, with the times that a cold reading gives. */
   void publishAllBlocks(boolean sharedClock) {
-    Timeline timeline = sharedClock ? null : timelineBuilder.buildTimeline(true);
-    latestTimeline = timeline == null || publications.isEmpty() ? timeline : buildColdTimeline();
-    if (timeline == null || !timeline.hasSameSpans(requireNonNull(latestTimeline))) {
-      IntStream.range(0, publications.size()).forEach(retimedBlocks::add);
-    }
-    settleBlocks(blocks.size(), true);
+    complete = true;
+    replaceTimeline(sharedClock ? null : timelineBuilder.buildTimeline(true));
+    settleBlocks(blocks.size());
     publications.replaceAll(
         publication -> createPublication(publication.endRank(), latestTimeline));
   }
@@ -152,6 +155,9 @@ final class BlockSequence {
     if (publication.timeline() != null) {
       SampleWindow window = openWindow(blockIndex);
       window.convertStamps(target, rowStreams);
+      if (!complete) {
+        publication.maxTime().set(findMaxTime(target));
+      }
       if (!window.getExhaustedStreams().isEmpty()) {
         provisionalBlocks.addProvisionalBlock(
             blockIndex, window.getExhaustedStreams(), publication.settledCount());
@@ -264,15 +270,35 @@ final class BlockSequence {
     return rows.getCompletion(row).toTransaction(request);
   }
 
-  private Timeline buildColdTimeline() {
-    TimelineBuilder builder = new TimelineBuilder(this::readSamplesAround);
-    for (int index = 0; index < blocks.size(); index++) {
-      builder.addSegment(index, blocks.get(index).getSummary());
+  /** Retimes only the blocks that have a time at or after the first difference. */
+  private void replaceTimeline(@Nullable Timeline timeline) {
+    OptionalLong divergence =
+        timeline == null
+            ? OptionalLong.of(Long.MIN_VALUE)
+            : requireNonNull(latestTimeline).findDivergence(timeline);
+    latestTimeline = timeline;
+    for (int index = 0;
+        divergence.isPresent() && index < provisionalBlocks.getSettledCount();
+        index++) {
+      if (publications.get(index).maxTime().get() >= divergence.getAsLong()) {
+        retimeBlock(index);
+      }
     }
-    return builder.buildTimeline(true);
   }
 
-  private void settleBlocks(int blockCount, boolean complete) {
+  private static long findMaxTime(TransactionBlock block) {
+    long maxTime = Timing.NO_START;
+    for (int row = 0; row < block.getRowCount(); row++) {
+      long end = block.getLatestEnds()[row];
+      maxTime =
+          Math.max(
+              maxTime,
+              Math.max(block.getEarliestStarts()[row], end == Timing.NO_END ? maxTime : end));
+    }
+    return maxTime;
+  }
+
+  private void settleBlocks(int blockCount) {
     for (int index = provisionalBlocks.getSettledCount(); index < blockCount; index++) {
       provisionalBlocks.addSettledBlock(blocks.get(index).getSummary());
       if (index < publications.size()) {
@@ -289,7 +315,12 @@ final class BlockSequence {
   }
 
   private Publication createPublication(long endRank, @Nullable Timeline timeline) {
-    return new Publication(endRank, blocks.size(), provisionalBlocks.getSettledCount(), timeline);
+    return new Publication(
+        endRank,
+        blocks.size(),
+        provisionalBlocks.getSettledCount(),
+        timeline,
+        new AtomicLong(Timing.NO_END));
   }
 
   private void publishBlocks(int blockCount, @Nullable Timeline timeline) {

@@ -7,6 +7,7 @@ import io.isoproof.history.batch.Handover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,26 @@ public final class Timeline {
   /** Returns whether the two timelines give every sample the same time. */
   public boolean hasSameSpans(Timeline other) {
     return spans.equals(other.spans);
+  }
+
+  /**
+   * Returns the least time that {@code next} assigns differently, or empty if it only extends this
+   * timeline.
+   */
+  public OptionalLong findDivergence(Timeline next) {
+    long commonEnd = Long.MIN_VALUE;
+    for (int index = 0; index < spans.size(); index++) {
+      Span span = spans.get(index);
+      Span other = index < next.spans.size() ? next.spans.get(index) : null;
+      if (other == null || !span.withHigh(other.high()).equals(other)) {
+        return OptionalLong.of(commonEnd);
+      }
+      commonEnd = Math.min(span.high(), other.high()) + span.offset();
+      if (other.high() < span.high()) {
+        return OptionalLong.of(commonEnd);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Returns the time of the reading of {@code sample}, or {@link #NO_TIME}. */

@@ -1,5 +1,7 @@
 package io.isoproof.history.time;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.batch.Handover;
@@ -9,10 +11,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.stream.Stream;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * instance.
  */
 public final class TimelineBuilder {
+  /** How many samples on each side of a clock's last one are searched for a link. */
+  public static final int NEIGHBOR_COUNT = 64;
+
   /** Readings and offsets beyond this magnitude are ignored, so that no time overflows. */
   private static final long MAX_MAGNITUDE = 1L << 60;
 
@@ -44,17 +52,20 @@ public final class TimelineBuilder {
 
   private final SampleReader sampleReader;
   private final Map<ClockId, ClockState> clocks = new HashMap<>();
-  private final List<Timeline.Span> closedSpans = new ArrayList<>();
+
+  /** The clocks whose neighbors end where their stream ends so far. */
+  private final Set<ClockState> clocksWithShortWindow = new HashSet<>();
+
   private @Nullable ClockSample firstSample;
 
-  /** The last span. Readings below its high end have been published, so it can only grow. */
-  private Timeline.@Nullable Span openSpan;
-
   private static final class ClockState {
-    final PriorityQueue<Handover> handovers = new PriorityQueue<>(EXIT_ORDER);
+    final NavigableMap<Long, List<Handover>> handoversByReading = new TreeMap<>();
     final List<Handover> relayedHandovers = new ArrayList<>();
     @Nullable ClockSample lastSample;
     int lastSegmentIndex;
+
+    /** The samples around {@code lastSample}, or null if they must be read again. */
+    @Nullable List<ClockSample> neighbors;
 
     long getLastReading() {
       return lastSample == null ? -MAX_MAGNITUDE : lastSample.reading();
@@ -74,6 +85,12 @@ public final class TimelineBuilder {
 
   /** Adds the next segment of the history. */
   public void addSegment(int segmentIndex, SegmentSummary summary) {
+    for (ClockState clock : clocksWithShortWindow) {
+      if (summary.findStreamIndex(requireNonNull(clock.lastSample).stream()) >= 0) {
+        clock.neighbors = null;
+      }
+    }
+    clocksWithShortWindow.removeIf(clock -> clock.neighbors == null);
     ClockSample first = summary.firstSample();
     if (first != null && (firstSample == null || first.stream() < firstSample.stream())) {
       firstSample = first;
@@ -84,11 +101,19 @@ public final class TimelineBuilder {
           && (clock.lastSample == null || sample.isAfter(clock.lastSample))) {
         clock.lastSample = sample;
         clock.lastSegmentIndex = segmentIndex;
+        clock.neighbors = null;
       }
     }
     for (Handover handover : summary.handovers()) {
       ClockState clock = getClockState(ClockId.of(handover.from()));
-      (handover.isRelayed() ? clock.relayedHandovers : clock.handovers).add(handover);
+      if (handover.isRelayed()) {
+        clock.relayedHandovers.add(handover);
+      } else {
+        clock
+            .handoversByReading
+            .computeIfAbsent(handover.from().reading(), _ -> new ArrayList<>(1))
+            .add(handover);
+      }
     }
   }
 
@@ -99,7 +124,8 @@ public final class TimelineBuilder {
   }
 
   /**
-   * Returns a timeline that extends the one returned before.
+   * Returns the timeline of the segments added so far. It usually extends the one returned before,
+   * but a late stream can change any span.
    *
    * @param complete whether all segments have been added
    */
@@ -107,33 +133,39 @@ public final class TimelineBuilder {
     if (firstSample == null) {
       return Timeline.EMPTY;
     }
+    List<Timeline.Span> spans = new ArrayList<>();
     Timeline.Span span =
-        openSpan != null
-            ? openSpan
-            : new Timeline.Span(ClockId.of(firstSample), -MAX_MAGNITUDE, -MAX_MAGNITUDE, 0, null);
+        new Timeline.Span(ClockId.of(firstSample), -MAX_MAGNITUDE, -MAX_MAGNITUDE, 0, null);
     for (Handover exit = findExit(span, complete); exit != null; exit = findExit(span, complete)) {
-      closedSpans.add(span.withHigh(exit.from().reading()));
+      spans.add(span.withHigh(exit.from().reading()));
       long low = exit.to().reading();
       long offset = exit.from().reading() + span.offset() - low;
       span = new Timeline.Span(ClockId.of(exit.to()), low, low, offset, exit);
     }
     long settledReading = getClockState(span.clock()).getLastReading() - UNSETTLED_MICROS;
-    span = span.withHigh(complete ? MAX_MAGNITUDE : Math.max(span.high(), settledReading));
-    openSpan = span;
-    return new Timeline(Stream.concat(closedSpans.stream(), Stream.of(span)).toList());
+    spans.add(span.withHigh(complete ? MAX_MAGNITUDE : Math.max(span.high(), settledReading)));
+    return new Timeline(spans);
   }
 
   private @Nullable Handover findExit(Timeline.Span span, boolean complete) {
-    PriorityQueue<Handover> handovers = getClockState(span.clock()).handovers;
-    while (!handovers.isEmpty() && !isUsableExit(span, handovers.element())) {
-      handovers.remove();
-    }
-    Handover recorded = handovers.peek();
+    Handover recorded = findRecordedExit(span);
     if (recorded == null) {
       Handover derived = deriveExit(span);
       return derived != null ? derived : findRelayedExit(span, complete);
     }
     return complete || getRemainingMicros(recorded.to()) > OUTLIVE_MICROS ? recorded : null;
+  }
+
+  private @Nullable Handover findRecordedExit(Timeline.Span span) {
+    for (List<Handover> exits :
+        getClockState(span.clock()).handoversByReading.tailMap(span.low(), false).values()) {
+      Optional<Handover> first =
+          exits.stream().filter(exit -> isUsableExit(span, exit)).min(EXIT_ORDER);
+      if (first.isPresent()) {
+        return first.get();
+      }
+    }
+    return null;
   }
 
   /**
@@ -145,10 +177,16 @@ public final class TimelineBuilder {
     if (clock.lastSample == null) {
       return null;
     }
+    if (clock.neighbors == null) {
+      clock.neighbors =
+          List.copyOf(sampleReader.readSamplesAround(clock.lastSegmentIndex, clock.lastSample));
+      if (clock.neighbors.size() - clock.neighbors.indexOf(clock.lastSample) < NEIGHBOR_COUNT) {
+        clocksWithShortWindow.add(clock);
+      }
+    }
     Deque<ClockSample> origins = new ArrayDeque<>();
     List<Handover> exits = new ArrayList<>();
-    for (ClockSample sample :
-        sampleReader.readSamplesAround(clock.lastSegmentIndex, clock.lastSample)) {
+    for (ClockSample sample : clock.neighbors) {
       if (ClockId.of(sample).equals(span.clock())) {
         origins.addLast(sample);
         continue;
@@ -197,7 +235,7 @@ public final class TimelineBuilder {
   private static boolean isUsableExit(Timeline.Span span, Handover exit) {
     long reading = exit.from().reading();
     return exit.isOrdered()
-        && reading > span.high()
+        && reading > span.low()
         && isInRange(reading)
         && isInRange(reading + span.offset())
         && isInRange(exit.to().reading());
