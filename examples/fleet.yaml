@@ -9,7 +9,7 @@ consistency-models: [snapshot-isolation]
 fleet:
   coordinators: [coordinator-1:7000, coordinator-2:7000]
   credentials: credentials
-  agents: 18 # 9 for the database, 5 for recorders, 4 for workers
+  agents: 20 # 9 for the database, 5 for recorders, 4 for workers, 2 for checkers
 
 database:
   plugin: reference

@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,16 @@ class FleetRunTest {
   }
 
   private void startAgent(int number) throws IOException {
+    startAgent(number, number == 4 ? "node" : "recorder,checker,worker");
+  }
+
+  private List<ProcessHandle> findCheckers(int agentNumber) {
+    return TestRun.listMarkedProcesses(resolveAgent(agentNumber)).stream()
+        .filter(process -> TestRun.readProcessFile(process, "cmdline").contains("Main follow"))
+        .toList();
+  }
+
+  private void startAgent(int number, String roles) throws IOException {
     ProcessBuilder builder =
         IsoproofProcess.createBuilder(
             "agent",
@@ -66,7 +77,7 @@ class FleetRunTest {
             "--directory=" + resolveAgent(number),
             "--name=agent" + number,
             "--first-port=" + (firstPort + number * PORTS_PER_AGENT),
-            "--roles=" + (number == 4 ? "node" : "recorder,checker,worker"));
+            "--roles=" + roles);
     builder.environment().put("ISOPROOF_JAVA_OPTIONS", "-Xmx256m -XX:TieredStopAtLevel=1");
     TestRun.startMarkedProcess(resolveAgent(number), builder);
   }
@@ -191,6 +202,57 @@ class FleetRunTest {
           agentCount,
           fault.latenessMillis(),
           log.getSamples().get(log.getSamples().size() * 3 / 4).roles().getLast());
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void anyAgentTakesOverWhenBothCheckersAreLostAtTheEnd() throws Exception {
+    killAgents();
+    for (int number = 1; number <= 4; number++) {
+      startAgent(number, number <= 2 ? "checker" : "recorder,node,worker");
+    }
+    try (TestRun run = startRun("run", "--set=recording.recorders=1")) {
+      run.awaitCommits();
+      assertThat(Stream.of(1, 2, 3, 4))
+          .map(number -> findCheckers(number).size())
+          .containsExactly(1, 1, 0, 0);
+
+      TestRun.killMarkedProcesses(resolveAgent(1));
+      TestRun.sendSignal("STOP", findCheckers(2));
+      run.requestStop();
+
+      run.awaitExit(0);
+      assertThat(run.runCommand("fetch").exitCode()).isZero();
+      run.verifyHistoryIsWhole();
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void fetchReplacesADamagedCopyAndFailsIfAllAreDamaged() throws Exception {
+    try (TestRun run = startRun("run")) {
+      run.awaitCommits();
+      run.requestStop();
+      run.awaitExit(0);
+
+      for (int number = 1; number <= 3; number++) {
+        corruptSegments(resolveAgent(number));
+        DurableFiles.deleteRecursively(run.getDirectory().resolve("recorders"));
+
+        assertThat(run.runCommand("fetch").exitCode()).isEqualTo(number < 3 ? 0 : 254);
+        assertThat(run.runCommand("check").exitCode()).isEqualTo(number < 3 ? 0 : 2);
+      }
+    }
+  }
+
+  private static void corruptSegments(Path agentDirectory) throws IOException {
+    try (Stream<Path> paths = Files.walk(agentDirectory)) {
+      for (Path segment : paths.filter(path -> path.toString().endsWith(".segment")).toList()) {
+        byte[] contents = Files.readAllBytes(segment);
+        contents[contents.length / 2] ^= 1;
+        Files.write(segment, contents);
+      }
     }
   }
 

@@ -82,11 +82,6 @@ final class BlockPlanner {
     return planned;
   }
 
-  /** Returns whether the first {@code batchCounts} batches of each stream are planned. */
-  boolean coversBatches(Map<Integer, Long> batchCounts) {
-    return StreamRanges.coversLengths(frontier, batchCounts);
-  }
-
   /** Returns whether {@code segment} is known to have no usable batch that is not planned. */
   boolean isExhausted(Segment segment) {
     return exhaustedSegments.contains(segment);
@@ -147,7 +142,8 @@ final class BlockPlanner {
           ranges.equals(segment.getSummary().ranges()) ? segment : cutSegment(segment, ranges);
       ranges.forEach(range -> frontier.put(range.stream(), range.to()));
       return Optional.of(taken);
-    } catch (HistoryFormatException _) {
+    } catch (HistoryFormatException e) {
+      gaps.addReadFailure(segment.toString(), e);
       corruptRanges.addAll(getPendingRanges(segment));
       exhaustedSegments.add(segment);
       return Optional.empty();

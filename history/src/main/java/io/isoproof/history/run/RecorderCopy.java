@@ -33,12 +33,14 @@ final class RecorderCopy {
   private static final int MAX_METADATA_BYTES = 64 << 20;
 
   private final Path directory;
+  private final GapList gaps;
   private final Map<String, OpenedFile> openedFiles = new ConcurrentHashMap<>();
   private volatile boolean damaged;
 
   private record OpenedFile(long length, long modificationTime, Segment segment) {}
 
-  RecorderCopy(Path directory) {
+  RecorderCopy(Path directory, GapList gaps) {
+    this.gaps = gaps;
     this.directory = directory;
   }
 
@@ -72,12 +74,8 @@ final class RecorderCopy {
             .sorted()
             .toList();
     return names.parallelStream()
-        .flatMap(name -> tryRead(() -> openSegment(name)).stream())
+        .flatMap(name -> tryRead(directory.resolve(name), () -> openSegment(name)).stream())
         .toList();
-  }
-
-  int countLogs() {
-    return (int) listFileNames(RunLayout.LOG_SUFFIX).count();
   }
 
   /** Returns the segment files, followed by the logs converted to segments in memory. */
@@ -87,7 +85,7 @@ final class RecorderCopy {
         listFileNames(RunLayout.LOG_SUFFIX)
             .sorted()
             .map(directory::resolve)
-            .flatMap(path -> tryRead(() -> convertLog(path)).orElse(List.of()).stream())
+            .flatMap(path -> tryRead(path, () -> convertLog(path)).orElse(List.of()).stream())
             .toList();
     openedFiles
         .entrySet()
@@ -114,7 +112,8 @@ final class RecorderCopy {
   private List<Segment> convertLog(Path path) throws IOException {
     LogFormat.Scan scan = LogFormat.scanLog(readFile(path, LogFormat.MAX_FILE_BYTES));
     if (scan.condition() == LogFormat.Condition.CORRUPT) {
-      damaged = true;
+      reportDamage(
+          path, new HistoryFormatException("invalid record at byte " + scan.validLength()));
     }
     List<List<Batch>> groups = new ArrayList<>();
     Int2LongOpenHashMap nextSequences = new Int2LongOpenHashMap();
@@ -131,21 +130,19 @@ final class RecorderCopy {
   }
 
   private <T> Optional<T> readMetadata(String name, Function<byte[], T> parser) {
-    return tryRead(() -> parser.apply(readFile(directory.resolve(name), MAX_METADATA_BYTES)));
+    Path path = directory.resolve(name);
+    return tryRead(path, () -> parser.apply(readFile(path, MAX_METADATA_BYTES)));
   }
 
-  /**
-   * A follower lists thousands of files at each refresh, which is slower with {@link Files#list}.
-   */
   private Stream<String> listFileNames(String suffix) {
-    String[] names = directory.toFile().list();
-    if (names != null) {
-      return Stream.of(names).filter(name -> name.endsWith(suffix));
+    return tryRead(directory, this::readFileNames).orElse(List.of()).stream()
+        .filter(name -> name.endsWith(suffix));
+  }
+
+  private List<String> readFileNames() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> path.getFileName().toString()).toList();
     }
-    if (!Files.notExists(directory)) {
-      damaged = true;
-    }
-    return Stream.empty();
   }
 
   private static byte[] readFile(Path path, int maxLength) throws IOException {
@@ -157,14 +154,19 @@ final class RecorderCopy {
     T read() throws IOException;
   }
 
-  private <T> Optional<T> tryRead(FileRead<T> action) {
+  private <T> Optional<T> tryRead(Path path, FileRead<T> action) {
     try {
       return Optional.of(action.read());
     } catch (NoSuchFileException _) {
       return Optional.empty();
-    } catch (IOException | UncheckedIOException | HistoryFormatException _) {
-      damaged = true;
+    } catch (IOException | UncheckedIOException | HistoryFormatException e) {
+      reportDamage(path, e);
       return Optional.empty();
     }
+  }
+
+  private void reportDamage(Path path, Exception cause) {
+    damaged = true;
+    gaps.addReadFailure(path.toString(), cause);
   }
 }

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** The recorder directories of a run, any of which may be damaged or absent. Thread-safe. */
 final class RunCopies {
   private final Path recordersDirectory;
+  private final GapList gaps;
   private final Set<Path> knownDirectories = new HashSet<>();
 
   /** The preferred copy comes first. The others are read only if it lacks something. */
@@ -38,7 +39,8 @@ final class RunCopies {
   record Scan(
       List<List<Segment>> segmentsByCopy, boolean whole, Map<Integer, Long> expectedCounts) {}
 
-  RunCopies(Path runDirectory) {
+  RunCopies(Path runDirectory, GapList gaps) {
+    this.gaps = gaps;
     recordersDirectory = runDirectory.resolve(RunLayout.RECORDERS_DIRECTORY);
   }
 
@@ -76,10 +78,6 @@ final class RunCopies {
   /** Returns the segment files of every copy, without reading logs. */
   synchronized List<List<Segment>> listAllSegments() {
     return listCopies().stream().map(RecorderCopy::listSegments).toList();
-  }
-
-  synchronized int countPreferredLogs() {
-    return listCopies().isEmpty() ? 0 : copies.getFirst().countLogs();
   }
 
   /** Reads copies until they have the first {@code batchCounts} batches of each stream. */
@@ -131,7 +129,7 @@ final class RunCopies {
     try (Stream<Path> paths = Files.list(recordersDirectory)) {
       for (Path path : paths.filter(Files::isDirectory).sorted().toList()) {
         if (knownDirectories.add(path)) {
-          copies.add(new RecorderCopy(path));
+          copies.add(new RecorderCopy(path, gaps));
         }
       }
       return copies;

@@ -5,7 +5,6 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.segment.Segment;
-import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.storage.ImportMetadata;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.history.storage.Seal;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunHistory extends BlockHistory {
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration LOG_SCAN_INTERVAL = Duration.ofMillis(200);
 
   /** Once this much has been taken from logs, a follower waits longer for segment files. */
   private static final long SPILL_SOFT_LIMIT_BYTES = 256 << 20;
 
   private static final int SPILL_TIMEOUT_FACTOR = 12;
-
-  /** A recorder writes one log for the worker streams and one for the control streams. */
-  private static final int OPEN_LOG_COUNT = 2;
 
   private static final Gap UNPROVEN_END =
       new Gap(
@@ -49,14 +43,13 @@ public final class RunHistory extends BlockHistory {
 
   private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
   private long lastProgressNanos = System.nanoTime();
-  private long nextLogScanNanos = lastProgressNanos;
   private boolean sealSeen;
   private @Nullable Seal finalSeal;
   private volatile ImportMetadata importMetadata = ImportMetadata.NONE;
 
   private RunHistory(Path runDirectory, Duration stallTimeout) {
     super(Path.of(System.getProperty("java.io.tmpdir")));
-    copies = new RunCopies(runDirectory);
+    copies = new RunCopies(runDirectory, gaps);
     this.stallTimeout = stallTimeout;
   }
 
@@ -78,6 +71,14 @@ public final class RunHistory extends BlockHistory {
     RunHistory history = follow(runDirectory);
     history.finishReading();
     return history;
+  }
+
+  /** Verifies every checksum of a run's history, and returns what no copy can supply. */
+  public static List<Gap> findGaps(Path runDirectory) {
+    try (RunHistory history = open(runDirectory)) {
+      history.blocks.getPlannedBlocks().parallelStream().forEach(StoredBlock::verifyChecksums);
+      return history.getGaps();
+    }
   }
 
   /** Returns an empty history that {@link #refresh} extends until the run is sealed. */
@@ -113,28 +114,6 @@ public final class RunHistory extends BlockHistory {
               .orElseGet(copies::scanUnsealedRun),
           seal.orElse(null));
     }
-  }
-
-  /**
-   * Adds blocks that hold at least {@code batchCounts} batches of each stream, without waiting for
-   * compaction or for clock samples. Returns false if the copies do not have them yet. Call it
-   * after {@link #refresh}.
-   */
-  public boolean tryPublishBatches(Map<Integer, Long> batchCounts) {
-    if (isComplete()) {
-      return true;
-    }
-    if (!planner.coversBatches(batchCounts) && isLogScanDue()) {
-      blocks.addBlocks(
-          createBlocks(
-              planner.planAvailable(copies.scanUntilCovered(batchCounts).segmentsByCopy())));
-      nextLogScanNanos = System.nanoTime() + LOG_SCAN_INTERVAL.toNanos();
-    }
-    if (!planner.coversBatches(batchCounts)) {
-      return false;
-    }
-    blocks.publishUnsettledBlocks();
-    return true;
   }
 
   /**
@@ -188,12 +167,6 @@ public final class RunHistory extends BlockHistory {
     }
   }
 
-  /** Converting the closed logs of a recorder would repeat its own work, on the same cores. */
-  private boolean isLogScanDue() {
-    return System.nanoTime() - nextLogScanNanos >= 0
-        && copies.countPreferredLogs() <= OPEN_LOG_COUNT;
-  }
-
   private boolean hasStalledFor(Duration timeout) {
     return System.nanoTime() - lastProgressNanos >= timeout.toNanos();
   }
@@ -211,12 +184,12 @@ public final class RunHistory extends BlockHistory {
   }
 
   private List<StoredBlock> createBlocks(List<Segment> segments) {
-    return segments.stream()
-        .map(segment -> new StoredBlock(segment, (summary, _) -> repairSegment(summary)))
-        .toList();
+    return segments.stream().map(segment -> new StoredBlock(segment, this::repairSegment)).toList();
   }
 
-  private Segment repairSegment(SegmentSummary summary) {
-    return spillFile.storeSegment(new SegmentRepair(summary).rebuildSegment(copies, gaps));
+  private Segment repairSegment(Segment damaged, HistoryFormatException cause) {
+    gaps.addReadFailure(damaged.toString(), cause);
+    return spillFile.storeSegment(
+        new SegmentRepair(damaged.getSummary(), gaps).rebuildSegment(copies));
   }
 }

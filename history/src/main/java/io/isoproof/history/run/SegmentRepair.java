@@ -18,12 +18,14 @@ final class SegmentRepair {
   private static final byte[] EMPTY_PAYLOAD = new BatchEncoder().finishBatch();
 
   private final SegmentSummary summary;
+  private final GapList gaps;
   private final List<NavigableMap<Long, Batch>> foundByStream = new ArrayList<>();
 
   /** The stream index of each batch found, which keeps the streams interleaved as they arrived. */
   private final IntArrayList arrivalOrder = new IntArrayList();
 
-  SegmentRepair(SegmentSummary summary) {
+  SegmentRepair(SegmentSummary summary, GapList gaps) {
+    this.gaps = gaps;
     this.summary = summary;
     summary.ranges().forEach(_ -> foundByStream.add(new TreeMap<>()));
   }
@@ -32,13 +34,13 @@ final class SegmentRepair {
    * Returns a segment with the same ranges. Batches that no copy has are empty in it, and are added
    * to {@code gaps}.
    */
-  byte[] rebuildSegment(RunCopies copies, GapList gaps) {
+  byte[] rebuildSegment(RunCopies copies) {
     collectBatches(copies.listAllSegments());
     if (summary.ranges().stream().anyMatch(this::isNeeded)) {
       collectBatches(copies.scanAllCopies());
     }
     for (int streamIndex = 0; streamIndex < foundByStream.size(); streamIndex++) {
-      fillMissingBatches(streamIndex, gaps);
+      fillMissingBatches(streamIndex);
     }
     List<Batch> batches = new ArrayList<>();
     for (int streamIndex : arrivalOrder) {
@@ -57,10 +59,11 @@ final class SegmentRepair {
     }
   }
 
-  private static List<Batch> decodeIfIntact(Segment segment) {
+  private List<Batch> decodeIfIntact(Segment segment) {
     try {
       return Segments.decode(segment);
-    } catch (HistoryFormatException _) {
+    } catch (HistoryFormatException e) {
+      gaps.addReadFailure(segment.toString(), e);
       return List.of();
     }
   }
@@ -89,7 +92,7 @@ final class SegmentRepair {
     return isNew;
   }
 
-  private void fillMissingBatches(int streamIndex, GapList gaps) {
+  private void fillMissingBatches(int streamIndex) {
     StreamRange range = summary.ranges().get(streamIndex);
     List<StreamRange> missing = new ArrayList<>();
     for (long sequence = range.from(); sequence < range.to(); sequence++) {

@@ -5,6 +5,7 @@ import static io.isoproof.history.codec.ByteReader.checkBound;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
+import io.isoproof.history.segment.Segments;
 import io.isoproof.history.time.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One planned segment, which is rebuilt from other copies if it proves corrupt. Thread-safe. */
 final class StoredBlock {
   private final Segment original;
-  private final BiFunction<SegmentSummary, HistoryFormatException, Segment> repair;
+  private final BiFunction<Segment, HistoryFormatException, Segment> repair;
   private @Nullable Segment repaired;
 
   /** The segment whose row order readers have seen. A rebuilt segment has another order. */
@@ -25,8 +26,7 @@ final class StoredBlock {
   /** Three neighboring blocks need the same samples at about the same time. */
   private WeakReference<@Nullable BlockSamples> recentSamples = new WeakReference<>(null);
 
-  StoredBlock(
-      Segment original, BiFunction<SegmentSummary, HistoryFormatException, Segment> repair) {
+  StoredBlock(Segment original, BiFunction<Segment, HistoryFormatException, Segment> repair) {
     this.original = original;
     this.repair = repair;
   }
@@ -42,6 +42,14 @@ final class StoredBlock {
     } catch (HistoryFormatException damage) {
       return reader.apply(getRepairedSegment(damage));
     }
+  }
+
+  void verifyChecksums() {
+    readSection(
+        segment -> {
+          Segments.verify(segment);
+          return segment;
+        });
   }
 
   synchronized BlockSamples readSamples(Timeline timeline) {
@@ -75,7 +83,7 @@ final class StoredBlock {
 
   private synchronized Segment getRepairedSegment(HistoryFormatException damage) {
     if (repaired == null) {
-      Segment segment = repair.apply(getSummary(), damage);
+      Segment segment = repair.apply(original, damage);
       checkBound(
           "the row count in other copies",
           segment.getSummary().rowCount(),

@@ -5,7 +5,6 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
-import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.segment.StreamRange;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -133,10 +132,11 @@ public final class StreamedHistory extends BlockHistory {
   }
 
   /** The recorders still have the batches, so damage to this copy must not become a gap. */
-  private static Segment rejectDamage(SegmentSummary summary, HistoryFormatException cause) {
+  private static Segment rejectDamage(Segment damaged, HistoryFormatException cause) {
     throw new UncheckedIOException(
         new IOException(
-            "cannot read the scratch copy of the block with " + summary.ranges().getFirst(),
+            "cannot read the scratch copy of the block with "
+                + damaged.getSummary().ranges().getFirst(),
             cause));
   }
 }

@@ -38,6 +38,7 @@ public final class Segment {
   private static final int VERSION = 1;
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
+  private final String name;
   private final SegmentBytes bytes;
   private final int length;
   private final SegmentSummary summary;
@@ -48,6 +49,11 @@ public final class Segment {
 
   /** Reads the summary of the segment that has {@code length} bytes. */
   public Segment(SegmentBytes bytes, long length) {
+    this("a segment", bytes, length);
+  }
+
+  private Segment(String name, SegmentBytes bytes, long length) {
+    this.name = name;
     this.bytes = bytes;
     this.length = (int) ByteReader.checkBound("segment length", length, MAX_FILE_BYTES);
     ByteBuffer prefix =
@@ -91,7 +97,7 @@ public final class Segment {
             file.readFully(target, 0, length);
           }
         };
-    return new Segment(bytes, Files.size(path));
+    return new Segment(path.toString(), bytes, Files.size(path));
   }
 
   /** Returns the contents of a segment file with the given checksummed sections. */
@@ -150,6 +156,12 @@ public final class Segment {
     return requireNonNull(extents.get(Section.CONTROL)).length() == ControlSection.EMPTY_LENGTH
         ? List.of()
         : ControlSection.readRecords(readSection(Section.CONTROL));
+  }
+
+  /** Returns the file's path, if the segment has one. */
+  @Override
+  public String toString() {
+    return name;
   }
 
   int getLength() {

@@ -40,7 +40,11 @@ public final class Segments {
 
   /** Verifies every checksum, without decoding the sections. */
   public static void verify(byte[] contents) {
-    Segment segment = Segment.ofArray(contents);
+    verify(Segment.ofArray(contents));
+  }
+
+  /** Verifies every checksum, without decoding the sections. */
+  public static void verify(Segment segment) {
     for (Section section : Section.values()) {
       segment.readSection(section);
     }

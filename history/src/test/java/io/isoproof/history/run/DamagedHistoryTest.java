@@ -193,6 +193,28 @@ class DamagedHistoryTest {
     assertThat(readGaps()).extracting(Gap::location).containsExactly("all streams");
   }
 
+  @Test
+  void gapNamesTheUnreadableFileAndTheCause() throws IOException {
+    Path copy = RunFiles.createCopy(directory, 0);
+    RunFiles.writeSeal(copy, 1, batches);
+    Path segment = Files.createDirectory(copy.resolve(RunLayout.getLogName(0)));
+
+    assertThat(readGaps().getFirst().description()).contains(segment.toString(), "IOException");
+  }
+
+  @Test
+  void verificationFindsDamageInAnySectionUntilAnotherCopyIsPresent() throws IOException {
+    Path copy = RunFiles.createCopy(directory, 0);
+    RunFiles.writeSeal(copy, 1, batches);
+    for (double position : new double[] {0.1, 0.5, 0.9, 0.999}) {
+      RunFiles.corruptFile(RunFiles.writeSegment(copy, 0, batches), position);
+      assertThat(RunHistory.findGaps(directory).getFirst().description()).contains(copy.toString());
+    }
+    RunFiles.writeCopy(directory, 1, batches, 1);
+
+    assertThat(RunHistory.findGaps(directory)).isEmpty();
+  }
+
   private void assertSameRows(List<TimedRow> expected) {
     TimedRow.assertSameHistory(expected, RunHistoryTest.readWholeHistory(directory));
   }

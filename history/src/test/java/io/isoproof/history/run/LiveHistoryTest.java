@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.isoproof.history.RecordedTransaction;
-import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchEncoder;
-import io.isoproof.history.segment.Segment;
-import io.isoproof.history.segment.Segments;
 import io.isoproof.history.simulation.RunFiles;
 import io.isoproof.history.simulation.SimulatedRun;
 import io.isoproof.history.simulation.TimedRow;
@@ -18,13 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,138 +111,12 @@ class LiveHistoryTest {
     Path copy = RunFiles.writeCopy(directory, 0, stored, 1);
     try (RunHistory live = RunHistory.follow(directory, Duration.ZERO)) {
       live.refresh();
-      assertThat(live.tryPublishBatches(Map.of(99, 1L))).isTrue();
       RunFiles.writeSeal(copy, 1, sealed);
       live.refresh();
 
       assertThat(live.matchesColdReading()).isTrue();
       TimedRow.assertSameHistory(
           RunHistoryTest.readWholeHistory(directory), TimedRow.readRows(live));
-    }
-  }
-
-  @Test
-  void announcesEveryBlockWhoseTimesChange() throws IOException {
-    verifyRetiming(
-        (run, live, random, step) -> {
-          switch (random.nextInt(8)) {
-            case 0, 1 -> run.pauseProcess(random.nextInt(4), random.nextInt(8_000));
-            case 2 -> {
-              run.killRecorder(step % 3);
-              run.restartRecorder(step % 3);
-            }
-            case 3, 4 -> assertThat(live.tryPublishBatches(Map.of())).isTrue();
-            default -> {}
-          }
-        });
-  }
-
-  @Test
-  void retimesStreamsThatEndedBeforeTheTimelineReachedThem() throws IOException {
-    verifyRetiming(
-        (run, live, random, step) -> {
-          switch (random.nextInt(8)) {
-            case 0, 1 -> run.applyRandomFault();
-            case 2 -> {
-              run.killRecorder(step % 3);
-              run.restartRecorder(step % 3);
-            }
-            case 3, 4 -> assertThat(live.tryPublishBatches(Map.of())).isTrue();
-            case 5 -> run.pauseRecorder(random.nextInt(3), random.nextInt(8_000));
-            case 6 -> {
-              run.killProcess(random.nextInt(4));
-              run.startProcess();
-            }
-            default -> {
-              if (random.nextInt(3) == 0) {
-                run.restartAllProcesses(random.nextInt(500), 2);
-              }
-            }
-          }
-        });
-  }
-
-  private interface StepAction {
-    void applyAction(SimulatedRun run, RunHistory live, SplittableRandom random, int step);
-  }
-
-  private void verifyRetiming(StepAction action) throws IOException {
-    int interimChangeCount = 0;
-    for (int seed = 0; seed < Integer.getInteger("isoproof.retiming.seeds", 6); seed++) {
-      interimChangeCount += followRun(seed, action, directory.resolve("run" + seed));
-    }
-    assertThat(interimChangeCount).isPositive();
-  }
-
-  /** Returns the number of blocks whose times changed before the seal. */
-  private static int followRun(int seed, StepAction action, Path runDirectory) throws IOException {
-    SplittableRandom random = new SplittableRandom(seed);
-    SimulatedRun run = new SimulatedRun(seed, 4, 3, seed % 2 == 1);
-    GrowingCopy copy = new GrowingCopy(RunFiles.createCopy(runDirectory, 0), 300);
-    List<List<Long>> timesByBlock = new ArrayList<>();
-    int changeCount = 0;
-    try (RunHistory live = RunHistory.follow(runDirectory, Duration.ZERO)) {
-      for (int step = 0; step < 24; step++) {
-        int batchCount = run.getBatches().size();
-        action.applyAction(run, live, random, step);
-        changeCount += updateTimes(live, timesByBlock);
-        run.advanceMillis(700);
-        copy.appendBatches(run.getBatches().subList(batchCount, run.getBatches().size()));
-        live.refresh();
-      }
-      RunFiles.writeSeal(copy.path, 1, run.getBatches());
-      live.refresh();
-      updateTimes(live, timesByBlock);
-
-      assertThat(IntStream.range(0, live.getBlockCount()))
-          .as("seed %d", seed)
-          .allMatch(index -> timesByBlock.get(index).equals(readTimes(live, index)));
-      assertThat(live.matchesColdReading()).isTrue();
-      TimedRow.assertSameHistory(
-          RunHistoryTest.readWholeHistory(runDirectory), TimedRow.readRows(live));
-    }
-    return changeCount;
-  }
-
-  /** Reads only the retimed and the new blocks, and returns how many had other times before. */
-  private static int updateTimes(RunHistory live, List<List<Long>> timesByBlock) {
-    int changeCount = 0;
-    for (int index : live.takeRetimedBlocks()) {
-      List<Long> times = readTimes(live, index);
-      if (index < timesByBlock.size() && !timesByBlock.set(index, times).equals(times)) {
-        changeCount++;
-      }
-    }
-    while (timesByBlock.size() < live.getBlockCount()) {
-      timesByBlock.add(readTimes(live, timesByBlock.size()));
-    }
-    return changeCount;
-  }
-
-  private static List<Long> readTimes(RunHistory history, int blockIndex) {
-    TransactionBlock block = new TransactionBlock();
-    history.readBlock(blockIndex, block);
-    return Stream.of(block.getEarliestStarts(), block.getLatestEnds())
-        .flatMap(times -> Arrays.stream(times, 0, block.getRowCount()).boxed())
-        .toList();
-  }
-
-  @Test
-  void publishesRequestedBatchesFromTheOpenLog() throws IOException {
-    List<Batch> batches = SimulatedRun.createShortRun(1).getBatches();
-    Map<Integer, Long> batchCounts =
-        batches.stream().collect(Collectors.groupingBy(Batch::stream, Collectors.counting()));
-    Path copy = RunFiles.createCopy(directory, 0);
-    RunFiles.writeLog(copy, 0, batches);
-    try (RunHistory live = RunHistory.follow(directory, Duration.ofDays(1))) {
-      live.refresh();
-      assertThat(live.getTransactionCount()).isZero();
-
-      assertThat(live.tryPublishBatches(batchCounts)).isTrue();
-
-      assertThat(live.getTransactionCount())
-          .isEqualTo(Segment.ofArray(Segments.encode(batches)).getSummary().rowCount());
-      assertThat(live.tryPublishBatches(Map.of(0, Long.MAX_VALUE))).isFalse();
     }
   }
 

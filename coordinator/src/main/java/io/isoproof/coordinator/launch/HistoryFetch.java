@@ -1,0 +1,98 @@
+package io.isoproof.coordinator.launch;
+
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.history.Gap;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.placement.Placement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Copies recorders' directories until they hold the whole history. Owned by the event loop. */
+record HistoryFetch(
+    EventLoop loop, Fleet fleet, String runId, Path runDirectory, Consumer<String> messageSink) {
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofHours(24);
+
+  /**
+   * Fetches from {@code recorders}, and verifies every checksum of the result.
+   *
+   * @param completeRecorders those that have the final seal. Without one of them, all are fetched
+   * @throws ConfigurationException if the fetched history is not whole
+   */
+  void fetchHistory(
+      List<Placement.Location> recorders, List<String> completeRecorders, Duration joinTimeout) {
+    long joinDeadlineMillis = loop.getClockMillis() + joinTimeout.toMillis();
+    Predicate<Placement.Location> isComplete =
+        recorder -> completeRecorders.contains(recorder.name());
+    Predicate<Placement.Location> isReachable =
+        recorder -> fleet.findConnectedAgent(recorder.agent()).isPresent();
+    List<Placement.Location> remaining = new ArrayList<>(recorders);
+    boolean hasFinalSeal = false;
+    while (!remaining.isEmpty()) {
+      loop.runUntil(
+          () ->
+              remaining.stream().allMatch(isReachable)
+                  || remaining.stream().anyMatch(isComplete.and(isReachable)),
+          Duration.ofMillis(joinDeadlineMillis - loop.getClockMillis()));
+      remaining.sort(
+          Comparator.comparing(isReachable.negate()::test)
+              .thenComparing(isComplete.negate()::test));
+      Placement.Location recorder = remaining.removeFirst();
+      if (fetchRecorder(recorder)) {
+        hasFinalSeal |= isComplete.test(recorder);
+        if (hasFinalSeal && !remaining.isEmpty() && RunHistory.findGaps(runDirectory).isEmpty()) {
+          return;
+        }
+      }
+    }
+    requireWholeHistory();
+  }
+
+  private void requireWholeHistory() {
+    if (!RunHistory.isRunDirectory(runDirectory)) {
+      throw new ConfigurationException(
+          "no reachable agent holds the history of run " + runId + ".");
+    }
+    List<Gap> gaps = RunHistory.findGaps(runDirectory);
+    if (!gaps.isEmpty()) {
+      throw new ConfigurationException(
+          "the fetched history is not whole. %s What survives is in %s. Fetch again if a recorder's agent returns."
+              .formatted(gaps.getFirst().description(), runDirectory));
+    }
+  }
+
+  private boolean fetchRecorder(Placement.Location recorder) {
+    String path = "recorders/" + recorder.name();
+    try {
+      AgentSession agent =
+          fleet
+              .findConnectedAgent(recorder.agent())
+              .orElseThrow(() -> new IOException("the agent is not connected"));
+      long byteCount =
+          loop.awaitResult(
+              agent.fetchFiles(runId, path, runDirectory.resolve(path)), TRANSFER_TIMEOUT);
+      if (byteCount == 0) {
+        throw new IOException("the agent no longer has its files");
+      }
+      messageSink.accept(
+          "fetched %s from %s: %s"
+              .formatted(path, recorder.agent(), Quantities.formatSize(byteCount)));
+      return true;
+    } catch (ExecutionException | IOException e) {
+      messageSink.accept(
+          "cannot fetch %s from %s: %s"
+              .formatted(path, recorder.agent(), EventLoop.describeError(e)));
+      return false;
+    }
+  }
+}
