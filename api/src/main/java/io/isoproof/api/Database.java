@@ -41,7 +41,8 @@ public interface Database extends AutoCloseable {
 
   /**
    * Forms the cluster if necessary, and creates the run's tables. Called when all nodes are ready,
-   * and again after an exception, so it must be idempotent.
+   * and again after an exception or after half of {@code timeouts.startup}, so it must be
+   * idempotent.
    */
   default void setUp() throws Exception {}
 

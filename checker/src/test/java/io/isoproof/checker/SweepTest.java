@@ -9,10 +9,18 @@ import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
+import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SweepTest {
@@ -23,6 +31,45 @@ class SweepTest {
                     "@0-1 ax1 ay1", "p1 @2-3 sweep-pinned rx1 ry", "p1 @4-5 sweep-pinned rx ry1")
                 .verdict())
         .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void repeatingOldReadsAsPinnedReadsAddsNoAnomaly() {
+    for (long seed = 0; seed < 200; seed++) {
+      List<RecordedTransaction> workload =
+          FaultyDatabase.generateHistory(seed, 60).stream()
+              .filter(transaction -> !transaction.sweep())
+              .toList();
+      List<RecordedTransaction> swept = new ArrayList<>(workload);
+      for (RecordedTransaction reader : workload.reversed()) {
+        if (reader.outcome() == Outcome.OK
+            && reader.microOperations().stream().allMatch(MicroOperation.Read.class::isInstance)) {
+          long time = 1_000_000L + 2L * swept.size();
+          swept.add(
+              new RecordedTransaction(
+                  "s" + time,
+                  0,
+                  Outcome.OK,
+                  SweepKind.PINNED,
+                  reader.microOperations(),
+                  Timing.of(time, time + 1),
+                  null,
+                  null,
+                  null));
+        }
+      }
+      Tuning tuning = RandomlyTunedChecker.createTuning(seed);
+
+      CheckResult expected =
+          Histories.checkWithTuning(
+              new InMemoryHistory(workload, 3, List.of()), ALL_MODELS, tuning);
+      CheckResult actual =
+          Histories.checkWithTuning(new InMemoryHistory(swept, 3, List.of()), ALL_MODELS, tuning);
+
+      assertThat(listViolatedModels(actual))
+          .as("seed %d", seed)
+          .isEqualTo(listViolatedModels(expected));
+    }
   }
 
   @Test
@@ -101,6 +148,16 @@ class SweepTest {
     try (LiveCheck check = new LiveCheck(history, ALL_MODELS)) {
       assertThat(check.listIncompleteKeys(0, 10)).isEmpty();
     }
+  }
+
+  /** Omits the models with dirty reads, under which only a sweep read shows a commit. */
+  private static List<ConsistencyModel> listViolatedModels(CheckResult result) {
+    return Stream.of(ConsistencyModel.values())
+        .filter(
+            model ->
+                model.forbids(AnomalyType.G1A)
+                    && result.modelVerdicts().get(model) == Verdict.INVALID)
+        .toList();
   }
 
   /** Returns the result, whose verdict must be the same if every key is archived. */

@@ -31,6 +31,7 @@ class LostWriteTest {
 
       run.awaitExit(0);
       assertThat(run.runCommand("check").exitCode()).isZero();
+      assertThat(checkExport(run)).isZero();
     }
   }
 
@@ -72,6 +73,7 @@ class LostWriteTest {
 
       run.awaitExit(2);
       assertThat(run.readResults().get("anomaly-types")).isEmpty();
+      assertThat(checkExport(run)).isEqualTo(2);
     }
   }
 
@@ -84,6 +86,7 @@ class LostWriteTest {
 
       verifyLostWrite(run);
       assertThat(run.runCommand("check").exitCode()).isEqualTo(1);
+      assertThat(checkExport(run)).isEqualTo(1);
     }
   }
 
@@ -162,6 +165,15 @@ class LostWriteTest {
                 getLagDirectory(),
                 timeouts);
     return new TestRun(directory.resolve("run"), testFile);
+  }
+
+  private int checkExport(TestRun run) throws Exception {
+    Path export =
+        Files.writeString(
+            directory.resolve("export.edn"), run.runCommand("export").standardOutput());
+    return IsoproofProcess.runCommand(
+            directory, "check", export, "--consistency-models", "read-committed")
+        .exitCode();
   }
 
   private Path getLagDirectory() {

@@ -9,6 +9,7 @@ import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.state.RunDescription;
+import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,8 @@ final class PluginDatabaseAccess implements DatabaseAccess {
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
     try {
       database =
-          plugin.openDatabase(new Cluster(run.runId(), assignment.cluster().nodes(), options));
+          DatabaseHandles.openDatabase(
+              plugin, new Cluster(run.runId(), assignment.cluster().nodes(), options));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
     }

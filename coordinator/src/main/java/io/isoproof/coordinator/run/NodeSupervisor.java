@@ -158,9 +158,16 @@ final class NodeSupervisor {
     BooleanSupplier expired =
         () -> abortCondition.getAsBoolean() || context.getClockMillis() >= deadlineMillis;
     String lastError = "none";
+    CompletableFuture<Boolean> previous = CompletableFuture.completedFuture(false);
     while (!expired.getAsBoolean()) {
-      CompletableFuture<Boolean> attempt = context.database().setUpDatabase();
-      context.loop().runUntil(() -> attempt.isDone() || expired.getAsBoolean(), timeout);
+      CompletableFuture<Boolean> call = context.database().setUpDatabase();
+      CompletableFuture<Boolean> attempt =
+          previous.isDone() ? call : call.applyToEither(previous, result -> result);
+      previous = attempt;
+      // A call that hangs leaves time for another.
+      context
+          .loop()
+          .runUntil(() -> attempt.isDone() || expired.getAsBoolean(), timeout.dividedBy(2));
       if (attempt.state() == Future.State.SUCCESS) {
         databaseSetUp = true;
         return Optional.empty();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +29,7 @@ final class WorkerTasks {
   private final WorkerSupervisor workers;
   private final RecorderSupervisor recorders;
   private final Map<Long, Task> pendingTasks = new LinkedHashMap<>();
-  private final Map<WorkerSlot, Assignment> assignments = new HashMap<>();
+  private final Map<WorkerSlot, Assignment> assignments = new LinkedHashMap<>();
 
   private record Task(WorkerRequest request, Consumer<TaskResult> resultListener) {}
 

@@ -4,6 +4,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.history.Outcome;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
+import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
@@ -89,7 +90,7 @@ public final class WorkerProcess implements AutoCloseable {
   public void close() {
     timer.close();
     context.log.close();
-    context.closeDatabase();
+    DatabaseHandles.closeDatabase(context.database);
   }
 
   private void runTasks() {
