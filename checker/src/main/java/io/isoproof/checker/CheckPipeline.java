@@ -11,10 +11,13 @@ import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.SweepKind;
+import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -22,6 +25,7 @@ import java.util.stream.Collectors;
  */
 final class CheckPipeline implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
+  private static final int SWEEP_PROBE_BLOCK_COUNT = 4;
 
   private final HistorySource history;
   private final CheckOptions options;
@@ -57,10 +61,11 @@ final class CheckPipeline implements AutoCloseable {
         new InferenceSettings(
             policy.findWidestScope(),
             policy.permitsDirtyReads(),
+            expectsSweep(history, tuning),
             partitionCount,
             budget.getInferenceHeapBytes(),
             budget.getActiveKeyBytes(pool.getWorkerCount()),
-            tuning.idleRanks(),
+            tuning.maxIdleRanks(),
             tuning.buildLagRanks(),
             tuning.maxDirectFanOut(),
             tuning.minDistantEdgeCount());
@@ -144,6 +149,26 @@ final class CheckPipeline implements AutoCloseable {
 
   private boolean hasUnorderedKey() {
     return !inference.getFindings().listFindings(AnomalyType.INCOMPATIBLE_ORDER).isEmpty();
+  }
+
+  /**
+   * Guesses whether a final sweep ends the history. In a short one, a wrong guess costs nothing.
+   */
+  private static boolean expectsSweep(HistorySource history, Tuning tuning) {
+    if (!history.isComplete() || history.getTransactionCount() <= tuning.buildLagRanks()) {
+      return true;
+    }
+    TransactionBlock block = new TransactionBlock();
+    int remainingCount = SWEEP_PROBE_BLOCK_COUNT;
+    for (int index = history.getBlockCount() - 1; index >= 0 && remainingCount > 0; index--) {
+      history.readOperations(index, block);
+      if (IntStream.range(0, block.getRowCount())
+          .anyMatch(row -> block.getSweepKind(row) != SweepKind.NONE)) {
+        return true;
+      }
+      remainingCount -= Math.min(block.getRowCount(), 1);
+    }
+    return false;
   }
 
   private void searchGraph() {

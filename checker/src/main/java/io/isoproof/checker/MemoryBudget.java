@@ -55,7 +55,7 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
   /** Returns the heap for active keys, which includes the buffers of threads that are not used. */
   long getActiveKeyBytes(int threadCount) {
     return getInferenceHeapBytes() / 2
-        + Math.max(0, getHeapBytes() - threadCount * HEAP_BYTES_PER_THREAD) / 3;
+        + Math.max(0, getHeapBytes() - threadCount * HEAP_BYTES_PER_THREAD) / 4;
   }
 
   /** {@code transactionCount} is what the history is known to have so far. */

@@ -15,11 +15,11 @@ record Tuning(
     int pageShift,
     long visitsPerPage,
     long ranksPerPartition,
-    long idleRanks,
+    long maxIdleRanks,
     long buildLagRanks,
     int maxDirectFanOut,
     int minDistantEdgeCount,
     Duration pollInterval) {
   static final Tuning DEFAULT =
-      new Tuning(14, 4 << 14, 4096, 1 << 18, 1 << 21, 4, 1 << 18, Duration.ofMillis(200));
+      new Tuning(14, 4 << 14, 4096, 1 << 23, 1 << 21, 4, 1 << 18, Duration.ofMillis(200));
 }

@@ -140,6 +140,11 @@ public final class DependencyGraph {
     return List.copyOf(candidates);
   }
 
+  /** Returns a concurrent view of a superset of the pages with queued changes, oldest first. */
+  Collection<GraphPage> getChangedPages() {
+    return changedPages.values();
+  }
+
   /** Returns the number of queued changes in all pages, in constant time. */
   public long getPendingEdgeCount() {
     return pendingEdgeCount.sum();

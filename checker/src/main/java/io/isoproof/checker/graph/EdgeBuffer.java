@@ -6,13 +6,22 @@ import java.util.Arrays;
 public final class EdgeBuffer {
   private static final int SLOT_COUNT = 256;
   private static final int SLOT_CAPACITY = 128;
+  private static final int FLUSHES_PER_LIMIT = 256;
 
   private final DependencyGraph graph;
+  private final Runnable queueLimiter;
+  private int flushCount;
   private final long[][] slots = new long[SLOT_COUNT][];
   private final int[] sizes = new int[SLOT_COUNT];
   private final int[] pageIndexes = new int[SLOT_COUNT];
 
   public EdgeBuffer(DependencyGraph graph) {
+    this(graph, () -> {});
+  }
+
+  /** Creates a buffer that runs {@code queueLimiter} regularly while it queues edges. */
+  public EdgeBuffer(DependencyGraph graph, Runnable queueLimiter) {
+    this.queueLimiter = queueLimiter;
     this.graph = graph;
     Arrays.fill(pageIndexes, -1);
   }
@@ -51,6 +60,9 @@ public final class EdgeBuffer {
     }
     flushSlot(slot);
     pageIndexes[slot] = pageIndex;
+    if (++flushCount % FLUSHES_PER_LIMIT == 0) {
+      queueLimiter.run();
+    }
   }
 
   private void flushSlot(int slot) {

@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,10 @@ public final class GraphPage {
   private int version;
   private long drainedCount;
 
-  /** Only the page's current builder modifies this. */
+  /** The page's current builder holds this. */
+  final Lock buildLock = new ReentrantLock();
+
+  /** Guarded by {@link #buildLock}. */
   @Nullable DeferredChanges deferredChanges;
 
   GraphPage(

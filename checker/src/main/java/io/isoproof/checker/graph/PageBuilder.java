@@ -40,6 +40,28 @@ public final class PageBuilder {
 
   /** Leaves the page and its version as they are if the queued changes cancel each other. */
   public void buildPage(GraphPage page) {
+    page.buildLock.lock();
+    try {
+      applyChanges(page);
+    } finally {
+      page.buildLock.unlock();
+    }
+  }
+
+  /** If more than {@code maxEdgeCount} changes are queued in all pages, offloads half of them. */
+  public void limitQueuedChanges(long maxEdgeCount) {
+    if (graph.getPendingEdgeCount() > maxEdgeCount) {
+      for (GraphPage page : graph.getChangedPages()) {
+        if (graph.getPendingEdgeCount() <= maxEdgeCount / 2) {
+          return;
+        }
+        offloadChanges(page);
+        graph.limitMappedPages();
+      }
+    }
+  }
+
+  private void applyChanges(GraphPage page) {
     GraphPage.Changes changes = page.drainChanges();
     if (page.deferredChanges != null) {
       page.deferredChanges.moveTo(changes, columnWriter, graph.getReadAhead());
@@ -77,15 +99,25 @@ public final class PageBuilder {
     page.addDistantPart(writeAdjacency(page.getBaseVertex()));
   }
 
-  /** Frees the heap of a page's queued changes, if possible without the cost of a rebuild. */
+  /**
+   * Frees the heap of a page's queued changes, if possible without the cost of a rebuild. Does
+   * nothing while another thread builds the page.
+   */
   public void offloadChanges(GraphPage page) {
-    DeferredChanges deferred = page.deferredChanges;
-    if (page.getPendingCount() > page.getAdjacency().edges().size() / 2
-        || (deferred != null && deferred.depth() == MAX_DEFERRAL_COUNT)) {
-      buildPage(page);
-    } else if (page.getPendingCount() > 0) {
-      page.deferredChanges =
-          DeferredChanges.storeChanges(page.drainChanges(), deferred, columnWriter);
+    if (page.getPendingCount() == 0 || !page.buildLock.tryLock()) {
+      return;
+    }
+    try {
+      DeferredChanges deferred = page.deferredChanges;
+      if (page.getPendingCount() > page.getAdjacency().edges().size() / 2
+          || (deferred != null && deferred.depth() == MAX_DEFERRAL_COUNT)) {
+        applyChanges(page);
+      } else {
+        page.deferredChanges =
+            DeferredChanges.storeChanges(page.drainChanges(), deferred, columnWriter);
+      }
+    } finally {
+      page.buildLock.unlock();
     }
   }
 

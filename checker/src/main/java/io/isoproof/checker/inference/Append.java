@@ -44,6 +44,10 @@ final class Append {
     return (int) append & STATUS_MASK;
   }
 
+  static boolean isOk(long append) {
+    return getStatus(append) == OK;
+  }
+
   /** Returns whether the writer is known and its outcome is ok or indeterminate. */
   static boolean mayCommit(long append) {
     return (append & 1) != 0;

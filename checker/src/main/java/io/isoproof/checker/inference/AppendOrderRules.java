@@ -21,7 +21,7 @@ final class AppendOrderRules {
     long append = state.getAppendAt(index);
     long previous = index == 0 ? Append.UNKNOWN : state.getAppendAt(index - 1);
     long writer = Append.getRank(append);
-    long value = state.orderValues[index];
+    long value = state.elements.getValue(index);
     if (Append.getStatus(previous) == Append.FAILED && Append.mayCommit(append)) {
       findings.addFinding(
           new Finding(
@@ -59,9 +59,27 @@ final class AppendOrderRules {
           && Append.getRank(append) != reader
           && !sequences.contains(Append.getSequence(append) + 1)) {
         findings.addFinding(
-            AnomalyType.G1B, state, reader, Append.getRank(append), state.orderValues[index]);
+            AnomalyType.G1B, state, reader, Append.getRank(append), state.elements.getValue(index));
       }
     }
+  }
+
+  /**
+   * Returns whether a read of the first {@code length} elements would break none of these rules.
+   */
+  static boolean isRegularExtension(KeyState state, int length) {
+    long previous = state.length == 0 ? Append.UNKNOWN : state.getAppendAt(state.length - 1);
+    for (int index = state.length; index < length; index++) {
+      long append = state.getAppendAt(index);
+      if (Append.getStatus(previous) == Append.FAILED
+          || !(Append.isIntermediate(previous)
+              ? isSuccessor(previous, append)
+              : Append.isFirst(append))) {
+        return false;
+      }
+      previous = append;
+    }
+    return !state.interleaved && !Append.isIntermediate(previous);
   }
 
   private static boolean hasPredecessorBefore(KeyState state, long append, int index) {

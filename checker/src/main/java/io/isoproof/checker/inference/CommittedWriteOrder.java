@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.RankSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -48,7 +49,8 @@ final class CommittedWriteOrder {
    * Adds the indeterminate writers of the elements that the final sweep read to {@code sweptRanks}.
    */
   static void markSweptWriters(KeyState state, RankSet sweptRanks) {
-    state.collectSweptElements().stream()
+    IntStream.range(0, state.elements.size())
+        .filter(state::isSwept)
         .mapToLong(state.elements::getAppend)
         .filter(append -> Append.getStatus(append) == Append.INDETERMINATE)
         .forEach(append -> sweptRanks.add(Append.getRank(append)));

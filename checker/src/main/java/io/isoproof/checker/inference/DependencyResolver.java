@@ -3,6 +3,8 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.SweepKinds;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLists;
 
 /**
  * Adds the ww, wr and rw edges of a key as its version order and writers become known. Elements of
@@ -13,19 +15,28 @@ final class DependencyResolver {
   private final AppendOrderRules rules;
   private final SweepKinds sweepKinds;
 
+  /** The reads of the current key that have not been tried yet, as {@link KeyState#packRead}. */
+  private final LongArrayList newReads = new LongArrayList();
+
   DependencyResolver(EdgeBuffer edges, FindingSampler findings, SweepKinds sweepKinds) {
     this.sweepKinds = sweepKinds;
     this.edges = edges;
     this.rules = new AppendOrderRules(findings);
   }
 
+  /** Queues a read of a prefix of the version order for {@link #resolveKnownWriters}. */
+  void addRead(long rank, int length) {
+    newReads.add(KeyState.packRead(rank, length));
+  }
+
   /** Resolves the version order up to the first element whose writer may be in a later block. */
   void resolveKnownWriters(KeyState state) {
+    int oldLength = state.resolvedLength;
     while (state.resolvedLength < state.length
         && state.getAppendAt(state.resolvedLength) != Append.UNKNOWN) {
       resolveNextElement(state);
     }
-    resolveReads(state);
+    resolveReads(state, state.resolvedLength > oldLength);
   }
 
   /** Resolves the whole version order, at the end of the history. */
@@ -33,7 +44,7 @@ final class DependencyResolver {
     while (state.resolvedLength < state.length) {
       resolveNextElement(state);
     }
-    resolveReads(state);
+    resolveReads(state, true);
   }
 
   private void resolveNextElement(KeyState state) {
@@ -57,22 +68,20 @@ final class DependencyResolver {
     state.tailReaders.clear();
   }
 
-  private void resolveReads(KeyState state) {
-    long[] reads = state.waitingReads.elements();
-    int readCount = state.waitingReads.size();
-    // Reads that waited at the last call still wait unless the resolved prefix has grown.
-    int waitingCount = state.blockedLength == state.resolvedLength ? state.blockedReadCount : 0;
-    for (int index = waitingCount; index < readCount; index++) {
-      int length = KeyState.getReadLength(reads[index]);
-      if (length > state.resolvedLength) {
-        reads[waitingCount++] = reads[index];
+  private void resolveReads(KeyState state, boolean retriesWaitingReads) {
+    if (!state.waitingReads.isEmpty() && retriesWaitingReads) {
+      newReads.addAll(0, state.waitingReads);
+      state.waitingReads = LongLists.EMPTY_LIST;
+    }
+    for (int index = 0; index < newReads.size(); index++) {
+      long read = newReads.getLong(index);
+      if (KeyState.getReadLength(read) > state.resolvedLength) {
+        state.addWaitingRead(read);
       } else {
-        resolveRead(state, KeyState.getReadRank(reads[index]), length);
+        resolveRead(state, KeyState.getReadRank(read), KeyState.getReadLength(read));
       }
     }
-    state.waitingReads.removeElements(waitingCount, readCount);
-    state.blockedLength = state.resolvedLength;
-    state.blockedReadCount = waitingCount;
+    newReads.clear();
   }
 
   private void resolveRead(KeyState state, long reader, int length) {

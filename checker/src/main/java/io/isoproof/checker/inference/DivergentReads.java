@@ -30,7 +30,7 @@ final class DivergentReads {
 
   /** Notes that {@code reader} read {@code value} after {@code parent}, and returns that node. */
   static int extendRead(KeyState state, int parent, long value, long reader) {
-    if (parent < 0 && ~parent < state.length && state.orderValues[~parent] == value) {
+    if (parent < 0 && ~parent < state.length && state.elements.getValue(~parent) == value) {
       return parent - 1;
     }
     if (state.divergentReads == null) {

@@ -4,8 +4,7 @@ import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.AnomalyType;
-import java.util.Arrays;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
  * Records the appends and reads of one group of a block in its key's state, and extends the version
@@ -16,6 +15,7 @@ final class ElementRecorder {
 
   private final InferenceContext context;
   private final FindingSampler findings;
+  private final DependencyResolver resolver;
 
   /** The pool range that is known to be a prefix of the version order. */
   private int matchedOffset;
@@ -26,7 +26,7 @@ final class ElementRecorder {
   private int divergentOffset;
 
   private int divergentLength;
-  private final BitSet divergentElements = new BitSet();
+  private final LongOpenHashSet divergentValues = new LongOpenHashSet();
 
   /** Its node in {@link DivergentReads}, which ends before the first repeated element. */
   private int divergentNode;
@@ -37,7 +37,8 @@ final class ElementRecorder {
 
   private long committedAppendCount;
 
-  ElementRecorder(InferenceContext context) {
+  ElementRecorder(InferenceContext context, DependencyResolver resolver) {
+    this.resolver = resolver;
     this.context = context;
     this.findings = context.findings();
   }
@@ -66,7 +67,7 @@ final class ElementRecorder {
     }
     elements.setAppend(element, append);
     committedAppendCount += Append.getStatus(append) == Append.OK ? 1 : 0;
-    boolean wasRead = elements.getReader(element) != ElementTable.UNREAD;
+    boolean wasRead = state.isRead(element);
     if (wasRead) {
       checkReadAppend(state, element);
     }
@@ -101,7 +102,7 @@ final class ElementRecorder {
     if (isSweep) {
       state.sweptLength = Math.max(state.sweptLength, length);
     }
-    state.waitingReads.add(KeyState.packRead(rank, length));
+    resolver.addRead(rank, length);
     return true;
   }
 
@@ -109,13 +110,7 @@ final class ElementRecorder {
       KeyState state, long rank, long[] pool, int offset, int knownLength, int length) {
     int commonLength = Math.min(length, state.length);
     if (knownLength < commonLength
-        && !Arrays.equals(
-            state.orderValues,
-            knownLength,
-            commonLength,
-            pool,
-            offset + knownLength,
-            offset + commonLength)) {
+        && !state.elements.matchesValues(knownLength, commonLength, pool, offset)) {
       findings.addFinding(AnomalyType.INCOMPATIBLE_ORDER, state, rank, state.witness, 0);
       return false;
     }
@@ -123,10 +118,13 @@ final class ElementRecorder {
       long value = pool[offset + index];
       int element = state.elements.internElement(value);
       // An element that was read before is a duplicate, or is part of an incompatible read.
-      if (!markRead(state, element, rank)) {
+      if (state.isRead(element)) {
         return false;
       }
-      state.extendOrder(element, value);
+      if (!Append.isOk(state.elements.getAppend(element))) {
+        recordFirstRead(state, element, rank);
+      }
+      state.extendOrder(element);
       state.witness = rank;
     }
     return true;
@@ -136,38 +134,35 @@ final class ElementRecorder {
     if (offset != divergentOffset) {
       divergentOffset = offset;
       divergentLength = 0;
-      divergentElements.clear();
+      divergentValues.clear();
+      divergentValues.trim(2 * length);
       divergentNode = DivergentReads.ROOT;
       hasDuplicate = false;
     }
     for (; divergentLength < length; divergentLength++) {
       long value = pool[offset + divergentLength];
       int element = state.elements.internElement(value);
-      markRead(state, element, rank);
-      if (divergentElements.get(element)) {
+      if (!state.isRead(element)) {
+        recordFirstRead(state, element, rank);
+      }
+      if (!divergentValues.add(value)) {
         findings.addFinding(AnomalyType.DUPLICATE_ELEMENTS, state, rank, 0, value);
         hasDuplicate = true;
       } else if (!hasDuplicate) {
         divergentNode = DivergentReads.extendRead(state, divergentNode, value, rank);
       }
-      divergentElements.set(element);
     }
   }
 
   private static void markSweptElements(KeyState state, long[] pool, int offset, int length) {
     for (int index = offset; index < offset + length; index++) {
-      state.sweptElements.set(state.elements.findElement(pool[index]));
+      state.markSwept(state.elements.findElement(pool[index]));
     }
   }
 
-  /** Returns whether this is the first read of {@code element}. */
-  private boolean markRead(KeyState state, int element, long rank) {
-    if (state.elements.getReader(element) != ElementTable.UNREAD) {
-      return false;
-    }
-    state.elements.setReader(element, rank);
+  private void recordFirstRead(KeyState state, int element, long rank) {
+    state.setReader(element, rank);
     checkReadAppend(state, element);
-    return true;
   }
 
   /** Draws the conclusion from a read of an element whose writer did not report a commit. */
@@ -180,7 +175,7 @@ final class ElementRecorder {
       findings.addFinding(
           AnomalyType.G1A,
           state,
-          state.elements.getReader(element),
+          state.getReader(element),
           Append.getRank(append),
           state.elements.getValue(element));
     }

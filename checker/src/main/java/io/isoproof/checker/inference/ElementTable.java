@@ -1,112 +1,303 @@
 package io.isoproof.checker.inference;
 
-import it.unimi.dsi.fastutil.longs.LongList;
+import io.isoproof.checker.storage.OffHeapLongArray;
+import io.isoproof.history.HistoryFormatException;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The distinct elements that were appended to or read from one key, numbered from 0. The owner of
- * the enclosing {@link KeyState} owns it.
+ * The distinct elements that were appended to or read from one key, numbered from 0.
+ *
+ * <p>One array holds all columns, and is off-heap if it is large. A typical key has two: values and
+ * appends. A large table adds the links of a chained hash table, and the first note adds a column
+ * for notes. The owner of the enclosing {@link KeyState} owns an instance.
  */
 final class ElementTable {
-  static final long UNREAD = -1;
+  private static final int INITIAL_CAPACITY = 12;
+  private static final int MAX_CAPACITY = INITIAL_CAPACITY << 27;
 
-  private static final int INITIAL_CAPACITY = 8;
-  private static final int SLOTS_PER_ELEMENT = 2;
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  /** Up to this capacity, a linear search is faster than a hash table. */
+  private static final int MAX_UNINDEXED_CAPACITY = 48;
 
-  private long[] values = new long[INITIAL_CAPACITY];
-  private long[] appends = new long[INITIAL_CAPACITY];
-  private long[] readers = new long[INITIAL_CAPACITY];
+  /** Values that differ only in this many low bits get nearby buckets, which share pages. */
+  private static final int LOCALITY_BITS = 10;
 
-  /** An open-addressing table of element numbers plus one. */
-  private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_ELEMENT];
+  private static final long NEXT_MASK = 0xffffffffL;
 
+  private final ElementAllocator allocator;
+  private long[] words = LongArrays.EMPTY_ARRAY;
+  private @Nullable OffHeapLongArray largeWords;
+  private int capacity;
   private int size;
+  private boolean hasNotes;
+
+  ElementTable(ElementAllocator allocator) {
+    this.allocator = allocator;
+  }
 
   int size() {
     return size;
   }
 
-  int getCapacity() {
-    return values.length;
+  long getHeapBytes() {
+    return (long) words.length * Long.BYTES;
   }
 
   long getValue(int element) {
-    return values[element];
+    return getWord(0, element);
   }
 
   /** Returns the element's {@link Append}. */
   long getAppend(int element) {
-    return appends[element];
+    return getWord(1, element);
   }
 
   void setAppend(int element, long append) {
-    appends[element] = append;
+    setWord(1, element, append);
+  }
+
+  /** Returns false if every note is 0. */
+  boolean hasNotes() {
+    return hasNotes;
+  }
+
+  /** Returns a number that few elements need, and that is 0 until it is set. */
+  long getNote(int element) {
+    return hasNotes ? getWord(getNoteColumn(capacity), element) : 0;
+  }
+
+  void setNote(int element, long note) {
+    if (!hasNotes) {
+      reallocateColumns(capacity, true);
+    }
+    setWord(getNoteColumn(capacity), element, note);
   }
 
   /**
-   * Returns the rank of a transaction that read the element, or {@link #UNREAD}. Unless the
-   * writer's outcome is ok, it is the lowest such rank.
+   * Returns whether the values {@code [from, to)} equal {@code pool[offset + from, offset + to)}.
    */
-  long getReader(int element) {
-    return readers[element];
-  }
-
-  void setReader(int element, long rank) {
-    readers[element] = rank;
-  }
-
-  /** Adds the rank of each unread element's writer to {@code ranks}, if it has {@code status}. */
-  void addUnreadWriters(int status, LongList ranks) {
-    for (int element = 0; element < size; element++) {
-      if (getReader(element) == UNREAD && Append.getStatus(getAppend(element)) == status) {
-        ranks.add(Append.getRank(getAppend(element)));
-      }
-    }
+  boolean matchesValues(int from, int to, long[] pool, int offset) {
+    return largeWords == null
+        ? Arrays.equals(words, from, to, pool, offset + from, offset + to)
+        : largeWords.matchesRange(from, pool, offset + from, to - from);
   }
 
   /** Returns the number of {@code value}, or -1. */
   int findElement(long value) {
-    return slots[findSlot(value)] - 1;
+    if (isIndexed()) {
+      return findIndexedElement(value);
+    }
+    int element = size - 1;
+    while (element >= 0 && getValue(element) != value) {
+      element--;
+    }
+    return element;
   }
 
-  /** Returns the number of {@code value}, adding it as unknown and unread if it is new. */
+  /** Returns the number of {@code value}, adding it with an unknown append if it is new. */
   int internElement(long value) {
-    if (size == values.length) {
-      growArrays();
-    }
-    int slot = findSlot(value);
-    if (slots[slot] == 0) {
-      values[size] = value;
-      appends[size] = Append.UNKNOWN;
-      readers[size] = UNREAD;
-      slots[slot] = ++size;
-    }
-    return slots[slot] - 1;
+    int element = findElement(value);
+    return element >= 0 ? element : addElement(value, Append.UNKNOWN);
   }
 
+  /** Adds a {@code value} that the table lacks, and returns its number. */
+  int addElement(long value, long append) {
+    if (size == capacity) {
+      ensureCapacity(size + 1);
+    }
+    writeElement(size, value, append, 0);
+    return size++;
+  }
+
+  /** Exchanges the numbers of two elements. */
+  void swapElements(int first, int second) {
+    if (first == second) {
+      return;
+    }
+    if (isIndexed()) {
+      unlinkElement(first);
+      unlinkElement(second);
+    }
+    long value = getValue(first);
+    long append = getAppend(first);
+    long note = getNote(first);
+    writeElement(first, getValue(second), getAppend(second), getNote(second));
+    writeElement(second, value, append, note);
+  }
+
+  void ensureCapacity(int minCapacity) {
+    if (minCapacity > MAX_CAPACITY) {
+      throw new HistoryFormatException(
+          "a key has more than the limit of " + MAX_CAPACITY + " elements");
+    }
+    if (minCapacity > capacity) {
+      reallocateColumns(
+          INITIAL_CAPACITY * HashCommon.nextPowerOfTwo(Math.ceilDiv(minCapacity, INITIAL_CAPACITY)),
+          hasNotes);
+    }
+  }
+
+  /** Removes all elements, and releases their memory. */
   void clear() {
+    replaceWords(LongArrays.EMPTY_ARRAY, null);
+    capacity = 0;
     size = 0;
-    Arrays.fill(slots, 0);
+    hasNotes = false;
   }
 
-  private int findSlot(long value) {
-    int mask = slots.length - 1;
-    int slot = (int) ((value * GOLDEN_RATIO) >>> Long.numberOfLeadingZeros(mask));
-    while (slots[slot] != 0 && values[slots[slot] - 1] != value) {
-      slot = (slot + 1) & mask;
+  /** Loads what the next operation will probably access, and returns an arbitrary number. */
+  long prefetchElements() {
+    if (words.length == 0) {
+      return 0;
     }
-    return slot;
+    int last = Math.min(size, capacity - 1);
+    return words[last / 3]
+        + words[last - last / 3]
+        + words[last]
+        + words[capacity + last]
+        + words[capacity + Math.max(last - 4, 0)];
   }
 
-  private void growArrays() {
-    int capacity = size * 2;
-    values = Arrays.copyOf(values, capacity);
-    appends = Arrays.copyOf(appends, capacity);
-    readers = Arrays.copyOf(readers, capacity);
-    slots = new int[Math.multiplyExact(capacity, SLOTS_PER_ELEMENT)];
+  private static int getNoteColumn(int capacity) {
+    return capacity > MAX_UNINDEXED_CAPACITY ? 3 : 2;
+  }
+
+  private boolean isIndexed() {
+    return capacity > MAX_UNINDEXED_CAPACITY;
+  }
+
+  private long getWord(int column, int index) {
+    return largeWords == null
+        ? words[column * capacity + index]
+        : largeWords.get((long) column * capacity + index);
+  }
+
+  private void setWord(int column, int index, long word) {
+    if (largeWords == null) {
+      words[column * capacity + index] = word;
+    } else {
+      largeWords.set((long) column * capacity + index, word);
+    }
+  }
+
+  private void writeElement(int element, long value, long append, long note) {
+    setWord(0, element, value);
+    setWord(1, element, append);
+    if (hasNotes) {
+      setWord(getNoteColumn(capacity), element, note);
+    }
+    if (isIndexed()) {
+      linkElement(element);
+    }
+  }
+
+  private void reallocateColumns(int newCapacity, boolean newHasNotes) {
+    long length = (getNoteColumn(newCapacity) + (newHasNotes ? 1L : 0L)) * newCapacity;
+    OffHeapLongArray newLargeWords = allocator.allocateLargeArray(length);
+    long[] newWords =
+        newLargeWords == null
+            ? allocator.allocateArray(Math.toIntExact(length))
+            : LongArrays.EMPTY_ARRAY;
+    if (newLargeWords == null) {
+      copyColumns(newWords, newCapacity, newHasNotes);
+    } else {
+      copyColumns(newLargeWords, newCapacity, newHasNotes);
+    }
+    replaceWords(newWords, newLargeWords);
+    capacity = newCapacity;
+    hasNotes = newHasNotes;
+    if (isIndexed()) {
+      rebuildIndex();
+    }
+  }
+
+  private void copyColumns(long[] target, int newCapacity, boolean newHasNotes) {
+    System.arraycopy(words, 0, target, 0, size);
+    System.arraycopy(words, capacity, target, newCapacity, size);
+    for (int element = 0; newHasNotes && element < size; element++) {
+      target[getNoteColumn(newCapacity) * newCapacity + element] = getNote(element);
+    }
+  }
+
+  private void copyColumns(OffHeapLongArray target, int newCapacity, boolean newHasNotes) {
     for (int element = 0; element < size; element++) {
-      slots[findSlot(values[element])] = element + 1;
+      target.set(element, getValue(element));
+      target.set((long) newCapacity + element, getAppend(element));
+      if (newHasNotes) {
+        target.set((long) getNoteColumn(newCapacity) * newCapacity + element, getNote(element));
+      }
     }
+  }
+
+  private void replaceWords(long[] newWords, @Nullable OffHeapLongArray newLargeWords) {
+    allocator.releaseArray(words);
+    if (largeWords != null) {
+      largeWords.releaseMemory();
+    }
+    words = newWords;
+    largeWords = newLargeWords;
+  }
+
+  // Word i of the link column has the first element of bucket i in its high half, and the successor
+  // of element i in its low half. -1 ends a chain.
+
+  private int findIndexedElement(long value) {
+    int element = getFirstInBucket(getBucket(value));
+    while (element >= 0 && getValue(element) != value) {
+      element = getNextInBucket(element);
+    }
+    return element;
+  }
+
+  private void rebuildIndex() {
+    for (int index = 0; index < capacity; index++) {
+      setWord(2, index, -1);
+    }
+    for (int element = 0; element < size; element++) {
+      linkElement(element);
+    }
+  }
+
+  private void linkElement(int element) {
+    int bucket = getBucket(getValue(element));
+    setNextInBucket(element, getFirstInBucket(bucket));
+    setFirstInBucket(bucket, element);
+  }
+
+  private void unlinkElement(int element) {
+    int bucket = getBucket(getValue(element));
+    int previous = getFirstInBucket(bucket);
+    if (previous == element) {
+      setFirstInBucket(bucket, getNextInBucket(element));
+      return;
+    }
+    while (getNextInBucket(previous) != element) {
+      previous = getNextInBucket(previous);
+    }
+    setNextInBucket(previous, getNextInBucket(element));
+  }
+
+  private int getBucket(long value) {
+    long hash =
+        HashCommon.mix(value >>> LOCALITY_BITS) + (HashCommon.mix(value) >>> -LOCALITY_BITS);
+    return (int) hash & (Integer.highestOneBit(capacity) - 1);
+  }
+
+  private int getFirstInBucket(int bucket) {
+    return (int) (getWord(2, bucket) >> Integer.SIZE);
+  }
+
+  private int getNextInBucket(int element) {
+    return (int) getWord(2, element);
+  }
+
+  private void setFirstInBucket(int bucket, int element) {
+    setWord(2, bucket, (long) element << Integer.SIZE | (getWord(2, bucket) & NEXT_MASK));
+  }
+
+  private void setNextInBucket(int element, int next) {
+    setWord(2, element, (getWord(2, element) & ~NEXT_MASK) | (next & NEXT_MASK));
   }
 }

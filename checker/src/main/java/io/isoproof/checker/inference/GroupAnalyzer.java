@@ -52,6 +52,7 @@ final class GroupAnalyzer {
     }
     resolver.resolveKnownWriters(state);
     state.endRank = block.endRank;
+    state.operationCount += to - from;
   }
 
   private void analyzeTransaction(KeyState state, GroupedBlock block, int from, int to) {
@@ -116,7 +117,7 @@ final class GroupAnalyzer {
   private void checkLostUpdate(KeyState state, long rank, int length) {
     long firstUpdater = state.updaters.getOrDefault(length, rank);
     if (firstUpdater == rank) {
-      state.updaters.put(length, rank);
+      state.addUpdater(length, rank);
     } else {
       findings.addFinding(AnomalyType.LOST_UPDATE, state, rank, firstUpdater, 0);
     }

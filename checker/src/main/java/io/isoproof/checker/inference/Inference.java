@@ -17,7 +17,6 @@ import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,8 +37,7 @@ public final class Inference {
   /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
   private static final int MIN_BATCH_SIZE = 32;
 
-  /** How many partitions are finished between two counts of the queued edges, at least. */
-  private static final int MIN_FINISH_GROUP_SIZE = 16;
+  private static final int AUXILIARY_VERTICES_PER_TASK = 1024;
 
   private final HistorySource history;
   private final InferenceSettings settings;
@@ -57,7 +54,6 @@ public final class Inference {
   private final BlockEndRanges endRanges;
   private final LostWriteDetector lostWriteDetector;
   private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
-  private final List<KeyFinisher> finishers = new ArrayList<>();
   private int decodedBlockCount;
 
   /** The number of transactions that {@link #markSweptWriters} has covered. */
@@ -87,11 +83,15 @@ public final class Inference {
             new RetractionQueue(),
             new AtomicLong(Long.MAX_VALUE));
     buildScheduler = new BuildScheduler(context);
+    endRanges = new BlockEndRanges(history);
+    lostWriteDetector = new LostWriteDetector(context, endRanges);
     ArchiveAllocators allocators = new ArchiveAllocators(storage, settings.partitionCount());
     workers =
-        new WorkerLocal<>(pool, () -> new InferenceWorker(context, allocators, storage.bulkPool()));
+        new WorkerLocal<>(
+            pool,
+            () -> new InferenceWorker(context, allocators, storage.bulkPool(), lostWriteDetector));
     partitions =
-        Stream.generate(() -> new KeyPartition(settings, storage.indexPool()))
+        Stream.generate(() -> new KeyPartition(context, storage))
             .limit(settings.partitionCount())
             .toList();
     int shardCount =
@@ -100,8 +100,6 @@ public final class Inference {
         IntStream.range(0, shardCount)
             .mapToObj(shard -> new ProcessOrder(shard, storage.summaryPool()))
             .toList();
-    endRanges = new BlockEndRanges(history);
-    lostWriteDetector = new LostWriteDetector(context, endRanges);
   }
 
   /**
@@ -147,19 +145,8 @@ public final class Inference {
       markSweptWriters();
     }
     spareBlocks.clear();
-    for (List<KeyPartition> group : listPartitionGroups()) {
-      offloadLateEdges();
-      finishers.addAll(pool.mapInputs(group, this::finishPartition));
-    }
-    List<KeyFinisher.AuxiliaryVertex> vertices =
-        finishers.stream()
-            .flatMap(finisher -> finisher.getAuxiliaryVertices().stream())
-            .sorted(Comparator.comparingLong(KeyFinisher.AuxiliaryVertex::key))
-            .toList();
-    graph.growTo(getAnalyzedCount(), vertices.size());
-    for (int index = 0; index < vertices.size(); index++) {
-      vertices.get(index).addEdges(getAnalyzedCount() + index, workers.get(0).edges);
-    }
+    visitPartitions((worker, partition) -> partition.finishKeys(worker.finisher, worker.archive));
+    addAuxiliaryVertices();
   }
 
   /**
@@ -187,25 +174,51 @@ public final class Inference {
     }
   }
 
-  private void visitAllKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
-    for (List<KeyPartition> group : listPartitionGroups()) {
-      offloadLateEdges();
-      pool.runTasks(
-          group.stream()
-              .<WorkerPool.Task>map(
-                  partition ->
-                      index -> {
-                        InferenceWorker worker = workers.get(index);
-                        partition.visitAllKeys(
-                            worker.archive, state -> visitor.accept(worker, state));
-                      })
-              .toList());
+  /** Numbers the vertices by key, so that the graph does not depend on the threads. */
+  private void addAuxiliaryVertices() {
+    long[] keys =
+        workers.listValues().stream()
+            .flatMapToLong(worker -> worker.finisher.getAuxiliaryKeys().longStream())
+            .sorted()
+            .toArray();
+    long firstVertex = getAnalyzedCount();
+    graph.growTo(firstVertex, keys.length);
+    List<WorkerPool.Task> tasks = new ArrayList<>();
+    for (int start = 0; start < keys.length; start += AUXILIARY_VERTICES_PER_TASK) {
+      int from = start;
+      tasks.add(
+          worker -> {
+            for (int index = from;
+                index < Math.min(keys.length, from + AUXILIARY_VERTICES_PER_TASK);
+                index++) {
+              workers
+                  .get(worker)
+                  .finisher
+                  .linkAuxiliaryVertex(loadState(worker, keys[index]), firstVertex + index);
+            }
+          });
     }
+    pool.runTasks(tasks);
   }
 
-  private List<List<KeyPartition>> listPartitionGroups() {
-    int groupSize = Math.max(MIN_FINISH_GROUP_SIZE, 2 * pool.getWorkerCount());
-    return partitions.stream().gather(Gatherers.windowFixed(groupSize)).toList();
+  private KeyState loadState(int workerIndex, long key) {
+    return partitions
+        .get(BlockGrouper.findPartition(key, partitions.size()))
+        .loadKey(key, workers.get(workerIndex).archive);
+  }
+
+  private void visitAllKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
+    visitPartitions(
+        (worker, partition) ->
+            partition.visitAllKeys(worker.archive, state -> visitor.accept(worker, state)));
+  }
+
+  private void visitPartitions(BiConsumer<InferenceWorker, KeyPartition> visitor) {
+    pool.runTasks(
+        partitions.stream()
+            .<WorkerPool.Task>map(
+                partition -> worker -> visitor.accept(workers.get(worker), partition))
+            .toList());
   }
 
   /** Makes everything that was inferred visible in the graph and the timeline. */
@@ -295,9 +308,7 @@ public final class Inference {
 
   /** Returns what is known about {@code key}. Workers may call this in phases of other stages. */
   public KeyView loadKey(int workerIndex, long key) {
-    KeyPartition partition = partitions.get(BlockGrouper.findPartition(key, partitions.size()));
-    return new KeyView(
-        partition.loadKey(key, workers.get(workerIndex).archive), graph.getSweptRanks());
+    return new KeyView(loadState(workerIndex, key), graph.getSweptRanks());
   }
 
   /** Returns buffers that other stages may overwrite until inference continues. */
@@ -317,11 +328,18 @@ public final class Inference {
         graph.getObservedRanks().countRanks(),
         sumOver(summaries, BlockSummary::sweepCount),
         sumOver(partitions, KeyPartition::getKeyCount),
-        sumOver(workers.listValues(), worker -> worker.recorder.getReadCount())
-            + sumOver(partitions, KeyPartition::getArchivedReadCount),
-        sumOver(workers.listValues(), worker -> worker.recorder.getCommittedAppendCount())
-            + sumOver(finishers, KeyFinisher::getUnreadIndeterminateCount),
-        sumOver(finishers, KeyFinisher::getUnreadAppendCount),
+        sumOver(
+            workers.listValues(),
+            worker -> worker.recorder.getReadCount() + worker.archive.getReadCount()),
+        sumOver(
+            workers.listValues(),
+            worker ->
+                worker.recorder.getCommittedAppendCount()
+                    + worker.finisher.getUnreadIndeterminateCount()),
+        sumOver(
+            workers.listValues(),
+            worker ->
+                worker.finisher.getUnreadAppendCount() + worker.archive.getUnreadAppendCount()),
         graph.sumOverPages(Adjacency::dependencyCount),
         graph.sumOverPages(Adjacency::staleReadCount));
   }
@@ -410,11 +428,7 @@ public final class Inference {
     for (GroupedBlock block : batch) {
       partitions
           .get(partition)
-          .analyzeGroups(
-              block,
-              block.partitionOffsets[partition],
-              block.partitionOffsets[partition + 1],
-              worker);
+          .analyzeBlock(block, partition, worker.analyzer, worker.archive, worker.prefetcher);
     }
   }
 
@@ -436,13 +450,6 @@ public final class Inference {
             .<WorkerPool.Task>map(
                 page -> worker -> workers.get(worker).pageBuilder.offloadChanges(page))
             .toList());
-  }
-
-  private KeyFinisher finishPartition(int workerIndex, KeyPartition partition) {
-    InferenceWorker worker = workers.get(workerIndex);
-    KeyFinisher finisher = new KeyFinisher(context, worker, lostWriteDetector);
-    partition.finishKeys(finisher, worker.archive);
-    return finisher;
   }
 
   private void buildPages(List<GraphPage> pages) {

@@ -8,9 +8,11 @@ import io.isoproof.proof.OrderScope;
  *
  * @param orderScope the order edges that the search will need
  * @param permitsDirtyReads whether only the final sweep shows that a missing append had committed
+ * @param expectsSweep whether the history probably ends with a final sweep
  * @param heapBudgetBytes the heap for decoded blocks and queued edges
  * @param activeKeyBytes the heap for active keys
- * @param idleRanks the initial number of ranks without an operation after which a key is archived
+ * @param maxIdleRanks the greatest number of ranks without an operation after which a key is
+ *     archived
  * @param buildLagRanks how far page building stays behind inference, so that few edges come late
  * @param maxDirectFanOut the number of readers or of unread appenders of a key up to which they are
  *     linked pairwise and not through an auxiliary vertex
@@ -19,10 +21,11 @@ import io.isoproof.proof.OrderScope;
 public record InferenceSettings(
     OrderScope orderScope,
     boolean permitsDirtyReads,
+    boolean expectsSweep,
     int partitionCount,
     long heapBudgetBytes,
     long activeKeyBytes,
-    long idleRanks,
+    long maxIdleRanks,
     long buildLagRanks,
     int maxDirectFanOut,
     int minDistantEdgeCount) {
@@ -43,6 +46,11 @@ public record InferenceSettings(
   /** Returns how many edges may be queued in the pages that have not been built yet. */
   long getMaxLaggingEdgeCount() {
     return heapBudgetBytes / 5 / BYTES_PER_QUEUED_EDGE;
+  }
+
+  /** Returns the limit that also holds within a phase. The others are enforced between phases. */
+  long getMaxQueuedEdgeCount() {
+    return heapBudgetBytes / BYTES_PER_QUEUED_EDGE;
   }
 
   long getMaxRetractedEdgeCount() {

@@ -23,23 +23,33 @@ final class InferenceWorker {
   final DependencyResolver resolver;
   final GroupAnalyzer analyzer;
   final KeyArchive archive;
+  final KeyFinisher finisher;
   final PageBuilder pageBuilder;
   final TimePageBuilder timePageBuilder;
 
-  InferenceWorker(InferenceContext context, ArchiveAllocators allocators, MemoryPool bulkPool) {
+  InferenceWorker(
+      InferenceContext context,
+      ArchiveAllocators allocators,
+      MemoryPool bulkPool,
+      LostWriteDetector lostWriteDetector) {
     grouper = new BlockGrouper(context.settings().partitionCount());
-    edges = new EdgeBuffer(context.graph());
-    recorder = new ElementRecorder(context);
-    resolver = new DependencyResolver(edges, context.findings(), context.graph().getSweepKinds());
-    analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
-    archive = new KeyArchive(context, edges, allocators);
     PackedColumnWriter columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));
     pageBuilder =
         new PageBuilder(context.graph(), columnWriter, context.settings().minDistantEdgeCount());
     timePageBuilder = new TimePageBuilder(columnWriter);
+    edges =
+        new EdgeBuffer(
+            context.graph(),
+            () -> pageBuilder.limitQueuedChanges(context.settings().getMaxQueuedEdgeCount()));
+    resolver = new DependencyResolver(edges, context.findings(), context.graph().getSweepKinds());
+    recorder = new ElementRecorder(context, resolver);
+    analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
+
     sweepEdges =
         new DistantEdgeBuffer(
             context.graph(), edges, pageBuilder, context.settings().minDistantEdgeCount());
+    archive = new KeyArchive(context, edges, sweepEdges, allocators);
+    finisher = new KeyFinisher(context, resolver, edges, lostWriteDetector);
   }
 
   void flushEdges() {

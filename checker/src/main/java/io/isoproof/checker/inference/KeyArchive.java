@@ -4,231 +4,208 @@ import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.SweepKinds;
+import io.isoproof.checker.inference.KeyFinalizer.Finalization;
 import io.isoproof.checker.storage.BumpAllocator;
-import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 
 /**
  * Moves the state of idle keys off-heap and back, without loss.
  *
- * <p>A key has two records. The summary is all that a later read of the whole list needs, and stays
- * in memory if possible, because the final sweep reads summaries in no particular order. The
- * details are the first to go to scratch files. A summary begins with a slot for one such late
- * reader, and its {@link ArchiveHandle} has another for the sweep.
+ * <p>A key has two records, which are appended to two logs. Its {@link KeySummary} stays in memory
+ * if possible, because the final sweep reads it. Only the slow path reads its details, so they are
+ * the first to go to scratch files.
  *
  * <p>One thread owns an instance, and may use it for the records of any other.
  */
 final class KeyArchive {
   static final long NOT_RECORDED = 0;
 
-  private static final int SUMMARY_FIELD_COUNT = 5;
-  private static final int READER_SLOT_BYTES = 5;
-  private static final long READER_SLOT_MASK = (1L << (READER_SLOT_BYTES * Byte.SIZE)) - 1;
+  /** Each read follows the records of all earlier late readers. A key with more is restored. */
+  private static final int MAX_LATE_READER_COUNT = 16;
 
   private final InferenceContext context;
   private final EdgeBuffer edges;
-  private final EdgePredictor predictor;
+  private final DistantEdgeBuffer sweepEdges;
+  private final KeyFinalizer finalizer;
   private final ArchiveAllocators allocators;
+  private final BumpAllocator detailsAllocator;
   private final VarintWriter writer = new VarintWriter();
   private final VarintReader reader = new VarintReader();
   private final KeyDetailsCodec detailsCodec = new KeyDetailsCodec(writer, reader);
-  private final VersionOrderCodec orderCodec = new VersionOrderCodec(writer, reader);
+  private final KeySummary summary;
+  private long readCount;
 
-  // The fields of the summary whose header was read last.
-  private int length;
-  private boolean acceptsLateReaders;
-  private long lastWriter;
-  private long detailsAddress;
-
-  /** See {@link KeyFinisher#addDecisiveWriters}. */
-  private final LongArrayList decisiveWriters = new LongArrayList();
-
-  KeyArchive(InferenceContext context, EdgeBuffer edges, ArchiveAllocators allocators) {
+  KeyArchive(
+      InferenceContext context,
+      EdgeBuffer edges,
+      DistantEdgeBuffer sweepEdges,
+      ArchiveAllocators allocators) {
     this.context = context;
     this.edges = edges;
+    this.sweepEdges = sweepEdges;
     this.allocators = allocators;
-    predictor = new EdgePredictor(edges);
+    detailsAllocator = allocators.createDetailsAllocator();
+    finalizer = new KeyFinalizer(context.settings(), edges);
+    summary = new KeySummary(writer, context.graph().getReadAhead());
   }
 
-  /** Returns the {@link ArchiveHandle} of a copy of {@code state}. */
-  long archiveKey(KeyState state) {
-    boolean needsFinishing = KeyFinisher.needsFinishing(state);
-    boolean hasPrediction = needsFinishing && predictor.addPredictedEdges(state);
-    length = state.length;
-    acceptsLateReaders = state.isResolved() && !state.hasPartialWriter() && !hasPrediction;
-    lastWriter = state.lastWriter;
-    detailsCodec.writeDetails(state);
-    detailsAddress =
-        writer.storeRecord(allocators.getDetailsAllocator(state.key, needsFinishing), 0);
-    decisiveWriters.clear();
-    if (needsFinishing && !hasPrediction) {
-      KeyFinisher.addDecisiveWriters(state, decisiveWriters);
+  /** Returns the number of reads that were recorded without restoring their key. */
+  long getReadCount() {
+    return readCount;
+  }
+
+  /** See {@link KeyFinalizer#getUnreadAppendCount}. */
+  long getUnreadAppendCount() {
+    return finalizer.getUnreadAppendCount();
+  }
+
+  /**
+   * Returns the {@link ArchiveHandle} of a copy of {@code state}.
+   *
+   * @param isTemporary whether the key is still in use. It is then not finalized, and its records
+   *     are kept apart, where their space is reused
+   */
+  long archiveKey(KeyState state, boolean isTemporary) {
+    Finalization finalization =
+        isTemporary ? KeyFinalizer.classifyKey(state) : finalizer.finalizeKey(state);
+    summary.isTemporary = isTemporary;
+    if (finalization == Finalization.EXPECTS_READ) {
+      summary.length = KeyFinalizer.computeExpectedLength(state);
+      summary.lastWriter = Append.getRank(state.getAppendAt(summary.length - 1));
+      summary.acceptsReads = true;
+    } else {
+      summary.length = state.length;
+      summary.lastWriter = state.lastWriter;
+      summary.acceptsReads = finalization == Finalization.COMPLETE && !state.hasPartialWriter();
     }
-    writeHeader(needsFinishing);
-    orderCodec.writeValues(state.orderValues, length);
-    long handle =
-        ArchiveHandle.pack(
-            writer.storeRecord(allocators.getSummaryAllocator(state.key), READER_SLOT_BYTES),
-            needsFinishing);
+    BumpAllocator allocator = allocators.getSummaryAllocator(state.key, isTemporary);
+    detailsCodec.writeDetails(state, summary.length);
+    summary.detailsAddress =
+        isTemporary
+            ? writer.storeRecord(allocator, ArchiveHandle.ALIGNMENT)
+            : writer.storeRecord(detailsAllocator, 1);
+    long handle = ArchiveHandle.pack(summary.storeSummary(state.elements, allocator), finalization);
     return state.sweepReader == KeyState.NONE ? handle : ArchiveHandle.markSwept(handle);
   }
 
   /**
-   * Records a read without restoring its key, if it returned exactly the archived version order,
-   * that is no anomaly, and a slot is free. Returns the key's new handle. Otherwise it changes
-   * nothing, and returns {@link #NOT_RECORDED}.
+   * Records a group without restoring its key, if each of its transactions only read the expected
+   * list, and returns the key's new handle. Otherwise it changes nothing, and returns {@link
+   * #NOT_RECORDED}.
    */
-  long tryRecordRead(long handle, GroupedBlock block, int operation, DistantEdgeBuffer sweepEdges) {
-    int header = block.getHeader(operation);
-    if (!OperationHeader.isRead(header)
-        || !matchesOrder(handle, block.elements, block.getArgument(operation))) {
-      return NOT_RECORDED;
-    }
-    long rank = block.getRank(operation);
-    long newHandle = storeLateReader(handle, rank, OperationHeader.isSweep(header));
-    if (newHandle != NOT_RECORDED
-        && lastWriter != KeyState.NONE
-        && !context.graph().getSweepKinds().isPinned(rank)) {
-      if (OperationHeader.isSweep(header)) {
-        sweepEdges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
-      } else {
-        edges.addEdge(lastWriter, rank, EdgeKind.WRITE_READ);
+  long tryRecordReads(long handle, GroupedBlock block, int group) {
+    int from = block.groupStarts[group];
+    int to = block.groupEnds[group];
+    summary.loadSummary(handle);
+    for (int operation = from; operation < to; operation++) {
+      if (summary.lateReaders.size() + operation - from == MAX_LATE_READER_COUNT
+          || !isExpectedRead(block, operation)
+          || (operation > from && block.getRank(operation) == block.getRank(operation - 1))) {
+        return NOT_RECORDED;
       }
     }
-    return newHandle;
-  }
-
-  /** Returns false if {@link KeyFinisher} would do nothing for an archived key now. */
-  boolean isFinishingDue(long handle) {
-    if (context.hasSweep() && !ArchiveHandle.isSwept(handle)) {
-      return true;
+    for (int operation = from; operation < to; operation++) {
+      handle =
+          recordExpectedRead(
+              block.keys[group],
+              handle,
+              block.getRank(operation),
+              OperationHeader.isSweep(block.getHeader(operation)));
     }
-    if (!ArchiveHandle.needsFinishing(handle)) {
-      return false;
-    }
-    readHeader(handle);
-    boolean isDue = decisiveWriters.isEmpty();
-    for (int index = 0; index < decisiveWriters.size(); index++) {
-      isDue |= context.graph().getObservedRanks().contains(decisiveWriters.getLong(index));
-    }
-    return isDue;
+    return handle;
   }
 
-  /** Decodes an archived key into {@code state}, and leaves it archived. */
-  void loadKey(long key, long handle, KeyState state) {
-    readSummary(key, handle, state);
-    readDetails(handle, state);
-  }
-
-  /** Decodes an archived key into {@code state}, and invalidates {@code handle}. */
-  void restoreKey(long key, long handle, KeyState state) {
-    long address = ArchiveHandle.getAddress(handle);
-    readSummary(key, handle, state);
-    long summaryBytes = reader.getAddress() - address;
-    readDetails(handle, state);
-    releaseRecord(allocators.getSummaryAllocator(key), address, summaryBytes);
-    releaseRecord(
-        allocators.getDetailsAllocator(key, ArchiveHandle.needsFinishing(handle)),
-        detailsAddress,
-        reader.getAddress() - detailsAddress);
-    if (ArchiveHandle.needsFinishing(handle)) {
-      removePredictedEdges(state);
-    }
-  }
-
-  /** Removes the edges that were predicted when a loaded {@code state} was archived. */
-  void removePredictedEdges(KeyState state) {
-    predictor.removePredictedEdges(state);
-  }
-
-  /** The sweep restores a key once, so reuse would dirty old scratch pages for little gain. */
-  private void releaseRecord(BumpAllocator allocator, long address, long byteCount) {
-    if (!context.hasSweep()) {
-      allocator.recycleRange(address, byteCount);
-    } else {
-      allocator.releaseRange(address, byteCount);
-    }
-  }
-
-  private void writeHeader(boolean needsFinishing) {
-    writer.beginRecord(length + decisiveWriters.size() + SUMMARY_FIELD_COUNT);
-    writer.writeUnsigned((long) length << 1 | (acceptsLateReaders ? 1 : 0));
-    writer.writeSigned(lastWriter);
-    writer.writeUnsigned(detailsAddress);
-    if (needsFinishing) {
-      writer.writeUnsigned(decisiveWriters.size());
-      decisiveWriters.forEach(writer::writeUnsigned);
-    }
-  }
-
-  private void readHeader(long handle) {
-    context.graph().getReadAhead().recordAccess(ArchiveHandle.getAddress(handle));
-    reader.setAddress(ArchiveHandle.getAddress(handle) + READER_SLOT_BYTES);
-    int lengthAndFlag = reader.readCount();
-    length = lengthAndFlag >>> 1;
-    acceptsLateReaders = (lengthAndFlag & 1) != 0;
-    lastWriter = reader.readSigned();
-    detailsAddress = reader.readUnsigned();
-    decisiveWriters.clear();
-    if (ArchiveHandle.needsFinishing(handle)) {
-      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-        decisiveWriters.add(reader.readUnsigned());
-      }
-    }
-  }
-
-  private boolean matchesOrder(long handle, long[] pool, long range) {
-    readHeader(handle);
-    int offset = TransactionBlock.getReadOffset(range);
-    return acceptsLateReaders
-        && length == TransactionBlock.getReadLength(range)
-        && Arrays.equals(orderCodec.readValues(length), 0, length, pool, offset, offset + length);
-  }
-
-  private long storeLateReader(long handle, long rank, boolean isSweep) {
-    long sweepOffset = rank - context.firstSweepRank().get();
-    if (isSweep && ArchiveHandle.canAddSweepOffset(handle, sweepOffset)) {
-      return ArchiveHandle.addSweepOffset(handle, sweepOffset);
-    }
-    long address = ArchiveHandle.getAddress(handle);
-    long word = NativeMemory.getLong(address);
-    if ((word & READER_SLOT_MASK) != 0) {
-      return NOT_RECORDED;
-    }
-    NativeMemory.putLong(address, word | (rank + 1) << 1 | (isSweep ? 1 : 0));
-    return isSweep ? ArchiveHandle.markSwept(handle) : handle;
-  }
-
-  private void readSummary(long key, long handle, KeyState state) {
-    readHeader(handle);
-    state.reset(key);
-    state.lastWriter = lastWriter;
-    long[] values = orderCodec.readValues(length);
-    for (int index = 0; index < length; index++) {
-      state.extendOrder(state.elements.internElement(values[index]), values[index]);
-    }
-  }
-
-  private void readDetails(long handle, KeyState state) {
+  /** Decodes an archived key into an empty {@code state}, and leaves it archived. */
+  void loadKey(long handle, KeyState state) {
     context.graph().limitMappedPages();
-    context.graph().getReadAhead().recordAccess(detailsAddress);
-    reader.setAddress(detailsAddress);
-    detailsCodec.readDetails(state);
+    summary.loadSummary(handle);
+    context.graph().getReadAhead().recordAccess(summary.detailsAddress);
+    reader.setAddress(summary.detailsAddress);
+    detailsCodec.readDetails(state, summary.getValues(), summary.length);
+    LongArrayList lateReaders = summary.lateReaders;
     int sweepOffset = ArchiveHandle.getSweepOffset(handle);
     if (sweepOffset != ArchiveHandle.NO_SWEEP_READER) {
-      restoreLateReader(state, context.firstSweepRank().get() + sweepOffset, true);
+      lateReaders.add(KeySummary.packReader(context.firstSweepRank().get() + sweepOffset, true));
     }
-    long slot = NativeMemory.getLong(ArchiveHandle.getAddress(handle)) & READER_SLOT_MASK;
-    if (slot != 0) {
-      restoreLateReader(state, (slot >>> 1) - 1, (slot & 1) != 0);
+    lateReaders.unstableSort(null);
+    for (int index = 0; index < lateReaders.size(); index++) {
+      long lateReader = lateReaders.getLong(index);
+      restoreLateReader(
+          state, KeySummary.getReaderRank(lateReader), KeySummary.isSweepReader(lateReader));
     }
+  }
+
+  /** Decodes an archived key into an empty {@code state}, and invalidates {@code handle}. */
+  void restoreKey(long handle, KeyState state) {
+    loadKey(handle, state);
+    revertFinalization(handle, state);
+    BumpAllocator allocator = allocators.getSummaryAllocator(state.key, summary.isTemporary);
+    long summaryBytes = alignSize(summary.getEndAddress() - summary.getAddress());
+    long detailsBytes = reader.getAddress() - summary.detailsAddress;
+    if (summary.isTemporary) {
+      allocator.recycleRange(summary.getAddress(), summaryBytes);
+      allocator.recycleRange(summary.detailsAddress, alignSize(detailsBytes));
+    } else {
+      allocator.releaseRange(summary.getAddress(), summaryBytes);
+      detailsAllocator.releaseRange(summary.detailsAddress, detailsBytes);
+    }
+  }
+
+  /** Removes the edges that a loaded {@code state} was given when it was archived. */
+  void revertFinalization(long handle, KeyState state) {
+    finalizer.revertFinalization(state, ArchiveHandle.getFinalization(handle));
+  }
+
+  private static long alignSize(long byteCount) {
+    return Math.ceilDiv(byteCount, ArchiveHandle.ALIGNMENT) * ArchiveHandle.ALIGNMENT;
+  }
+
+  private boolean isExpectedRead(GroupedBlock block, int operation) {
+    if (!summary.acceptsReads || !OperationHeader.isRead(block.getHeader(operation))) {
+      return false;
+    }
+    long range = block.getReadRange(operation);
+    return summary.matchesList(
+        block.elements,
+        TransactionBlock.getReadOffset(range),
+        TransactionBlock.getReadLength(range));
+  }
+
+  /** Records a read of the loaded summary's list, and returns the key's new handle. */
+  private long recordExpectedRead(long key, long handle, long rank, boolean isSweep) {
+    readCount++;
+    boolean isPinned = context.graph().getSweepKinds().isPinned(rank);
+    if (isPinned && ArchiveHandle.isSwept(handle)) {
+      return handle;
+    }
+    if (summary.lastWriter != KeyState.NONE && !isPinned) {
+      if (isSweep) {
+        sweepEdges.addEdge(summary.lastWriter, rank, EdgeKind.WRITE_READ);
+      } else {
+        edges.addEdge(summary.lastWriter, rank, EdgeKind.WRITE_READ);
+      }
+    }
+    long newHandle = ArchiveHandle.markComplete(handle);
+    long sweepOffset = rank - context.firstSweepRank().get();
+    if (isSweep && ArchiveHandle.canAddSweepOffset(handle, sweepOffset)) {
+      return ArchiveHandle.addSweepOffset(newHandle, sweepOffset);
+    }
+    long address =
+        summary.storeLateReader(
+            ArchiveHandle.getAddress(handle),
+            KeySummary.packReader(rank, isSweep),
+            allocators.getSummaryAllocator(key, false));
+    return ArchiveHandle.replaceAddress(
+        isSweep ? ArchiveHandle.markSwept(newHandle) : newHandle, address);
   }
 
   private void restoreLateReader(KeyState state, long rank, boolean isSweep) {
+    if (state.length < summary.length) {
+      KeyFinalizer.applyExpectedRead(state, rank, isSweep);
+    }
     SweepKinds kinds = context.graph().getSweepKinds();
     if (isSweep) {
       state.markSweepRead(rank, state.length, kinds);

@@ -4,19 +4,26 @@ import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
-import java.util.BitSet;
 
-/**
- * Encodes the fields of a {@link KeyState} that its summary lacks. Elements in the version order
- * come first, without their values. One thread owns an instance.
- */
+/** Encodes the fields of a {@link KeyState} that its summary lacks. One thread owns an instance. */
 final class KeyDetailsCodec {
-  private static final int FIXED_FIELD_COUNT = 13;
+  private static final int FIXED_FIELD_COUNT = 17;
   private static final int MAX_FIELDS_PER_ENTRY = 4;
+
+  private static final int ORDERED = 1;
+  private static final int INTERLEAVED = 2;
+  private static final int LISTED = 4;
+  private static final int SWEPT = 8;
+  private static final int HAS_NOTES = 16;
+  private static final int HAS_DIVERGENT_READS = 32;
+
+  /** These low bits of an append's first integer are its attributes, or 0 if those follow. */
+  private static final int SHORT_ATTRIBUTE_BITS = 2;
+
+  private static final int SHORT_ATTRIBUTE_MASK = (1 << SHORT_ATTRIBUTE_BITS) - 1;
 
   private final VarintWriter writer;
   private final VarintReader reader;
-  private final BitSet orderedElements = new BitSet();
 
   /** Each rank is stored as its difference from the rank before it. */
   private long previousRank;
@@ -26,66 +33,94 @@ final class KeyDetailsCodec {
     this.reader = reader;
   }
 
-  void writeDetails(KeyState state) {
+  /** Writes {@code state}, without its key and its first {@code omittedCount} values. */
+  void writeDetails(KeyState state, int omittedCount) {
+    DivergentReads divergentReads = state.divergentReads;
     int entryCount =
         state.elements.size()
             + state.tailReaders.size()
             + state.waitingReads.size()
             + state.updaters.size();
-    DivergentReads divergentReads = state.divergentReads;
     writer.beginRecord(
         FIXED_FIELD_COUNT
-            + (divergentReads == null ? 0 : divergentReads.countFields())
-            + entryCount * MAX_FIELDS_PER_ENTRY);
+            + entryCount * MAX_FIELDS_PER_ENTRY
+            + (divergentReads == null ? 0 : divergentReads.countFields()));
     writer.writeUnsigned(
-        (long) state.resolvedLength << 2 | (state.interleaved ? 2 : 0) | (state.ordered ? 1 : 0));
-    if (!state.ordered) {
-      writer.writeUnsigned(state.conflictingReader << 1 | (divergentReads == null ? 0 : 1));
-      if (divergentReads != null) {
-        divergentReads.writeTo(writer);
-      }
+        (state.ordered ? ORDERED : 0)
+            | (state.interleaved ? INTERLEAVED : 0)
+            | (state.isListed ? LISTED : 0)
+            | (state.sweepReader != KeyState.NONE ? SWEPT : 0)
+            | (state.elements.hasNotes() ? HAS_NOTES : 0)
+            | (divergentReads != null ? HAS_DIVERGENT_READS : 0));
+    writeFields(state);
+    if (divergentReads != null) {
+      divergentReads.writeTo(writer);
     }
-    writer.writeSigned(state.sweepReader);
-    writer.writeUnsigned(state.sweptLength);
-    writer.writeUnsigned(state.shortestSweptLength);
+    writeReaders(state);
+    writeRank(state.firstRank);
+    writeElements(state.elements, omittedCount);
+  }
+
+  /**
+   * Fills an empty {@code state}. {@code omittedValues} starts with the values that were omitted.
+   */
+  void readDetails(KeyState state, long[] omittedValues, int omittedCount) {
+    int flags = reader.readCount();
+    state.ordered = (flags & ORDERED) != 0;
+    state.interleaved = (flags & INTERLEAVED) != 0;
+    state.isListed = (flags & LISTED) != 0;
+    readFields(state, (flags & SWEPT) != 0);
+    if ((flags & HAS_DIVERGENT_READS) != 0) {
+      state.divergentReads = DivergentReads.readFrom(reader);
+    }
+    readReaders(state);
+    state.firstRank = readRank();
+    int size = reader.readCount();
+    state.elements.ensureCapacity(size);
+    for (int element = 0; element < size; element++) {
+      long value = element < omittedCount ? omittedValues[element] : reader.readSigned();
+      state.elements.addElement(value, readAppend());
+    }
+    for (int element = 0; (flags & HAS_NOTES) != 0 && element < size; element++) {
+      state.elements.setNote(element, reader.readUnsigned());
+    }
+  }
+
+  private void writeFields(KeyState state) {
+    writer.writeUnsigned(state.length);
+    writer.writeUnsigned(state.resolvedLength);
+    writer.writeUnsigned(state.operationCount);
     previousRank = 0;
     writeRank(state.endRank);
     writeRank(state.witness);
+    writeRank(state.lastWriter);
     writer.writeSigned(state.workloadRead - KeyState.packRead(state.witness, state.length));
-    writeReaders(state);
-    writeRank(state.firstRank);
-    writeElements(state);
+    if (!state.ordered) {
+      writer.writeUnsigned(state.conflictingReader);
+    }
+    if (state.sweepReader != KeyState.NONE) {
+      writer.writeUnsigned(state.sweepReader);
+      writer.writeUnsigned(state.sweptLength);
+      writer.writeUnsigned(state.shortestSweptLength);
+    }
   }
 
-  /** Completes a state that holds only the values of its version order. */
-  void readDetails(KeyState state) {
-    int flags = reader.readCount();
-    state.resolvedLength = flags >>> 2;
-    state.interleaved = (flags & 2) != 0;
-    state.ordered = (flags & 1) != 0;
-    if (!state.ordered) {
-      long readerAndFlag = reader.readUnsigned();
-      state.conflictingReader = readerAndFlag >>> 1;
-      state.divergentReads = (readerAndFlag & 1) == 0 ? null : DivergentReads.readFrom(reader);
-    }
-    state.sweepReader = reader.readSigned();
-    state.sweptLength = reader.readCount();
-    state.shortestSweptLength = reader.readCount();
+  private void readFields(KeyState state, boolean isSwept) {
+    state.length = reader.readCount();
+    state.resolvedLength = reader.readCount();
+    state.operationCount = reader.readUnsigned();
     previousRank = 0;
     state.endRank = readRank();
     state.witness = readRank();
+    state.lastWriter = readRank();
     state.workloadRead = reader.readSigned() + KeyState.packRead(state.witness, state.length);
-    readReaders(state);
-    state.firstRank = readRank();
-    for (int element = 0; element < state.length; element++) {
-      readElement(state, element, Append.OK, state.witness);
+    if (!state.ordered) {
+      state.conflictingReader = reader.readUnsigned();
     }
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      readElement(
-          state,
-          state.elements.internElement(reader.readSigned()),
-          Append.FAILED,
-          ElementTable.UNREAD);
+    if (isSwept) {
+      state.sweepReader = reader.readUnsigned();
+      state.sweptLength = reader.readCount();
+      state.shortestSweptLength = reader.readCount();
     }
   }
 
@@ -112,64 +147,44 @@ final class KeyDetailsCodec {
       state.tailReaders.add(readRank());
     }
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      state.waitingReads.add(reader.readUnsigned());
+      state.addWaitingRead(reader.readUnsigned());
     }
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      state.updaters.put(reader.readCount(), readRank());
+      state.addUpdater(reader.readCount(), readRank());
     }
   }
 
-  private void writeElements(KeyState state) {
-    ElementTable elements = state.elements;
-    orderedElements.clear();
-    for (int index = 0; index < state.length; index++) {
-      int element = state.orderElements[index];
-      orderedElements.set(element);
-      writeElement(
-          state,
-          element,
-          Append.getAttributes(elements.getAppend(element)) == Append.OK
-              && !state.sweptElements.get(element));
+  private void writeElements(ElementTable elements, int omittedCount) {
+    writer.writeUnsigned(elements.size());
+    for (int element = 0; element < omittedCount; element++) {
+      writeAppend(elements.getAppend(element));
     }
-    writer.writeUnsigned(elements.size() - state.length);
-    for (int element = orderedElements.nextClearBit(0);
-        element < elements.size();
-        element = orderedElements.nextClearBit(element + 1)) {
+    for (int element = omittedCount; element < elements.size(); element++) {
       writer.writeSigned(elements.getValue(element));
-      writeElement(
-          state,
-          element,
-          Append.getAttributes(elements.getAppend(element)) == Append.FAILED
-              && elements.getReader(element) == ElementTable.UNREAD);
+      writeAppend(elements.getAppend(element));
+    }
+    for (int element = 0; elements.hasNotes() && element < elements.size(); element++) {
+      writer.writeUnsigned(elements.getNote(element));
     }
   }
 
-  /** A typical element is an ok append in the version order, or an unread failed one. */
-  private void writeElement(KeyState state, int element, boolean typical) {
-    long append = state.elements.getAppend(element);
-    long rank = Append.getRank(append);
-    writer.writeSigned((rank - previousRank) << 1 | (typical ? 0 : 1));
-    previousRank = rank;
-    if (!typical) {
-      writer.writeUnsigned(
-          (long) Append.getAttributes(append) << 1 | (state.sweptElements.get(element) ? 1 : 0));
-      writer.writeSigned(state.elements.getReader(element));
+  private void writeAppend(long append) {
+    int attributes = Append.getAttributes(append);
+    int shortAttributes = attributes <= SHORT_ATTRIBUTE_MASK ? attributes : 0;
+    writer.writeSigned(
+        (Append.getRank(append) - previousRank) << SHORT_ATTRIBUTE_BITS | shortAttributes);
+    previousRank = Append.getRank(append);
+    if (shortAttributes == 0) {
+      writer.writeUnsigned(attributes);
     }
   }
 
-  private void readElement(KeyState state, int element, int typicalAttributes, long typicalReader) {
+  private long readAppend() {
     long word = reader.readSigned();
-    previousRank += word >> 1;
-    long attributes = typicalAttributes;
-    long elementReader = typicalReader;
-    if ((word & 1) != 0) {
-      long flags = reader.readUnsigned();
-      attributes = flags >>> 1;
-      state.sweptElements.set(element, (flags & 1) != 0);
-      elementReader = reader.readSigned();
-    }
-    state.elements.setAppend(element, previousRank << Append.RANK_SHIFT | attributes);
-    state.elements.setReader(element, elementReader);
+    previousRank += word >> SHORT_ATTRIBUTE_BITS;
+    long attributes = word & SHORT_ATTRIBUTE_MASK;
+    return previousRank << Append.RANK_SHIFT
+        | (attributes == 0 ? reader.readUnsigned() : attributes);
   }
 
   private void writeRank(long rank) {

@@ -3,10 +3,12 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.SweepKinds;
 import io.isoproof.history.HistoryFormatException;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLists;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +17,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyState {
   static final long NONE = -1;
+  static final long UNREAD = -1;
 
   private static final int LENGTH_BITS = 24;
-  private static final int BYTES_PER_ELEMENT = 56;
-  private static final int FIXED_BYTES = 512;
+  private static final int BYTES_PER_UPDATER = 32;
+  private static final int RETAINED_READER_CAPACITY = 10;
+
+  /** An element's note is its first reader plus 1, followed by this bit. */
+  private static final long SWEPT_NOTE = 1;
+
+  /** The objects of a state and its entries in {@link ActiveKeys}, without the arrays' contents. */
+  static final int FIXED_BYTES = 304;
 
   static final int MAX_LENGTH = (1 << LENGTH_BITS) - 1;
 
@@ -29,14 +38,12 @@ final class KeyState {
 
   long endRank;
 
-  final ElementTable elements = new ElementTable();
+  long operationCount;
 
-  /** The version order: the longest read that is compatible with the earlier ones. */
-  long[] orderValues = new long[8];
+  /** The first {@link #length} elements are the version order. */
+  final ElementTable elements;
 
-  /** The element numbers of {@link #orderValues}. */
-  int[] orderElements = new int[8];
-
+  /** The length of the longest read that is compatible with the earlier ones. */
   int length;
 
   /** The rank of a transaction that read the whole version order. */
@@ -70,20 +77,15 @@ final class KeyState {
   long lastWriter;
 
   /** Reads that are longer than that prefix, as {@link #packRead}. */
-  final LongArrayList waitingReads = new LongArrayList();
-
-  /** The number of leading {@link #waitingReads} that are longer than {@link #blockedLength}. */
-  int blockedReadCount;
-
-  int blockedLength;
+  LongList waitingReads = LongLists.EMPTY_LIST;
 
   /**
    * The ranks of readers that saw {@link #lastWriter}'s version, and so precede the next writer.
    */
-  final LongArrayList tailReaders = new LongArrayList();
+  final LongArrayList tailReaders = new LongArrayList(RETAINED_READER_CAPACITY);
 
   /** For a list length, the first transaction that read that version and then appended. */
-  final Int2LongOpenHashMap updaters = new Int2LongOpenHashMap(2);
+  Int2LongMap updaters = Int2LongMaps.EMPTY_MAP;
 
   /** The rank of the key's first conclusive reader in the final sweep, or else of its first one. */
   long sweepReader;
@@ -94,8 +96,20 @@ final class KeyState {
   /** The longest prefix of the version order that a read of the final sweep returned. */
   int sweptLength;
 
-  /** The other elements that those reads returned. */
-  final BitSet sweptElements = new BitSet(0);
+  /** Whether the key's {@link FinishingList} has an entry for it without a writer. */
+  boolean isListed;
+
+  /** The {@link #endRank} when the key was last restored from the archive, or 0. */
+  long restoredRank;
+
+  // Only ActiveKeys uses these two.
+  int activeIndex;
+  long countedBytes;
+
+  KeyState(ElementAllocator allocator) {
+    elements = new ElementTable(allocator);
+    clear();
+  }
 
   static long packRead(long rank, int length) {
     return rank << LENGTH_BITS | length;
@@ -109,11 +123,11 @@ final class KeyState {
     return (int) read & MAX_LENGTH;
   }
 
-  void reset(long newKey) {
-    key = newKey;
+  /** Forgets all operations, and releases their memory. */
+  void clear() {
     firstRank = 0;
     endRank = 0;
-    blockedReadCount = 0;
+    operationCount = 0;
     elements.clear();
     length = 0;
     witness = NONE;
@@ -123,26 +137,61 @@ final class KeyState {
     interleaved = false;
     resolvedLength = 0;
     lastWriter = NONE;
-    waitingReads.clear();
+    waitingReads = LongLists.EMPTY_LIST;
     tailReaders.clear();
-    updaters.clear();
+    tailReaders.trim(2 * RETAINED_READER_CAPACITY);
+    updaters = Int2LongMaps.EMPTY_MAP;
     sweepReader = NONE;
     shortestSweptLength = 0;
     sweptLength = 0;
-    sweptElements.clear();
+    isListed = false;
+    restoredRank = 0;
   }
 
   /** Returns the {@link Append} at an index of the version order. */
   long getAppendAt(int index) {
-    return elements.getAppend(orderElements[index]);
+    return elements.getAppend(index);
   }
 
-  void extendOrder(int element, long value) {
-    if (length == orderValues.length) {
-      growOrder();
+  /** Appends {@code element} to the version order, which renumbers it and one other. */
+  void extendOrder(int element) {
+    if (length == MAX_LENGTH) {
+      throw new HistoryFormatException(
+          "a read returned more than the limit of " + MAX_LENGTH + " elements");
     }
-    orderValues[length] = value;
-    orderElements[length++] = element;
+    elements.swapElements(element, length++);
+  }
+
+  boolean isRead(int element) {
+    return element < length || elements.getNote(element) != 0;
+  }
+
+  /**
+   * Returns the rank of a transaction that read {@code element}, or {@link #UNREAD}. Unless the
+   * writer's outcome is ok, it is the lowest such rank.
+   */
+  long getReader(int element) {
+    long reader = (elements.getNote(element) >>> 1) - 1;
+    return reader == UNREAD && element < length ? witness : reader;
+  }
+
+  /** Sets the first reader of {@code element}. An ok append in the version order needs none. */
+  void setReader(int element, long rank) {
+    elements.setNote(element, (rank + 1) << 1);
+  }
+
+  void addWaitingRead(long read) {
+    if (waitingReads.isEmpty()) {
+      waitingReads = new LongArrayList();
+    }
+    waitingReads.add(read);
+  }
+
+  void addUpdater(int readLength, long rank) {
+    if (updaters.isEmpty()) {
+      updaters = new Int2LongOpenHashMap(2);
+    }
+    updaters.put(readLength, rank);
   }
 
   /** Notes the reader of {@code readLength} elements in the final sweep, but not those elements. */
@@ -154,23 +203,24 @@ final class KeyState {
     }
   }
 
-  /** Returns all elements that the reads of the final sweep returned. */
-  BitSet collectSweptElements() {
-    BitSet swept = (BitSet) sweptElements.clone();
-    for (int index = 0; index < sweptLength; index++) {
-      swept.set(orderElements[index]);
-    }
-    return swept;
+  /** Notes that the final sweep returned a read {@code element} in a list that diverges. */
+  void markSwept(int element) {
+    elements.setNote(element, elements.getNote(element) | SWEPT_NOTE);
+  }
+
+  /** Returns whether a read of the final sweep returned {@code element}. */
+  boolean isSwept(int element) {
+    return element < sweptLength || (elements.getNote(element) & SWEPT_NOTE) != 0;
   }
 
   /** Returns the number of elements that committed or that the final sweep returned. */
   int computeExpectedLength(RankSet observedRanks) {
-    BitSet swept = collectSweptElements();
-    int count = swept.cardinality();
-    for (int element = swept.nextClearBit(0);
-        element < elements.size();
-        element = swept.nextClearBit(element + 1)) {
-      count += Append.hasCommitted(elements.getAppend(element), observedRanks) ? 1 : 0;
+    int count = sweptLength;
+    for (int element = sweptLength; element < elements.size(); element++) {
+      count +=
+          isSwept(element) || Append.hasCommitted(elements.getAppend(element), observedRanks)
+              ? 1
+              : 0;
     }
     return count;
   }
@@ -188,17 +238,18 @@ final class KeyState {
   long estimateBytes() {
     return FIXED_BYTES
         + (divergentReads == null ? 0 : divergentReads.estimateBytes())
-        + (long) elements.getCapacity() * BYTES_PER_ELEMENT
-        + ((long) waitingReads.elements().length + tailReaders.elements().length) * Long.BYTES;
+        + elements.getHeapBytes()
+        + (long) updaters.size() * BYTES_PER_UPDATER
+        + ((long) waitingReads.size() + tailReaders.elements().length) * Long.BYTES;
   }
 
-  private void growOrder() {
-    if (length == MAX_LENGTH) {
-      throw new HistoryFormatException(
-          "a read returned more than the limit of " + MAX_LENGTH + " elements");
-    }
-    int capacity = Math.min(length * 2, MAX_LENGTH);
-    orderValues = Arrays.copyOf(orderValues, capacity);
-    orderElements = Arrays.copyOf(orderElements, capacity);
+  /** Loads this state's objects, and returns an arbitrary number. */
+  long prefetchFields() {
+    return key + sweepReader + elements.size() + tailReaders.size();
+  }
+
+  /** Loads this state's arrays, and returns an arbitrary number. */
+  long prefetchArrays() {
+    return elements.prefetchElements() + tailReaders.elements().length;
   }
 }

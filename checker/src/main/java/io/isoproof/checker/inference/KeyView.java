@@ -3,8 +3,8 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.graph.RankSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Read-only access to what inference knows about one key, until inference continues. */
@@ -37,16 +37,16 @@ public final class KeyView {
 
   /** Returns whether a read of the final sweep returned one of {@code values}. */
   public boolean isAnySwept(LongList values) {
-    BitSet swept = state.collectSweptElements();
     return values
         .longStream()
         .mapToInt(state.elements::findElement)
-        .anyMatch(element -> element >= 0 && swept.get(element));
+        .anyMatch(element -> element >= 0 && state.isSwept(element));
   }
 
   /** Returns the longest read of an ordered key. */
   public LongList getVersionOrder() {
-    return LongArrayList.wrap(state.orderValues, state.length);
+    return LongArrayList.toList(
+        IntStream.range(0, state.length).mapToLong(state.elements::getValue));
   }
 
   /** Returns the rank of a transaction that read at least {@code length} elements of the order. */
@@ -59,15 +59,15 @@ public final class KeyView {
   /** Returns the rank of an ok transaction that read {@code value}. */
   public OptionalLong findReader(long value) {
     int element = state.elements.findElement(value);
-    return element < 0 || state.elements.getReader(element) == ElementTable.UNREAD
+    return element < 0 || state.getReader(element) == KeyState.UNREAD
         ? OptionalLong.empty()
-        : OptionalLong.of(state.elements.getReader(element));
+        : OptionalLong.of(state.getReader(element));
   }
 
   /** Returns whether no read of the final sweep returned {@code value}. */
   boolean isMissingFromSweep(long value) {
     int element = state.elements.findElement(value);
-    return element < 0 || !state.collectSweptElements().get(element);
+    return element < 0 || !state.isSwept(element);
   }
 
   int computeExpectedLength(RankSet observedRanks) {

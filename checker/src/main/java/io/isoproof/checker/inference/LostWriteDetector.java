@@ -113,12 +113,12 @@ public final class LostWriteDetector {
     Finding finding =
         new Finding(
             AnomalyType.LOST_WRITE, state.key, reader, writer, state.elements.getValue(element), 0);
-    long commitWitness = isAcknowledged ? writer : state.elements.getReader(element);
+    long commitWitness = isAcknowledged ? writer : state.getReader(element);
     if (isProvable && !isAcknowledged) {
       indeterminateCandidates.add(finding);
     } else if (isProvable
         ? findings.mayKeep(AnomalyType.LOST_WRITE, writer)
-        : commitWitness != ElementTable.UNREAD && isFirstUnprovenLoss(finding)) {
+        : commitWitness != KeyState.UNREAD && isFirstUnprovenLoss(finding)) {
       Timing sweep = loadTiming(reader);
       boolean isOrdered = endsBefore(commitWitness, sweep.startStamp());
       if (isProvable && isOrdered) {

@@ -27,6 +27,14 @@ public final class NativeMemory {
     MemorySegment.copy(values, 0, ALL, LONG, address, count);
   }
 
+  static boolean matchesLongs(long address, long[] values, int offset, int count) {
+    long difference = 0;
+    for (int index = 0; index < count; index++) {
+      difference |= getLong(address + (long) index * Long.BYTES) ^ values[offset + index];
+    }
+    return difference == 0;
+  }
+
   static void putBytes(long address, byte[] values, int count) {
     MemorySegment.copy(values, 0, ALL, ValueLayout.JAVA_BYTE, address, count);
   }

@@ -26,8 +26,12 @@ public final class ReadAhead {
 
   /** Announces that most of {@code column} is about to be read. */
   public void requestColumn(PackedColumn column) {
+    requestRange(column.address(), column.byteCount());
+  }
+
+  void requestRange(long address, long byteCount) {
     if (enabled) {
-      MemoryAdvice.requestPages(column.address(), column.byteCount());
+      MemoryAdvice.requestPages(address, byteCount);
     }
   }
 

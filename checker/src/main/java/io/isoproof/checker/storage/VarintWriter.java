@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Builds one record of variable-length integers at a time. The number of trailing zero bits in an
@@ -38,12 +37,12 @@ public final class VarintWriter {
   }
 
   /**
-   * Stores {@code headerBytes} zero bytes and then the record off-heap, and returns their address.
+   * Stores the record off-heap, and returns its address. Its size is rounded up to a multiple of
+   * {@code alignment}, which is a power of 2.
    */
-  public long storeRecord(BumpAllocator allocator, int headerBytes) {
-    bytes = ByteArrays.grow(bytes, headerBytes + Math.multiplyExact(valueCount, Long.BYTES + 1), 0);
-    Arrays.fill(bytes, 0, headerBytes, (byte) 0);
-    int size = headerBytes;
+  public long storeRecord(BumpAllocator allocator, int alignment) {
+    bytes = ByteArrays.grow(bytes, Math.multiplyExact(valueCount, Long.BYTES + 1), 0);
+    int size = 0;
     for (int index = 0; index < valueCount; index++) {
       long value = values[index];
       int extraBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / BITS_PER_BYTE;
@@ -56,7 +55,7 @@ public final class VarintWriter {
         size += Long.BYTES + 1;
       }
     }
-    long address = allocator.allocateBytes(size);
+    long address = allocator.allocateBytes((size + alignment - 1) & -alignment);
     NativeMemory.putBytes(address, bytes, size);
     return address;
   }

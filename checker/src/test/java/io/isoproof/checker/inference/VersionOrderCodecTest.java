@@ -45,7 +45,7 @@ class VersionOrderCodecTest {
     try (MemoryPool pool = new MemoryPool(1 << 20, directory)) {
       writer.beginRecord(values.length + 1);
       codec.writeValues(values, values.length);
-      long address = writer.storeRecord(new BumpAllocator(pool), 0);
+      long address = writer.storeRecord(new BumpAllocator(pool), 1);
       reader.setAddress(address);
       assertThat(Arrays.copyOf(codec.readValues(values.length), values.length)).isEqualTo(values);
       return reader.getAddress() - address;

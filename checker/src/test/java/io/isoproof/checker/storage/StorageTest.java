@@ -49,7 +49,7 @@ class StorageTest {
       writer.beginRecord(values.length);
       Arrays.stream(values).forEach(writer::writeSigned);
       VarintReader reader = new VarintReader();
-      reader.setAddress(writer.storeRecord(new BumpAllocator(pool), 0));
+      reader.setAddress(writer.storeRecord(new BumpAllocator(pool), 1));
 
       assertThat(LongStream.generate(reader::readSigned).limit(values.length).toArray())
           .isEqualTo(values);
