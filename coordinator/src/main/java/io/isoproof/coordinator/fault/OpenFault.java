@@ -94,9 +94,13 @@ final class OpenFault {
     lateness.setScheduledStart(scheduledMillis);
     healStartMillis = effects.getClockMillis() + durationMillis;
     onIntentDurable = () -> requestApplication(durationMillis);
-    if (intentDurable) {
+    if (isIntentDurable()) {
       onIntentDurable.run();
     }
+  }
+
+  private boolean isIntentDurable() {
+    return intentDurable;
   }
 
   private void requestApplication(long durationMillis) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Assigns processes to the agents with the lowest load for each core. Owned by one thread. */
@@ -100,11 +101,18 @@ public final class PlacementPlanner {
 
   /** Places one process, or returns empty if no agent allows {@code role}. */
   public Optional<AgentDescription> placeProcess(Role role) {
+    return placeProcess(role, _ -> 0);
+  }
+
+  /** An agent with a lower {@code rank} takes precedence, whatever its load. */
+  private Optional<AgentDescription> placeProcess(
+      Role role, ToLongFunction<AgentDescription> rank) {
     Optional<AgentDescription> choice =
         agents.stream()
             .filter(agent -> agent.roles().contains(role))
             .min(
-                Comparator.comparingDouble(this::computeLoadPerCore)
+                Comparator.comparingLong(rank)
+                    .thenComparingDouble(this::computeLoadPerCore)
                     .thenComparingInt(agent -> agent.roles().size()));
     choice.ifPresent(agent -> addLoad(agent.name(), role));
     return choice;
@@ -183,13 +191,19 @@ public final class PlacementPlanner {
 
   private List<Location> placeNodes(int portsPerNode) {
     int firstPort = configuration.database().firstPort();
+    int minorityCount = Math.max(1, (configuration.database().nodeCount() - 1) / 2);
+    Map<String, Integer> nodeCountByAgent = new HashMap<>();
     Map<String, Integer> nodeCountByHost = new HashMap<>();
     List<Location> nodes = new ArrayList<>();
     for (String name : configuration.listProcessNames(TargetRole.DATABASE)) {
+      // If there are enough agents, the loss of one takes at most a minority of the nodes.
       AgentDescription agent =
-          placeProcess(Role.NODE)
+          placeProcess(
+                  Role.NODE,
+                  candidate -> nodeCountByAgent.getOrDefault(candidate.name(), 0) / minorityCount)
               .orElseThrow(
                   () -> new ConfigurationException("no connected agent allows the role 'node'."));
+      nodeCountByAgent.merge(agent.name(), 1, Integer::sum);
       Node node = agent.createNode(nodes.size(), name, portsPerNode);
       int indexOnHost = nodeCountByHost.merge(node.host(), 1, Integer::sum) - 1;
       nodes.add(

@@ -43,6 +43,7 @@ final class ActiveCoordinator {
   private final CoordinatorHost.Server server;
   private final Throttle progressThrottle;
   private @Nullable RunPhases phases;
+  private boolean outcomeShared;
   private boolean outcomePublished;
 
   /** Starts to accept agents, until {@link #finishRun} returns. */
@@ -75,10 +76,6 @@ final class ActiveCoordinator {
         return;
       }
       publishStatus(executeRun());
-      if (!manifest.listOtherCoordinators().isEmpty()) {
-        // Standbys read the outcome at their next poll.
-        loop.runUntil(() -> false, Standby.POLL_INTERVAL.multipliedBy(3));
-      }
     }
   }
 
@@ -113,6 +110,7 @@ final class ActiveCoordinator {
                 + Keywords.formatKeyword(outcome.kind())
                 + "; releasing the agents and collecting logs");
       }
+      shareOutcome(outcome);
       new RunCleanup(context).endRun(outcome.kind() != RunOutcome.Kind.VALID, manifest.usesFleet());
       return outcome;
     }
@@ -197,14 +195,29 @@ final class ActiveCoordinator {
     return log;
   }
 
+  /** Precedes the agents' release, after which a standby could not resume the run. */
+  private void shareOutcome(RunOutcome outcome) {
+    server.publishStatus(createStatus(outcome));
+    outcomeShared = true;
+    if (!manifest.listOtherCoordinators().isEmpty()) {
+      // Standbys read the outcome at their next poll.
+      loop.runUntil(() -> false, Standby.POLL_INTERVAL.multipliedBy(3));
+    }
+  }
+
+  private RunStatus createStatus(@Nullable RunOutcome outcome) {
+    return phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
+  }
+
   private void publishStatus(@Nullable RunOutcome outcome) {
     if (outcomePublished) {
       return;
     }
     outcomePublished = outcome != null;
-    RunStatus status =
-        phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
-    server.publishStatus(status);
+    RunStatus status = createStatus(outcome);
+    if (!outcomeShared) {
+      server.publishStatus(status);
+    }
     host.printStatus(status);
     if (status.checkerLag() != null && progressThrottle.tryAcquire()) {
       messageSink.accept(status.formatProgress());

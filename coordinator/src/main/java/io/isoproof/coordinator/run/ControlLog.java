@@ -53,9 +53,9 @@ final class ControlLog {
     return epoch;
   }
 
-  /** Returns whether a predecessor began the seal, after which no worker can record. */
-  boolean areWorkerStreamsClosed() {
-    return workerStreamsClosed;
+  /** Returns whether this coordinator has an epoch, and no predecessor began the seal. */
+  boolean canWorkersRecord() {
+    return epoch > 0 && !workerStreamsClosed;
   }
 
   /** Returns an ID that no coordinator of this run has used. */

@@ -65,7 +65,8 @@ final class NodeSupervisor {
   private void reconcileNode(Placement.Location node, Throttle throttle) {
     AgentSession agent = context.fleet().findReadyAgent(node.agent()).orElse(null);
     // Without the log, a node that has lost its data cannot be told from a new one.
-    if (context.log().getEpoch() == 0
+    // After the seal, a predecessor may have deleted the data.
+    if (!context.log().canWorkersRecord()
         || agent == null
         || !agent.needsStart(node.name())
         || !throttle.tryAcquire()) {

@@ -12,6 +12,7 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.workload.WorkloadOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -121,25 +122,22 @@ final class RunPhases {
     context.printMessage(
         "sealing and checking took "
             + Quantities.formatMillis(context.getClockMillis() - sealStartMillis));
-    RunOutcome outcome =
-        check
-            .map(
-                result ->
-                    new RunOutcome(
-                        result.kind(),
-                        result
-                            .summary()
-                            .replace(
-                                result.directory(), context.host().getRunDirectory().toString())))
-            .orElseGet(
-                () ->
-                    RunOutcome.createUnknown(
-                        "No checker finished. Read its log, then run 'isoproof fetch' and 'isoproof check' on "
-                            + context.host().getRunDirectory()
-                            + "."));
+    Path directory = context.host().getRunDirectory();
+    if (check.isEmpty()) {
+      return RunOutcome.createUnknown(
+          "No checker finished. Read its log, then run 'isoproof heal " + directory + "'.");
+    }
+    if (sealedLengths != null && check.get().kind() == RunOutcome.Kind.UNKNOWN) {
+      // Without a recorder that is known to have the seal, this outcome would ask for a heal.
+      context
+          .loop()
+          .runUntil(
+              () -> !recorders.listRecorders(RecorderSupervisor::hasWholeHistory).isEmpty(),
+              context.getTimeouts().agent());
+    }
     return new RunOutcome(
-        outcome.kind(),
-        outcome.summary(),
+        check.get().kind(),
+        check.get().summary().replace(check.get().directory(), directory.toString()),
         recorders.listRecorders(RecorderSupervisor::hasWholeHistory).stream()
             .map(Placement.Location::name)
             .toList());
@@ -168,7 +166,7 @@ final class RunPhases {
 
   /** Runs the sweep and its rereads, except a step that a predecessor completed. */
   private void finishSweep() {
-    if (context.log().areWorkerStreamsClosed()) {
+    if (!context.log().canWorkersRecord()) {
       return;
     }
     boolean swept = predecessorLog.findSweep().filter(end -> end.failure() == null).isPresent();

@@ -174,6 +174,20 @@ final class WorkerSlot {
         && context.fleet().isProcessRunning(agentName, name);
   }
 
+  /** Returns whether the process has stopped printing, although its agent reports that it runs. */
+  boolean isSilent() {
+    return status != null
+        && !isResponsive()
+        && agentName != null
+        && context.fleet().isProcessRunning(agentName, name);
+  }
+
+  void stopProcess(Duration timeout) {
+    status = null;
+    findReadyAgent()
+        .ifPresent(agent -> agent.postRequest(new AgentRequest.StopProcess(name, timeout)));
+  }
+
   boolean canRecord() {
     return status != null && isResponsive() && !status.recordingStalled();
   }

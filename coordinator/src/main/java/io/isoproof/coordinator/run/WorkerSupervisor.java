@@ -46,7 +46,7 @@ final class WorkerSupervisor {
   private final List<WorkerSlot> processes = new ArrayList<>();
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
   private final Map<String, Long> cutOffMillisByAgent = new HashMap<>();
-  private Mode mode = Mode.WAITING;
+  private Mode mode;
   private long invocationTotal;
 
   WorkerSupervisor(
@@ -57,6 +57,7 @@ final class WorkerSupervisor {
     this.context = context;
     this.exitMonitor = exitMonitor;
     this.metrics = metrics;
+    mode = context.log().canWorkersRecord() ? Mode.WAITING : Mode.CLOSED;
     for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
       processes.add(new WorkerSlot(context, processes.size(), name));
     }
@@ -100,20 +101,13 @@ final class WorkerSupervisor {
   }
 
   void stopWorkload() {
-    mode = Mode.STOPPED;
+    mode = mode == Mode.CLOSED ? mode : Mode.STOPPED;
     processes.forEach(process -> process.sendRequest(new WorkerRequest.Stop()));
   }
 
   void stopProcesses() {
     mode = Mode.CLOSED;
-    processes.forEach(
-        process ->
-            process
-                .findReadyAgent()
-                .ifPresent(
-                    agent ->
-                        agent.postRequest(
-                            new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT))));
+    processes.forEach(process -> process.stopProcess(STOP_TIMEOUT));
   }
 
   /**
@@ -171,11 +165,13 @@ final class WorkerSupervisor {
   }
 
   private void startMissingProcesses() {
-    // Any process can do the sweep's tasks, so they wait for a dead machine only if it has all.
+    // Any process can do the sweep's tasks, so processes are replaced early only if none responds.
     if (mode == Mode.STOPPED
         && processes.stream().allMatch(this::isOnUnresponsiveAgent)
         && !listEligibleAgents().isEmpty()) {
       processes.forEach(WorkerSlot::abandonAgent);
+    } else if (mode == Mode.STOPPED && processes.stream().allMatch(WorkerSlot::isSilent)) {
+      processes.forEach(process -> process.stopProcess(Duration.ZERO));
     }
     List<WorkerSlot> missing =
         processes.stream()

@@ -76,12 +76,7 @@ final class WorkerTasks {
     assignments.forEach(
         (process, assignment) ->
             process.findResult(assignment.taskId()).ifPresent(this::completeTask));
-    assignments
-        .entrySet()
-        .removeIf(
-            entry ->
-                !entry.getKey().isResponsive()
-                    || !pendingTasks.containsKey(entry.getValue().taskId()));
+    assignments.entrySet().removeIf(entry -> !pendingTasks.containsKey(entry.getValue().taskId()));
   }
 
   private void completeTask(TaskResult result) {
@@ -95,9 +90,11 @@ final class WorkerTasks {
     Set<Long> unattendedTasks = new LinkedHashSet<>(pendingTasks.keySet());
     assignments.forEach(
         (process, assignment) -> {
-          if (context.getClockMillis()
-                  - Math.max(assignment.startMillis(), process.getProgressMillis())
-              < STALL_TIMEOUT.toMillis()) {
+          // A holder that was only late keeps its task, and with it its progress.
+          if (process.isResponsive()
+              && context.getClockMillis()
+                      - Math.max(assignment.startMillis(), process.getProgressMillis())
+                  < STALL_TIMEOUT.toMillis()) {
             unattendedTasks.remove(assignment.taskId());
           }
         });

@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** Stands in for the default plugin, with one option of each scope. */
 public final class FakePlugin implements DatabasePlugin {
@@ -20,6 +21,11 @@ public final class FakePlugin implements DatabasePlugin {
         PluginOption.ofChoice("bug", "", "none", "lost-update"),
         PluginOption.ofSecret("password", ""),
         PluginOption.ofLocal("program", "", null));
+  }
+
+  @Override
+  public Set<String> getLauncherOptionNames() {
+    return Set.of("program");
   }
 
   @Override

@@ -36,6 +36,18 @@ class TestFileParserTest {
   }
 
   @Test
+  void fleetKeepsNoLauncherOptionOfTheTestFile() throws IOException {
+    String text = "database: {options: {program: server}}\n";
+    assertThat(parseText(text).localSettings().pluginOptions()).containsEntry("program", "server");
+
+    LocalSettings settings =
+        parseText(text + "fleet: {coordinators: ['127.0.0.1:7000'], agents: 5}").localSettings();
+
+    assertThat(settings.pluginOptions()).isEmpty();
+    assertThat(settings.ignoredOptionNames()).containsExactly("program");
+  }
+
+  @Test
   void lineEndsByteOrderMarkAndLetterCaseChangeNothing() throws IOException {
     assertThat(
             parseText(

@@ -130,9 +130,7 @@ final class Session {
     Outcome outcome = executeInvocation(openClient, invocation);
     if (outcome == Outcome.OK) {
       consecutiveFailureCount = 0;
-      if (invocation.hasAppend()) {
-        context.metrics.countAppendCommit();
-      }
+
       return outcome;
     }
     if (outcome == Outcome.INDETERMINATE || !callOrDefault(openClient::isConnected, false)) {

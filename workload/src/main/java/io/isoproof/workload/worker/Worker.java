@@ -1,6 +1,7 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.generator.RetiredKeys;
@@ -76,7 +77,11 @@ final class Worker {
         invocations.add(context.log.addInvocation(generateOperations(), SweepKind.NONE));
       }
       if (waitUntil(pacer.scheduleNextStart(System.nanoTime()))) {
-        session.runInvocation(invocations.remove());
+        Invocation invocation = invocations.remove();
+        // Only the workload's appends count toward coverage, not those of the final probe.
+        if (session.runInvocation(invocation) == Outcome.OK && invocation.hasAppend()) {
+          context.metrics.countAppendCommit();
+        }
       }
     }
     cancelInvocations();

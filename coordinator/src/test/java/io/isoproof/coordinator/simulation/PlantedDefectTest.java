@@ -1,0 +1,72 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that each invariant of the simulation can fail, by mutating the real classes. */
+class PlantedDefectTest {
+  private static final int MAX_SCHEDULE_COUNT = 20_000;
+
+  /** Returns the violation that a seed finds, or an empty string. It runs in a mutated copy. */
+  public static final class ViolationFinder implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      try (RandomSchedule schedule = new RandomSchedule(seed)) {
+        schedule.runSchedule();
+        return "";
+      } catch (AssertionError e) {
+        return e.getMessage();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "coordinator.fault.FaultEffects$Reply, confirmsAbsence, true, when one is logged as healed",
+    "coordinator.run.ExitCounts, takeNewExitCount, false, a broken database never passes",
+    "run.outcome.Coverage, isMajority, true, an empty test never passes",
+    "coordinator.run.ActiveCoordinator, publishStatus, false, the run ends in bounded time",
+    "agent.service.ReportSender, hasCoordinator, true, the next run"
+  })
+  void mutantViolatesAnInvariant(
+      String className, String methodName, boolean result, String expectedViolation)
+      throws Exception {
+    ClassLoader loader = new MutatingClassLoader("io.isoproof." + className, methodName, result);
+    loader.loadClass("io.isoproof." + className);
+    @SuppressWarnings("unchecked") // It is another loader's ViolationFinder.
+    var finder =
+        (LongFunction<String>)
+            loader.loadClass(ViolationFinder.class.getName()).getConstructor().newInstance();
+
+    assertThat(
+            LongStream.range(0, MAX_SCHEDULE_COUNT)
+                .boxed()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        2 * Runtime.getRuntime().availableProcessors(), finder::apply))
+                .filter(violation -> violation.contains(expectedViolation))
+                .findFirst())
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @CsvSource({
+    "coordinator.fault.OpenFault, isIntentDurable, true, P4: fault",
+    "agent.fault.FaultStateMachine, replayEntry, false, P4",
+    "coordinator.run.ReadinessProbe, pollReadiness, true, a broken database never passes",
+    "coordinator.run.RunPhases, isNodeExempt, false, a correct database is never blamed",
+    "coordinator.run.WorkerSupervisor, moveCutOffProcesses, false, at most one harness failure"
+  })
+  void mutantViolatesAnInvariantInRareSchedules(
+      String className, String methodName, boolean result, String expectedViolation)
+      throws Exception {
+    mutantViolatesAnInvariant(className, methodName, result, expectedViolation);
+  }
+}

@@ -1,0 +1,196 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Scripted failures of a fleet run of 30 s, in the simulator. */
+class RunScenarioTest {
+  private static final int PERMANENT = FailureInjector.PERMANENT;
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+  private SimulatedRun run;
+  private FailureInjector injector;
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private void startRun(DatabaseDefect defect, ScheduledFault... faults) {
+    ScheduleOptions schedule =
+        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(faults));
+    run = new SimulatedRun(fleet, SimulatedRun.createConfiguration(1, 30, 2, schedule), defect);
+    injector = new FailureInjector(run);
+  }
+
+  private static ScheduledFault createFault(
+      int startSecond, int endSecond, FaultKind kind, TargetSelector selector, String... targets) {
+    TargetRole role =
+        switch (targets[0].charAt(0)) {
+          case 'r' -> TargetRole.RECORDER;
+          case 'w' -> TargetRole.WORKER;
+          default -> TargetRole.DATABASE;
+        };
+    return new ScheduledFault(
+        1_000L * startSecond,
+        1_000L * (endSecond - startSecond),
+        new FaultSpecification(kind, role, selector).withTargets(selector, List.of(targets)));
+  }
+
+  private static ScheduledFault createCrash(int startSecond, int endSecond, String... targets) {
+    return createFault(startSecond, endSecond, FaultKind.CRASH, TargetSelector.NAMED, targets);
+  }
+
+  private void failMachine(int second, String name, FailureKind kind, int durationMillis) {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        1_000L * second,
+        () -> injector.injectMachineFailure(fleet.getMachine(name), kind, durationMillis));
+  }
+
+  private RunLog awaitOutcome(RunOutcome.Kind expectedKind) {
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    return run.readLog();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HANGS_AFTER_RESTART", "EXITS_AFTER_RESTART"})
+  void nodeThatIsNeverReadyAgainIsAStuckFault(DatabaseDefect defect) {
+    startRun(defect, createCrash(5, 8, "n3"));
+
+    assertThat(awaitOutcome(RunOutcome.Kind.STUCK_FAULT).getStuckFaults().getFirst().detail())
+        .containsSubsequence("n3", "is not ready again");
+  }
+
+  @Test
+  void readinessDeadlineDoesNotRunWhileAnotherFaultPreventsAQuorum() {
+    startRun(DatabaseDefect.NONE, createCrash(1, 3, "n1"), createCrash(2, 26, "n2", "n3"));
+
+    FaultRecord first = awaitOutcome(RunOutcome.Kind.VALID).getFaults().getFirst();
+
+    assertThat(first.healedAtMillis() - first.appliedAtMillis())
+        .isGreaterThan(2_000 + run.configuration.timeouts().heal().toMillis());
+    assertThat(run.recorders.getRecords())
+        .noneMatch(
+            record -> record instanceof FaultRecord fault && fault.state() == FaultState.STUCK);
+  }
+
+  @Test
+  void recorderFaultHasNoEffectIfADeadRecorderWouldMakeItAMajority() {
+    startRun(DatabaseDefect.NONE, createCrash(2, 4, "r2"), createCrash(15, 18, "r2"));
+    failMachine(10, "recorder-3", FailureKind.CRASH, PERMANENT);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getFaults())
+        .extracting(FaultRecord::effective)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void minorityCountsTheNodesThatAreDown() {
+    startRun(
+        DatabaseDefect.NONE,
+        createFault(2, 4, FaultKind.PAUSE, TargetSelector.MINORITY, "n1"),
+        createCrash(8, 20, "n2"),
+        createFault(12, 14, FaultKind.PAUSE, TargetSelector.MINORITY, "n1"));
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getFaults())
+        .flatExtracting(fault -> fault.specification().targets())
+        .containsExactly("n1", "n2", "n2");
+  }
+
+  @Test
+  void workersThatAreCutOffFromTheRecordersMoveAndTheirMachineGetsNoMore() {
+    startRun(DatabaseDefect.NONE, createCrash(20, 21, "w1", "w2"));
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 3_000, () -> fleet.getMachine("worker-1").workersCutOff = true);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getWorkerAssignments())
+        .extracting(ControlRecord.WorkerAssigned::agent)
+        .containsExactly("worker-1", "worker-2", "worker-2", "worker-2", "worker-2");
+  }
+
+  @Test
+  void workersStayDuringAScheduledPartitionAndARecorderOutage() {
+    startRun(
+        DatabaseDefect.NONE,
+        createFault(2, 12, FaultKind.PARTITION, TargetSelector.NAMED, "w1"),
+        createCrash(15, 25, "r1", "r2"));
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getWorkerAssignments()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOW_SPACE", "FULL_DISK"})
+  void temporaryLackOfSpaceDoesNotEndTheWorkload(FailureKind kind) {
+    startRun(DatabaseDefect.NONE);
+    failMachine(3, "recorder-1", kind, 2_000);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getPhases())
+        .allMatch(phase -> phase.reason() == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"recorder, CRASH", "recorder, FULL_DISK", "worker, CRASH"})
+  void healRepeatsASweepThatTheHarnessPrevented(String role, FailureKind kind) {
+    startRun(DatabaseDefect.NONE);
+    failMachine(29, role + "-1", kind, PERMANENT);
+    failMachine(29, role + "-2", kind, PERMANENT);
+    awaitOutcome(RunOutcome.Kind.UNKNOWN);
+
+    injector.repairAll();
+
+    assertThat(run.healRun()).isTrue();
+    awaitOutcome(RunOutcome.Kind.VALID);
+  }
+
+  @Test
+  void sweepWaitsNeitherForAHealNorForAWorkerOnADeadMachine() {
+    startRun(DatabaseDefect.NONE, createCrash(20, 30, "n3"));
+    failMachine(29, "node-3", FailureKind.CRASH, PERMANENT);
+    failMachine(29, "worker-1", FailureKind.CRASH, PERMANENT);
+
+    awaitOutcome(RunOutcome.Kind.STUCK_FAULT);
+
+    assertThat(run.getStartMillis(RunPhase.SWEEPING) - run.getStartMillis(RunPhase.HEALING))
+        .isLessThan(6_000);
+  }
+
+  @Test
+  void successorNamesTheDirectoryOfAnAgentThatItNeverSaw() {
+    startRun(DatabaseDefect.NONE, createCrash(5, 30, "n3"));
+    failMachine(10, "node-3", FailureKind.CRASH, PERMANENT);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        12_000,
+        () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+
+    assertThat(awaitOutcome(RunOutcome.Kind.STUCK_FAULT).getStuckFaults().getFirst().undoCommand())
+        .isEqualTo("isoproof heal /var/lib/node-3  # on node-3");
+  }
+}

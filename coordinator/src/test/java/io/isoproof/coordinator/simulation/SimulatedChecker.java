@@ -1,0 +1,81 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.transport.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A live checker, which decides the outcome with the real {@link CheckOutcome}. */
+final class SimulatedChecker extends SimulatedProcess {
+  private final SimulatedRun run;
+  private final Consumer<Object> output;
+  private CheckerMessage request;
+  private boolean anomalyReported;
+  private long nextProgressMillis;
+
+  SimulatedChecker(SimulatedMachine machine, SimulatedRun run, Consumer<Object> output) {
+    super(machine, TestConfiguration.CHECKER_NAME);
+    this.run = run;
+    this.output = output;
+  }
+
+  @Override
+  boolean usesPipes() {
+    return true;
+  }
+
+  @Override
+  void receiveMessage(Object message) {
+    request = Json.MAPPER.convertValue(message, CheckerMessage.class);
+  }
+
+  @Override
+  void processTick() {
+    if (simulator.getNowMillis() >= nextProgressMillis) {
+      nextProgressMillis = simulator.getNowMillis() + 1_000;
+      output.accept(new CheckerMessage.Progress(getCpuMillis()));
+    }
+    if (!anomalyReported
+        && run.history.findAnomaly().isPresent()
+        && run.recorders.hasMajority(this)) {
+      anomalyReported = true;
+      output.accept(new CheckerMessage.AnomalyProven(run.history.findAnomaly().get().toString()));
+    }
+    if (request instanceof CheckerMessage.ListIncompleteKeys listing
+        && run.recorders.hasMajority(this)) {
+      request = null;
+      List<Long> keys = run.history.listIncompleteKeys();
+      output.accept(
+          new CheckerMessage.IncompleteKeys(
+              listing.requestId(),
+              keys,
+              keys.stream().map(key -> run.database.getAcknowledgedLength(key.intValue())).toList(),
+              null,
+              false));
+    } else if (request instanceof CheckerMessage.FinishCheck finish
+        && run.recorders.canReachAny(this)
+        && simulator.drawBoolean(0.5)) {
+      request = null;
+      finishCheck(finish);
+    }
+  }
+
+  private void finishCheck(CheckerMessage.FinishCheck finish) {
+    List<ControlRecord> records = new ArrayList<>(run.recorders.getRecords());
+    finish.unacknowledgedRecords().stream()
+        .filter(record -> !records.contains(record))
+        .forEach(records::add);
+    RunLog log = new RunLog(records);
+    CheckOutcome outcome = CheckOutcome.decideOutcome(run.history.checkHistory(), log);
+    // A history without a single record is empty, which the real checker calls unknown.
+    RunOutcome.Kind kind = log.findRunStart().isEmpty() ? RunOutcome.Kind.UNKNOWN : outcome.kind();
+    run.observeResults(log, kind);
+    output.accept(new CheckerMessage.CheckFinished(kind, outcome.result().reason(), "/results", 0));
+  }
+}

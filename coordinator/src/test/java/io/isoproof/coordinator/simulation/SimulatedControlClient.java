@@ -1,0 +1,137 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.RecordingException;
+import io.isoproof.run.log.RunPhase;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A coordinator's access to the {@link SimulatedRecorders}. Its operations complete in order. */
+final class SimulatedControlClient implements ControlClient {
+  /** An operation that awaits a majority. {@code json} is null unless it appends a record. */
+  private record PendingOperation<T>(String json, Supplier<T> action, CompletableFuture<T> result) {
+    void runOperation() {
+      result.complete(action.get());
+    }
+  }
+
+  private final SimulatedProcess coordinator;
+  private final Simulator simulator;
+  private final SimulatedRun run;
+  private final SimulatedRecorders recorders;
+  private final Deque<PendingOperation<?>> operations = new ArrayDeque<>();
+  private int epoch;
+  private boolean closed;
+
+  SimulatedControlClient(SimulatedProcess coordinator, SimulatedRun run) {
+    this.coordinator = coordinator;
+    this.run = run;
+    simulator = coordinator.simulator;
+    recorders = run.recorders;
+  }
+
+  @Override
+  public CompletableFuture<ControlClient.Takeover> acquireEpoch(Duration timeout) {
+    CompletableFuture<ControlClient.Takeover> result =
+        addOperation(
+            null,
+            () -> {
+              ControlClient.Takeover takeover = recorders.grantEpoch(simulator);
+              epoch = takeover.epoch();
+              return takeover;
+            });
+    simulator.scheduleAction(timeout.toMillis(), () -> closed |= !result.isDone());
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> appendRecord(String json, Duration timeout) {
+    return addOperation(
+        json,
+        () -> {
+          run.observeRecord(recorders.addRecord(json));
+          return null;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> sealRun(Duration timeout) {
+    var _ =
+        addOperation(
+            null,
+            () -> {
+              recorders.closeWorkerStreams();
+              return null;
+            });
+    return addOperation(
+        null,
+        () -> {
+          recorders.storeSeal();
+          run.observePhase(RunPhase.CHECKING);
+          return recorders.getWorkerStreamLengths();
+        });
+  }
+
+  private <T> CompletableFuture<T> addOperation(String json, Supplier<T> action) {
+    PendingOperation<T> operation = new PendingOperation<>(json, action, new CompletableFuture<>());
+    operations.add(operation);
+    if (operations.size() == 1) {
+      simulator.scheduleAction(simulator.drawInteger(2, 60), this::attemptOperation);
+    }
+    return operation.result();
+  }
+
+  private void attemptOperation() {
+    if (closed || !coordinator.isAlive()) {
+      return;
+    }
+    boolean fenced = epoch > 0 && epoch < recorders.getEpoch();
+    int delayMillis = 300;
+    if (coordinator.isRunning() && recorders.hasMajority(coordinator)) {
+      delayMillis = simulator.drawInteger(0, 40);
+      if (fenced) {
+        operations
+            .remove()
+            .result()
+            .completeExceptionally(
+                new RecordingException(RecordingException.Reason.FENCED, "a later epoch exists"));
+      } else {
+        operations.remove().runOperation();
+      }
+    } else if (epoch > 0 && !fenced && recorders.canReachAny(coordinator)) {
+      recorders.setMinorityRecords(
+          operations.stream().map(PendingOperation::json).takeWhile(Objects::nonNull).toList());
+    }
+    if (!operations.isEmpty()) {
+      simulator.scheduleAction(delayMillis, this::attemptOperation);
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout) {
+    List<RecorderStatus> statuses = recorders.listStatuses(coordinator);
+    boolean allAnswer =
+        statuses.stream().noneMatch(status -> status.state() == RecorderStatus.State.UNREACHABLE);
+    return simulator.completeLater(allAnswer ? 5 : timeout.toMillis(), statuses);
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> getWorkerStreamLengths(Duration timeout) {
+    return recorders.hasMajority(coordinator)
+        ? simulator.completeLater(5, recorders.getWorkerStreamLengths())
+        : CompletableFuture.failedFuture(new IOException("no majority answers"));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,63 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Node;
+import io.isoproof.coordinator.run.DatabaseAccess;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A coordinator's plugin calls. Some readiness checks of a node that is not ready never return. */
+record SimulatedDatabaseAccess(
+    SimulatedProcess coordinator, SimulatedDatabase database, RunAssignment assignment)
+    implements DatabaseAccess {
+  @Override
+  public RunAssignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public String redactSecrets(String text) {
+    return text;
+  }
+
+  @Override
+  public boolean isNormalExit(int exitCode, String description) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkReadiness(Node node) {
+    boolean ready = database.isReady(coordinator, node.index());
+    return !ready && coordinator.simulator.drawBoolean(0.01)
+        ? new CompletableFuture<>()
+        : answerLater(ready);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> setUpDatabase() {
+    return database.setUpTables(coordinator)
+        ? answerLater(true)
+        : coordinator.simulator.failLater(100);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> tearDownDatabase() {
+    return answerLater(true);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> findPrimaries() {
+    int index = database.findPrimary(coordinator);
+    return answerLater(
+        index < 0 ? List.of() : List.of(assignment.cluster().nodes().get(index).name()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> closeDatabase() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private <T> CompletableFuture<T> answerLater(T value) {
+    return coordinator.simulator.completeLater(coordinator.simulator.drawInteger(1, 50), value);
+  }
+}

@@ -1,0 +1,97 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.agent.protocol.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A machine with its processes and its disk. Like systemd, it keeps its agent running. */
+final class SimulatedMachine {
+  final Simulator simulator;
+  final SimulatedFleet fleet;
+  final String name;
+
+  /** Empty for a machine without an agent. */
+  final List<Role> roles;
+
+  /** The agent's directory. */
+  final Map<String, SimulatedRunHost> runHostsById = new LinkedHashMap<>();
+
+  boolean hung;
+  boolean isolated;
+  boolean workersCutOff;
+  boolean lowSpace;
+  boolean diskFull;
+  boolean undoFails;
+
+  private final List<SimulatedProcess> processes = new ArrayList<>();
+  private SimulatedAgent agent;
+  private boolean powered = true;
+  private long lastPid;
+
+  SimulatedMachine(SimulatedFleet fleet, String name, List<Role> roles) {
+    this.fleet = fleet;
+    this.name = name;
+    this.roles = roles;
+    simulator = fleet.simulator;
+  }
+
+  /** Returns the new process's ID. */
+  long addProcess(SimulatedProcess process) {
+    processes.add(process);
+    return ++lastPid;
+  }
+
+  List<SimulatedProcess> listProcesses() {
+    return processes.stream().filter(SimulatedProcess::isAlive).toList();
+  }
+
+  SimulatedAgent getAgent() {
+    return agent;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  boolean hasRoute(SimulatedMachine other) {
+    return equals(other) || (isOnline() && other.isOnline());
+  }
+
+  private boolean isOnline() {
+    return powered && !hung && !isolated;
+  }
+
+  void processTick() {
+    if (!powered || hung) {
+      return;
+    }
+    processes.removeIf(process -> !process.isAlive());
+    if (!roles.isEmpty() && (agent == null || !agent.isAlive())) {
+      processes.stream()
+          .filter(process -> process.usesPipes() && process.isRunning())
+          .forEach(process -> process.exitProcess(0));
+      agent = new SimulatedAgent(this);
+    }
+    // A tick may add processes.
+    for (int index = 0; index < processes.size(); index++) {
+      processes.get(index).runTick();
+    }
+  }
+
+  void cutPower() {
+    powered = false;
+    processes.forEach(SimulatedProcess::killProcess);
+    runHostsById.values().forEach(SimulatedRunHost::discardRules);
+  }
+
+  void restorePower() {
+    powered = true;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,98 @@
+package io.isoproof.coordinator.simulation;
+
+/** One incarnation of a process. */
+abstract class SimulatedProcess {
+  static final int KILLED_EXIT_CODE = 137;
+
+  final Simulator simulator;
+  final SimulatedMachine machine;
+  final String name;
+  final long pid;
+
+  /** Whether its agent has suspended it. */
+  boolean suspended;
+
+  /** Whether it makes no progress, for a reason that no agent knows of. */
+  boolean hung;
+
+  /** Whether it exchanges no packets with any other process. */
+  boolean isolated;
+
+  private final long readyMillis;
+  private Integer exitCode;
+  private long cpuMillis;
+
+  SimulatedProcess(SimulatedMachine machine, String name) {
+    this.machine = machine;
+    this.name = name;
+    simulator = machine.simulator;
+    readyMillis = simulator.getNowMillis() + simulator.drawInteger(100, 900);
+    pid = machine.addProcess(this);
+  }
+
+  /** Does the periodic work of a running process. */
+  abstract void processTick();
+
+  /** Receives a line on the standard input. */
+  void receiveMessage(Object message) {
+    throw new AssertionError(name + " has no input, but got " + message);
+  }
+
+  /** Returns whether the process exits when its standard input ends. */
+  boolean usesPipes() {
+    return false;
+  }
+
+  final void runTick() {
+    if (isRunning()) {
+      cpuMillis++;
+      processTick();
+    }
+  }
+
+  final boolean isAlive() {
+    return exitCode == null;
+  }
+
+  final boolean isRunning() {
+    return exitCode == null
+        && !suspended
+        && !hung
+        && !machine.hung
+        && simulator.getNowMillis() >= readyMillis;
+  }
+
+  /** Returns whether packets pass between the two, even if a process is dead. */
+  final boolean hasRoute(SimulatedProcess other) {
+    return !isolated && !other.isolated && machine.hasRoute(other.machine);
+  }
+
+  /** Returns whether {@code other}, which may be null, answers this process. */
+  boolean canReach(SimulatedProcess other) {
+    return other != null && other.isRunning() && hasRoute(other);
+  }
+
+  final int getExitCode() {
+    return exitCode;
+  }
+
+  final long getCpuMillis() {
+    return cpuMillis;
+  }
+
+  final void exitProcess(int code) {
+    if (exitCode == null) {
+      exitCode = code;
+      isolated = false;
+    }
+  }
+
+  final void killProcess() {
+    exitProcess(KILLED_EXIT_CODE);
+  }
+
+  @Override
+  public String toString() {
+    return name + " on " + machine.name;
+  }
+}

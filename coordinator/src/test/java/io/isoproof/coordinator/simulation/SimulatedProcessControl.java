@@ -1,0 +1,178 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/** The stored record and the latest incarnation of one named process on one machine. */
+final class SimulatedProcessControl implements ProcessControl {
+  private final SimulatedMachine machine;
+  private final SimulatedRun run;
+  private ProcessRecord storedRecord;
+  private SimulatedProcess process;
+  private Consumer<String> lineConsumer;
+  private boolean isChild;
+
+  /** The faults whose signal is in effect, whatever the stored record says by now. */
+  private List<Long> signallingFaultIds = List.of();
+
+  SimulatedProcessControl(SimulatedMachine machine, SimulatedRun run) {
+    this.machine = machine;
+    this.run = run;
+  }
+
+  void attachAgent(Consumer<String> newLineConsumer) {
+    lineConsumer = newLineConsumer;
+    isChild = false;
+  }
+
+  Optional<ProcessRecord> findRecord() {
+    return Optional.ofNullable(storedRecord);
+  }
+
+  List<Long> listEffectiveFaultIds() {
+    boolean down = storedRecord != null && storedRecord.state() == ProcessStatus.State.DOWN;
+    return (isAlive() ? process.suspended : down) ? signallingFaultIds : List.of();
+  }
+
+  @Override
+  public void writeRecord(ProcessRecord record) {
+    record.faultIds().stream()
+        .filter(id -> !signallingFaultIds.contains(id))
+        .forEach(id -> run.observeEffect(id, machine));
+    if (!record.faultIds().isEmpty()) {
+      signallingFaultIds = record.faultIds();
+    }
+    storedRecord = record;
+  }
+
+  @Override
+  public void launchProcess(
+      AgentRequest.StartProcess request, boolean firstStart, Runnable onCreated) {
+    assertThat(isAlive()).as("%s is alive when it is started again", process).isFalse();
+    SimulatedAgent parent = machine.getAgent();
+    Consumer<Object> output =
+        message -> {
+          if (parent.isAlive()) {
+            lineConsumer.accept(encodeJson(message));
+          }
+        };
+    process =
+        switch (request) {
+          case AgentRequest.StartNode node ->
+              run.database.startNode(machine, node.name(), firstStart);
+          case AgentRequest.StartRecorder recorder ->
+              run.recorders.startRecorder(machine, recorder);
+          case AgentRequest.StartWorker worker -> new SimulatedWorker(machine, run, worker, output);
+          case AgentRequest.StartChecker _ -> new SimulatedChecker(machine, run, output);
+        };
+    isChild = true;
+    onCreated.run();
+  }
+
+  private static String encodeJson(Object message) {
+    try {
+      return Json.MAPPER.writeValueAsString(message);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  @Override
+  public boolean awaitExit(Duration timeout) {
+    return !isAlive();
+  }
+
+  @Override
+  public boolean hasPipes() {
+    return isChild;
+  }
+
+  @Override
+  public void writeMessage(Object message) throws IOException {
+    if (!isChild || !isAlive()) {
+      throw new IOException("Broken pipe");
+    }
+    process.receiveMessage(message);
+  }
+
+  @Override
+  public void confirmServer() {}
+
+  @Override
+  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
+    boolean clean = process.isRunning();
+    process.exitProcess(clean ? 0 : SimulatedProcess.KILLED_EXIT_CODE);
+    onExitRequested.run();
+    return clean;
+  }
+
+  @Override
+  public int killProcess(Runnable onSignalled) {
+    process.killProcess();
+    onSignalled.run();
+    return 1;
+  }
+
+  @Override
+  public int suspendProcess() {
+    process.suspended = true;
+    return 1;
+  }
+
+  @Override
+  public void resumeProcess() throws IOException {
+    if (machine.undoFails) {
+      throw new IOException("it stays stopped");
+    }
+    process.suspended = false;
+  }
+
+  @Override
+  public String applyClockOffset(long faultId, long offsetMillis) throws IOException {
+    throw new IOException("the simulated machine has no clock library");
+  }
+
+  @Override
+  public String removeClockOffset(long faultId) {
+    return "no offset";
+  }
+
+  @Override
+  public String formatUndoCommand(Fault.ProcessFault fault) {
+    return "kill -CONT " + process.pid;
+  }
+
+  @Override
+  public OptionalInt awaitExitCode() {
+    return isChild ? OptionalInt.of(process.getExitCode()) : OptionalInt.empty();
+  }
+
+  @Override
+  public String describeExit() {
+    return "exited with code " + process.getExitCode();
+  }
+
+  @Override
+  public ProcessStatus describeProcess(ProcessRecord record) {
+    return record.createStatus(process.pid, process.getCpuMillis(), 0);
+  }
+}

@@ -1,0 +1,168 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.run.log.ControlRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What one run's recorders guarantee, without their protocol, which has a simulator of its own: a
+ * client needs an active majority, an epoch fences earlier ones, and the seal closes all streams.
+ */
+final class SimulatedRecorders {
+  /** A recorder process. */
+  final class RecorderProcess extends SimulatedProcess {
+    private boolean active;
+    private boolean hasSeal;
+
+    private RecorderProcess(SimulatedMachine machine, String name) {
+      super(machine, name);
+    }
+
+    /** A recorder becomes active with a majority of active peers, or with all of its peers. */
+    @Override
+    void processTick() {
+      active =
+          active
+              || isMajority(countReachable(this, peer -> peer.active))
+              || countReachable(this, _ -> true) == processes.length;
+      hasSeal |= sealed && active && hasMajority(this);
+    }
+  }
+
+  private final RecorderProcess[] processes;
+  private final List<String> encodedRecords = new ArrayList<>();
+  private final List<ControlRecord> records = new ArrayList<>();
+
+  /** The current epoch's records that only a minority has. A successor may or may not read them. */
+  private final List<String> minorityRecords = new ArrayList<>();
+
+  private int epoch;
+  private boolean workerStreamsClosed;
+  private boolean sealed;
+  private long batchCount;
+
+  SimulatedRecorders(int recorderCount) {
+    processes = new RecorderProcess[recorderCount];
+  }
+
+  SimulatedProcess startRecorder(SimulatedMachine machine, AgentRequest.StartRecorder request) {
+    processes[request.index()] = new RecorderProcess(machine, request.name());
+    return processes[request.index()];
+  }
+
+  private int countReachable(SimulatedProcess client, Predicate<RecorderProcess> condition) {
+    int count = 0;
+    for (RecorderProcess recorder : processes) {
+      count += client.canReach(recorder) && condition.test(recorder) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean isMajority(int count) {
+    return 2 * count > processes.length;
+  }
+
+  boolean hasMajority(SimulatedProcess client) {
+    return isMajority(countReachable(client, recorder -> recorder.active));
+  }
+
+  boolean canReachAny(SimulatedProcess client) {
+    return countReachable(client, _ -> true) > 0;
+  }
+
+  boolean acceptsBatches(SimulatedProcess worker) {
+    return !workerStreamsClosed
+        && isMajority(
+            countReachable(worker, recorder -> recorder.active && !recorder.machine.diskFull));
+  }
+
+  void addBatch() {
+    batchCount++;
+  }
+
+  Map<Integer, Long> getWorkerStreamLengths() {
+    return Map.of(0, batchCount);
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  boolean areWorkerStreamsClosed() {
+    return workerStreamsClosed;
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
+  /** Returns the control records that a majority has. */
+  List<ControlRecord> getRecords() {
+    return records;
+  }
+
+  ControlClient.Takeover grantEpoch(Simulator simulator) {
+    List.copyOf(minorityRecords.subList(0, simulator.drawInteger(0, minorityRecords.size())))
+        .forEach(this::addRecord);
+    minorityRecords.clear();
+    return new ControlClient.Takeover(++epoch, List.copyOf(encodedRecords), workerStreamsClosed);
+  }
+
+  ControlRecord addRecord(String json) {
+    minorityRecords.clear();
+    encodedRecords.add(json);
+    records.add(ControlRecord.decodeJson(json));
+    return records.getLast();
+  }
+
+  void setMinorityRecords(List<String> tail) {
+    minorityRecords.clear();
+    minorityRecords.addAll(tail);
+  }
+
+  void closeWorkerStreams() {
+    workerStreamsClosed = true;
+  }
+
+  void storeSeal() {
+    sealed = true;
+    Stream.of(processes).forEach(SimulatedProcess::runTick);
+  }
+
+  List<RecorderStatus> listStatuses(SimulatedProcess client) {
+    List<RecorderStatus> statuses = new ArrayList<>();
+    for (RecorderProcess recorder : processes) {
+      int index = statuses.size();
+      statuses.add(
+          client.canReach(recorder)
+              ? createStatus(index, recorder)
+              : RecorderStatus.createUnreachable(index));
+    }
+    return statuses;
+  }
+
+  private RecorderStatus createStatus(int index, RecorderProcess recorder) {
+    boolean full = recorder.machine.diskFull;
+    boolean low = full || recorder.machine.lowSpace;
+    return new RecorderStatus(
+        index,
+        recorder.active ? RecorderStatus.State.ACTIVE : RecorderStatus.State.WAITING_FOR_PEERS,
+        recorder.pid,
+        epoch,
+        recorder.hasSeal,
+        1,
+        batchCount,
+        0,
+        batchCount * SimulatedWorker.TRANSACTIONS_PER_TICK,
+        batchCount << 17,
+        full ? 0 : low ? 500L << 20 : 1L << 40,
+        low,
+        full);
+  }
+}

@@ -1,0 +1,292 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.workload.WorkloadOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * One run on a simulated fleet, with what really happened in it. It checks P4 at each effect, at
+ * each record of a heal, and when results are written.
+ */
+final class SimulatedRun {
+  /** Exceeds the sum of the timeouts that one run can reach. */
+  private static final long TIME_LIMIT_MILLIS = 15 * 60_000;
+
+  final Simulator simulator;
+  final SimulatedFleet fleet;
+  final String runId;
+  final TestConfiguration configuration;
+  final SimulatedRecorders recorders;
+  final SimulatedDatabase database;
+  final SimulatedHistory history;
+
+  /** Every outcome that a coordinator or a standby has printed. */
+  final List<RunOutcome> outcomes = new ArrayList<>();
+
+  /** The seconds of the plan in which the workload sent transactions to the database. */
+  final BitSet loadSeconds = new BitSet();
+
+  /** The seconds of the plan in which the workload committed. */
+  final BitSet commitSeconds = new BitSet();
+
+  /** The second of the plan at which each fault first had an effect. */
+  final Map<Long, Integer> effectSecondsByFaultId = new TreeMap<>();
+
+  private final List<SimulatedRunDirectory> directories = new ArrayList<>();
+  private final List<SimulatedSupervisor> supervisors = new ArrayList<>();
+  private final NavigableMap<RunPhase, List<Runnable>> actionsByPhase = new TreeMap<>();
+  private final Set<Integer> streamIds = new HashSet<>();
+  private final Map<RunPhase, Long> startMillisByPhase = new EnumMap<>(RunPhase.class);
+  private RunPhase phase = RunPhase.STARTING;
+
+  /** Starts the coordinator and any standby. */
+  SimulatedRun(SimulatedFleet fleet, TestConfiguration configuration, DatabaseDefect defect) {
+    this.fleet = fleet;
+    this.configuration = configuration;
+    simulator = fleet.simulator;
+    runId = "run_" + (fleet.runsById.size() + 1);
+    recorders = new SimulatedRecorders(configuration.recording().recorderCount());
+    database = new SimulatedDatabase(this, defect);
+    history = new SimulatedHistory(database);
+    fleet.runsById.put(runId, this);
+    int agentCount =
+        (int) fleet.machines.stream().filter(machine -> !machine.roles.isEmpty()).count();
+    LocalSettings.FleetSection section =
+        fleet.layout == SimulatedFleet.Layout.LOCAL
+            ? null
+            : new LocalSettings.FleetSection(
+                fleet.coordinatorMachines.stream().map(machine -> machine.name).toList(),
+                null,
+                agentCount,
+                Duration.ofSeconds(60));
+    LocalSettings settings =
+        new LocalSettings(List.of(), Map.of(), List.of(), Map.of(), false, section, 0);
+    for (SimulatedMachine machine : fleet.coordinatorMachines) {
+      directories.add(
+          new SimulatedRunDirectory(
+              machine,
+              new RunManifest(
+                  runId,
+                  configuration,
+                  settings,
+                  section == null ? null : machine.name,
+                  null,
+                  !directories.isEmpty())));
+      supervisors.add(new SimulatedSupervisor(this, directories.getLast()));
+    }
+  }
+
+  /** Returns a test of three nodes and three recorders, with short timeouts. */
+  static TestConfiguration createConfiguration(
+      long seed, int durationSeconds, int workerProcessCount, ScheduleOptions faults) {
+    return new TestConfiguration(
+        "simulation",
+        Duration.ofSeconds(durationSeconds),
+        seed,
+        List.of(ConsistencyModel.SNAPSHOT_ISOLATION),
+        true,
+        false,
+        false,
+        new TestConfiguration.DatabaseSection(
+            "simulated", SimulatedDatabase.NODE_COUNT, List.of(), 0, Map.of(), false),
+        new TestConfiguration.WorkloadSection(
+            8, workerProcessCount, 100, WorkloadOptions.createStandard(8)),
+        new TestConfiguration.RecordingSection(3, Long.MAX_VALUE, 0),
+        faults,
+        new TestConfiguration.Timeouts(
+            /* startup= */ Duration.ofSeconds(90),
+            /* recorderMajority= */ Duration.ofSeconds(45),
+            /* agent= */ Duration.ofSeconds(6),
+            /* heal= */ Duration.ofSeconds(20),
+            /* recovery= */ Duration.ofSeconds(60),
+            /* settle= */ Duration.ofMillis(500),
+            /* sweep= */ Duration.ofSeconds(90),
+            /* reread= */ Duration.ofSeconds(3),
+            /* check= */ Duration.ofSeconds(120)),
+        HealthSection.DEFAULT);
+  }
+
+  RunPhase getPhase() {
+    return phase;
+  }
+
+  boolean hasWorkloadStarted() {
+    return startMillisByPhase.containsKey(RunPhase.RUNNING);
+  }
+
+  long getStartMillis(RunPhase startedPhase) {
+    return startMillisByPhase.get(startedPhase);
+  }
+
+  RunLog readLog() {
+    return new RunLog(recorders.getRecords());
+  }
+
+  SimulatedRunHost getHost(SimulatedMachine machine) {
+    return machine.runHostsById.get(runId);
+  }
+
+  Stream<SimulatedRunHost> streamHosts() {
+    return fleet.machines.stream().map(this::getHost).filter(Objects::nonNull);
+  }
+
+  /**
+   * Runs {@code action} {@code delayMillis} after the run has reached or skipped {@code trigger}.
+   */
+  void scheduleInPhase(RunPhase trigger, long delayMillis, Runnable action) {
+    actionsByPhase
+        .computeIfAbsent(trigger, _ -> new ArrayList<>())
+        .add(() -> simulator.scheduleAction(delayMillis, action));
+    observePhase(phase);
+  }
+
+  /** Does what {@code isoproof stop} does. */
+  void requestStop() {
+    directories.getFirst().stopRequested = true;
+  }
+
+  boolean isStoppedByUser() {
+    return directories.getFirst().stopRequested;
+  }
+
+  boolean isActive() {
+    return supervisors.stream()
+        .anyMatch(supervisor -> supervisor.isAlive() && !supervisor.machine.hung);
+  }
+
+  /** Waits until every supervisor has exited, is dead or is on a hung machine. */
+  void awaitEnd() {
+    long deadlineMillis =
+        simulator.getNowMillis() + configuration.duration().toMillis() + TIME_LIMIT_MILLIS;
+    while (isActive()) {
+      assertThat(simulator.getNowMillis() < deadlineMillis)
+          .as("the run ends in bounded time")
+          .isTrue();
+      simulator.sleepMillis(1_000);
+    }
+  }
+
+  /** Returns the outcome in the run directories, preferring one that needs no heal. */
+  Optional<RunOutcome> findOutcome() {
+    return directories.stream()
+        .map(directory -> directory.outcome)
+        .filter(Objects::nonNull)
+        .min(Comparator.comparing(RunOutcome::lacksSealedHistory));
+  }
+
+  /** Does what {@code isoproof heal} does to an unfinished run, and returns whether it was one. */
+  boolean healRun() {
+    SimulatedRunDirectory directory = directories.getFirst();
+    if (directory.manifest.placement() == null
+        || !findOutcome().map(RunOutcome::lacksSealedHistory).orElse(true)) {
+      return false;
+    }
+    simulator.addTrace("isoproof heal");
+    directory.finishRequested = true;
+    supervisors.add(new SimulatedSupervisor(this, directory));
+    awaitEnd();
+    assertThat(directory.outcome).as("the outcome after heal").isNotNull();
+    return true;
+  }
+
+  void observePhase(RunPhase newPhase) {
+    phase = Collections.max(List.of(phase, newPhase));
+    startMillisByPhase.putIfAbsent(newPhase, simulator.getNowMillis());
+    Map<RunPhase, List<Runnable>> dueActions = actionsByPhase.headMap(phase, true);
+    dueActions.values().forEach(actions -> actions.forEach(Runnable::run));
+    dueActions.clear();
+  }
+
+  /** Receives each control record when a majority has it. */
+  void observeRecord(ControlRecord record) {
+    if (record instanceof ControlRecord.PhaseStarted start) {
+      observePhase(start.phase());
+    } else if (record instanceof ControlRecord.CoordinatorStarted
+        && phase == RunPhase.RUNNING
+        && readLog().getSamples().isEmpty()) {
+      // Without a sample, a successor follows the plan from its beginning.
+      startMillisByPhase.put(RunPhase.RUNNING, simulator.getNowMillis());
+    } else if (record instanceof FaultRecord fault && fault.state() == FaultState.HEALED) {
+      assertThat(listEffectiveFaultIds())
+          .as("P4: the faults in effect when one is logged as healed")
+          .doesNotContain((long) fault.id());
+    }
+  }
+
+  void observeEffect(long faultId, SimulatedMachine machine) {
+    FaultRecord logged =
+        (FaultRecord)
+            recorders.getRecords().reversed().stream()
+                .filter(record -> record instanceof FaultRecord fault && fault.id() == faultId)
+                .findFirst()
+                .orElse(null);
+    if (logged == null
+        || logged.state() == FaultState.HEALED
+        || !logged.agents().contains(machine.name)) {
+      throw new AssertionError(
+          "P4: fault %d takes effect on %s, but the log has %s"
+              .formatted(faultId, machine, logged));
+    }
+    effectSecondsByFaultId.putIfAbsent(faultId, computePlanSecond());
+  }
+
+  void observeResults(RunLog log, RunOutcome.Kind kind) {
+    // Results that a coordinator without the latest epoch requests may be overtaken at once.
+    if (kind != RunOutcome.Kind.UNKNOWN || recorders.isSealed()) {
+      assertThat(log.getStuckFaults().stream().map(fault -> (long) fault.id()).toList())
+          .as("P4: the faults reported as stuck")
+          .containsAll(listEffectiveFaultIds());
+    }
+    observePhase(RunPhase.FINISHED);
+  }
+
+  void observeStream(int streamId) {
+    assertThat(streamIds.add(streamId)).as("stream %d has one writer", streamId).isTrue();
+  }
+
+  void observeTransactions(boolean committed) {
+    int second = computePlanSecond();
+    if (second < configuration.duration().toSeconds()) {
+      loadSeconds.set(second);
+      commitSeconds.set(second, committed || commitSeconds.get(second));
+    }
+  }
+
+  private int computePlanSecond() {
+    if (!hasWorkloadStarted()) {
+      throw new AssertionError("the workload runs before its start is logged");
+    }
+    return (int) ((simulator.getNowMillis() - getStartMillis(RunPhase.RUNNING)) / 1_000);
+  }
+
+  List<Long> listEffectiveFaultIds() {
+    return streamHosts().flatMap(host -> host.listEffectiveFaultIds().stream()).toList();
+  }
+}

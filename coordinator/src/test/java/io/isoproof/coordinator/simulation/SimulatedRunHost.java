@@ -1,0 +1,192 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.NetworkFaults;
+import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.agent.service.AgentHost;
+import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.agent.service.RunHost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** One run's directory and firewall rules on one machine. It outlives the agent's incarnations. */
+final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
+  private final SimulatedMachine machine;
+  private final RunAssignment assignment;
+  private final SimulatedRun run;
+  private final List<UndoLog.Entry> undoEntries = new ArrayList<>();
+  private final Map<String, SimulatedProcessControl> controlsByName = new TreeMap<>();
+  private final Map<Long, Fault.NetworkFault> rulesByFaultId = new TreeMap<>();
+  private AgentHost.StoredRun storedRun;
+
+  SimulatedRunHost(SimulatedMachine machine, RunAssignment assignment) {
+    this.machine = machine;
+    this.assignment = assignment;
+    run = machine.fleet.runsById.get(assignment.runId());
+  }
+
+  void storeRun() {
+    storedRun = new AgentHost.StoredRun(assignment.runId(), false);
+  }
+
+  Optional<AgentHost.StoredRun> findStoredRun() {
+    return Optional.ofNullable(storedRun);
+  }
+
+  List<RunFile> listLogFiles() {
+    return readProcessRecords().stream()
+        .map(record -> new RunFile("logs/" + record.request().name() + ".log", 1))
+        .toList();
+  }
+
+  /** Returns the faults that drop packets or hold a process on this machine. */
+  Set<Long> listEffectiveFaultIds() {
+    Set<Long> ids = new TreeSet<>(rulesByFaultId.keySet());
+    controlsByName.values().forEach(control -> ids.addAll(control.listEffectiveFaultIds()));
+    return ids;
+  }
+
+  boolean hasLiveProcess() {
+    return controlsByName.values().stream().anyMatch(SimulatedProcessControl::isAlive);
+  }
+
+  boolean cutsLink(String from, String to) {
+    return !rulesByFaultId.isEmpty()
+        && rulesByFaultId.values().stream()
+            .anyMatch(
+                rule ->
+                    rule instanceof Fault.Partition(var links)
+                        && links.contains(new Link(from, to)));
+  }
+
+  boolean cutsFromRecorders(String workerName) {
+    return !rulesByFaultId.isEmpty()
+        && rulesByFaultId.values().stream()
+            .anyMatch(
+                rule ->
+                    rule instanceof Fault.RecorderPartition(var names)
+                        && names.contains(workerName));
+  }
+
+  void discardRules() {
+    rulesByFaultId.clear();
+  }
+
+  @Override
+  public RunAssignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public void acceptSecrets(RunAssignment newAssignment) {}
+
+  @Override
+  public UndoLog getUndoLog() {
+    return this;
+  }
+
+  @Override
+  public NetworkFaults getNetworkFaults() {
+    return this;
+  }
+
+  @Override
+  public List<ProcessRecord> readProcessRecords() {
+    return controlsByName.values().stream()
+        .flatMap(control -> control.findRecord().stream())
+        .toList();
+  }
+
+  @Override
+  public ProcessControl openProcess(String name, Consumer<String> lineConsumer) {
+    SimulatedProcessControl control =
+        controlsByName.computeIfAbsent(name, _ -> new SimulatedProcessControl(machine, run));
+    control.attachAgent(lineConsumer);
+    return control;
+  }
+
+  @Override
+  public AgentStatus createStatus(List<ProcessStatus> processes, List<FaultStatus> activeFaults) {
+    return new AgentStatus(processes, activeFaults, 1L << 40, null);
+  }
+
+  @Override
+  public List<String> searchLogs(String name, List<String> patterns) {
+    return List.of();
+  }
+
+  @Override
+  public void killAgent() {
+    machine.getAgent().killProcess();
+    throw new Simulator.ProcessKilled();
+  }
+
+  @Override
+  public void archiveNodes(List<String> names, boolean deleteData) {
+    if (deleteData) {
+      names.forEach(run.database::deleteData);
+    }
+  }
+
+  @Override
+  public void releaseRun(boolean hasLeftovers) {
+    storedRun = hasLeftovers ? new AgentHost.StoredRun(assignment.runId(), true) : null;
+  }
+
+  @Override
+  public List<UndoLog.Entry> readEntries() {
+    return List.copyOf(undoEntries);
+  }
+
+  @Override
+  public void appendEntry(UndoLog.Entry entry) throws IOException {
+    if (machine.diskFull) {
+      throw new IOException("No space left on device");
+    }
+    undoEntries.add(entry);
+  }
+
+  @Override
+  public String applyFault(
+      long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected) {
+    run.observeEffect(faultId, machine);
+    rulesByFaultId.put(faultId, fault);
+    onInjected.run();
+    return "the rules are installed";
+  }
+
+  @Override
+  public String undoFault(long faultId) throws IOException {
+    if (machine.undoFails && rulesByFaultId.containsKey(faultId)) {
+      throw new IOException("the firewall refuses changes");
+    }
+    rulesByFaultId.remove(faultId);
+    return "no rule remains";
+  }
+
+  @Override
+  public String formatUndoCommand(long faultId) {
+    return "nft delete chain " + faultId;
+  }
+
+  @Override
+  public void removeAllRules() throws IOException {
+    for (long faultId : List.copyOf(rulesByFaultId.keySet())) {
+      undoFault(faultId);
+    }
+  }
+}
