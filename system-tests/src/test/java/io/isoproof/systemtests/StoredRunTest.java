@@ -27,8 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredRunTest {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
-  private static final List<String> RESULT_FIELDS =
-      List.of("valid?", "anomaly-types", "consistency-models", "model-verdicts", "gaps");
+  private static final List<String> RESULT_FIELDS = List.of("valid?", "consistency-models", "gaps");
 
   @TempDir Path directory;
 
@@ -55,10 +54,33 @@ class StoredRunTest {
     for (String field : RESULT_FIELDS) {
       assertThat(actual.get(field)).as(field).isEqualTo(expected.required(field));
     }
+    if (listNames(expected, "anomaly-types").contains("incompatible-order")) {
+      // Diverging reads now yield more dependencies, so a more severe type can replace another.
+      assertThat(listNames(actual, "not", "also-not"))
+          .containsAll(listNames(expected, "not", "also-not"));
+      assertThat(listNames(actual, "anomaly-types"))
+          .containsAll(
+              listNames(expected, "anomaly-types").stream()
+                  .filter(type -> !type.endsWith("-process"))
+                  .toList());
+      assertThat(actual.at("/statistics/dependency-count").asLong())
+          .isGreaterThanOrEqualTo(
+              expected.withObjectProperty("statistics").remove("dependency-count").asLong());
+    } else {
+      assertThat(actual.get("anomaly-types")).isEqualTo(expected.required("anomaly-types"));
+      assertThat(actual.get("model-verdicts")).isEqualTo(expected.required("model-verdicts"));
+    }
     assertThat(actual.get("statistics").properties())
         .containsAll(expected.get("statistics").properties());
     assertThat(actual.path("faults").findValuesAsText("state"))
         .isEqualTo(expected.path("faults").findValuesAsText("state"));
+  }
+
+  private static List<String> listNames(JsonNode results, String... fields) {
+    return Stream.of(fields)
+        .flatMap(field -> results.required(field).valueStream())
+        .map(JsonNode::asText)
+        .toList();
   }
 
   private static List<JsonNode> parseCompletions(String export) throws IOException {

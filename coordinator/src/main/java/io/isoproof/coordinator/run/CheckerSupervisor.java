@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckerSupervisor {
   private static final String NAME = TestConfiguration.CHECKER_NAME;
   private static final List<String> RESULT_PATHS =
-      List.of("results.json", "report.html", "junit.xml", "proofs");
+      List.of("results.json", "report.html", "junit.xml", "proofs", "permitted-proofs");
   private static final int MAX_TRANSFER_COUNT = 5;
   private static final Duration TRANSFER_ABORT_TIMEOUT = Duration.ofSeconds(1);
 
