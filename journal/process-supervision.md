@@ -28,3 +28,17 @@ A pause was confirmed when the started process had stopped, and a clock offset w
 - A loaded library is no evidence of a shifted clock: a dynamically linked Go program loads it and reads the vDSO. The library now maps its offset file when it first serves a wall-clock reading. An acknowledgement file was rejected, because a server that dropped its privileges cannot write one. Go programs are also recognized by their ELF section, because their C libraries may read the clock while the Go code does not.
 - The stop signal went to the root. A shell without `exec` died of it, and the server was then killed as a leftover. Signalling the whole tree was rejected, because PostgreSQL's children give signals other meanings. The order is now the server, then the root.
 - A process was held by one fault ID, so the first heal ended an overlapping fault. It now has a list.
+
+## Nodes that the harness stops
+
+`heal` stopped a local run's nodes, because a new agent could not enter their namespaces, and then reported that an in-memory store had lost every write. The run's network namespace is now mounted in the mount namespace that the nodes share, so a new supervisor enters both through any live node. Some stops remain: SIGTERM to a fleet agent, an abandoned run, a reboot. And before a `heal`, another run may wipe a fixed data directory. Options for those, of which only the last was built:
+
+| Option | Result |
+|---|---|
+| Skip the sweep | A durable database would never get a verdict after a reboot |
+| Write a marker key at set-up, and read it before the sweep | It needs transactions outside the history, and misses the loss of only recent writes |
+| Log the interruption, sweep, and discard the proofs that need a later transaction | Chosen. Intact data still passes, and earlier anomalies still fail |
+
+The cost is that a database that really loses data in such a stop gets `unknown`, unless the schedule crashes as many nodes.
+
+An agent cannot tell a run that has ended from one whose coordinator is restarting. Asking the other agents was rejected, because they may all be new. It admits another run once a replacement coordinator is overdue.

@@ -55,8 +55,7 @@ final class ResultFactory {
     return isViolated ? Verdict.INVALID : Verdict.VALID;
   }
 
-  private static String explainVerdict(
-      Set<AnomalyType> types, List<Gap> gaps, CheckStatistics statistics) {
+  static String explainVerdict(Set<AnomalyType> types, List<Gap> gaps, CheckStatistics statistics) {
     String names = types.stream().map(AnomalyType::toString).collect(Collectors.joining(", "));
     if (!gaps.isEmpty()) {
       return "The history has "

@@ -88,6 +88,7 @@ public final class ResultsJson {
         .put("coordinator-count", runLog.getCoordinatorStarts().size());
     root.putArray("faults")
         .addAll(runLog.getFaults().stream().map(ResultsJson::encodeFault).toList());
+    root.set("interruptions", MAPPER.valueToTree(runLog.getInterruptions()));
     root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
     root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
     root.set("resource-usage", MAPPER.valueToTree(RoleSummary.summarizeRoles(runLog.getSamples())));

@@ -82,6 +82,12 @@ public final class TextReport {
                 stuckFaults.size(),
                 faults.stream().filter(fault -> !fault.effective()).count()));
     stuckFaults.forEach(fault -> lines.add("  " + Formats.describeStuckFault(fault)));
+    if (!runLog.getInterruptions().isEmpty()) {
+      lines.add(
+          "  Unplanned interruptions of the database: %d (first: %s)"
+              .formatted(
+                  runLog.getInterruptions().size(), runLog.getInterruptions().getFirst().reason()));
+    }
     if (!runLog.getProcessExits().isEmpty()) {
       lines.add("  Unplanned process exits: " + runLog.getProcessExits().size());
     }

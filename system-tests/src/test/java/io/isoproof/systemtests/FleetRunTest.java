@@ -277,6 +277,30 @@ class FleetRunTest {
 
   @ExtendedTest
   @Test
+  void dataThatANodeLosesWhenItsAgentIsTerminatedProvesNothing() throws Exception {
+    try (TestRun run = startRun("run", "--set=timeouts.reread=1s")) {
+      run.awaitCommits();
+      String runId = run.awaitStatus("a status exists", _ -> true).runId();
+      TestRun.listMarkedProcesses(resolveAgent(4)).stream()
+          .filter(process -> TestRun.readProcessFile(process, "cmdline").contains("Main agent"))
+          .forEach(ProcessHandle::destroy);
+      IsoproofProcess.waitUntil(
+          "the agent and its node exit",
+          () -> TestRun.listMarkedProcesses(resolveAgent(4)).isEmpty());
+      // An in-memory database loses its data in the same way.
+      DurableFiles.deleteRecursively(resolveAgent(4).resolve(runId, "nodes"));
+      startAgent(4);
+      run.awaitCommits();
+      run.requestStop();
+
+      assertThat(run.awaitExit(2).standardOutput())
+          .contains("changed after an unplanned interruption");
+      assertThat(run.readResults().get("anomaly-types")).isEmpty();
+    }
+  }
+
+  @ExtendedTest
+  @Test
   void machineThatMissedTheEndOfARunJoinsTheNext() throws Exception {
     try (TestRun first = startRun("first")) {
       first.awaitCommits();

@@ -3,6 +3,7 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
@@ -171,6 +172,24 @@ class HarnessFailureTest {
       run.requestStop();
       run.awaitExit(0);
       run.verifyHistoryIsWhole();
+    }
+  }
+
+  @Test
+  void healDoesNotBlameTheDatabaseForDataThatWasWipedMeanwhile() throws Exception {
+    try (TestRun run =
+        new TestRun(
+            directory.resolve("run"), ENDLESS_RUN + "faults: none", "--set=timeouts.reread=1s")) {
+      run.awaitCommits();
+      TestRun.killMarkedProcesses(run.getDirectory());
+      DurableFiles.deleteRecursively(run.getDirectory().resolve("nodes"));
+
+      run.runCommand("heal");
+
+      assertThat(run.runCommand("status").exitCode()).isEqualTo(2);
+      assertThat(run.runCommand("check").exitCode()).isEqualTo(2);
+      assertThat(run.readResults().get("anomaly-types")).isEmpty();
+      assertThat(run.readResults().get("interruptions")).hasSize(3);
     }
   }
 

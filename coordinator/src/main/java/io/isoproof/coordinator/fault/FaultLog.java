@@ -8,9 +8,11 @@ import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * One coordinator's faults. A fault is sent to agents only after its intent is durable, and counts
@@ -105,7 +107,12 @@ public final class FaultLog {
                 fault ->
                     fault.isActive()
                         && fault.getRecord().specification().role() == TargetRole.DATABASE);
-    openFaults.forEach(fault -> fault.processTimers(clusterHasFault ? 0 : intervalMillis));
+    Set<String> stoppedTargets =
+        openFaults.stream()
+            .flatMap(fault -> fault.listStoppedTargets().stream())
+            .collect(Collectors.toSet());
+    openFaults.forEach(
+        fault -> fault.processTimers(clusterHasFault ? 0 : intervalMillis, stoppedTargets));
     openFaults.removeIf(fault -> fault.getRecord().state() == FaultState.HEALED);
   }
 

@@ -9,6 +9,7 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
@@ -167,6 +168,15 @@ final class OpenFault {
     return !unhealedAgents.isEmpty() && record.state() != FaultState.STUCK;
   }
 
+  /** Returns the processes that this fault keeps from running. */
+  List<String> listStoppedTargets() {
+    return switch (record.specification().kind()) {
+      case CRASH, RESTART, PAUSE ->
+          isActive() && record.effective() ? record.specification().targets() : List.of();
+      case PARTITION, PACKET_LOSS, CLOCK_OFFSET -> List.of();
+    };
+  }
+
   /** Returns whether the fault is stuck, or its heal awaits only agents that are {@code exempt}. */
   boolean isSettled(Predicate<String> exempt) {
     Set<String> awaitedAgents =
@@ -179,15 +189,21 @@ final class OpenFault {
    * Acts on expired timers.
    *
    * @param faultFreeMillis the time since the previous call in which no database fault was active
+   * @param stoppedTargets the processes that other faults keep down, and whose readiness those
+   *     await
    */
-  void processTimers(long faultFreeMillis) {
+  void processTimers(long faultFreeMillis, Set<String> stoppedTargets) {
     long nowMillis = effects.getClockMillis();
     if (nowMillis < healStartMillis) {
       return;
     }
     if (unhealedAgents.isEmpty()) {
       logEffect();
-      pollReadiness(faultFreeMillis);
+      if (stoppedTargets.containsAll(record.specification().targets())) {
+        logRecord(record.toHealed(effects.getWallTimeMillis()));
+      } else {
+        pollReadiness(faultFreeMillis);
+      }
       return;
     }
     if (nowMillis >= retryMillis) {

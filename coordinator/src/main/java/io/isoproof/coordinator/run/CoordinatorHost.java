@@ -48,6 +48,9 @@ public interface CoordinatorHost {
    */
   boolean isFinishRequested();
 
+  /** Returns whether a run that started later may share this machine. */
+  boolean hasLaterRun();
+
   void printMessage(String message);
 
   /** Passes {@code status} to the coordinator's supervisor, which stores it. */

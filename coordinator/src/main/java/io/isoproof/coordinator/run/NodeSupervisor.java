@@ -37,12 +37,17 @@ final class NodeSupervisor {
   private final Map<Placement.Location, Throttle> restartThrottles = new LinkedHashMap<>();
   private final Map<String, Placement.Location> locationsByName = new HashMap<>();
   private final Map<String, ReadinessProbe> probesByName = new LinkedHashMap<>();
+  private final InterruptionMonitor interruptions;
   private boolean databaseSetUp;
 
   NodeSupervisor(RunContext context, ExitMonitor exitMonitor, boolean databaseSetUp) {
     this.context = context;
     this.exitMonitor = exitMonitor;
     this.databaseSetUp = databaseSetUp;
+    interruptions = new InterruptionMonitor(context);
+    if (databaseSetUp) {
+      interruptions.logResumption();
+    }
     context
         .database()
         .getAssignment()
@@ -69,6 +74,7 @@ final class NodeSupervisor {
     if (!context.log().canWorkersRecord()
         || agent == null
         || !agent.needsStart(node.name())
+        || (databaseSetUp && !interruptions.pollStartPermission(agent, node.name()))
         || !throttle.tryAcquire()) {
       return;
     }
@@ -187,6 +193,10 @@ final class NodeSupervisor {
     if (error instanceof IllegalArgumentException) {
       throw new ConfigurationException("database: " + EventLoop.describeError(error));
     }
+  }
+
+  boolean isDataExposed() {
+    return interruptions.isDataExposed();
   }
 
   private ReadinessProbe getProbe(String nodeName) {

@@ -34,6 +34,7 @@ final class Rereads {
   private final SweepSample sample;
   private final Throttle messageThrottle;
   private final Set<Long> resolvedPageHashes = new HashSet<>();
+  private boolean appendsAllowed;
   private OptionalLong firstPassMillis = OptionalLong.empty();
 
   /** The keys could not be listed, reread or confirmed. */
@@ -51,8 +52,13 @@ final class Rereads {
     messageThrottle = context.createThrottle(Duration.ofSeconds(10));
   }
 
-  /** Returns why the rereads did not finish, if they did not. */
-  Optional<String> rereadIncompleteKeys() {
+  /**
+   * Returns why the rereads did not finish, if they did not.
+   *
+   * @param allowAppends false if the database may hold another run's data
+   */
+  Optional<String> rereadIncompleteKeys(boolean allowAppends) {
+    appendsAllowed = allowAppends;
     try {
       int listingCount = 1;
       while (resolveNewPages() && listingCount < MAX_LISTING_COUNT) {
@@ -153,6 +159,9 @@ final class Rereads {
 
   /** Returns whether one of the examples is lost, and not only delayed. */
   private boolean confirmLoss(Convergence convergence) throws RereadException {
+    if (!appendsAllowed) {
+      throw new RereadException("appends are missing, but the data may no longer be this run's");
+    }
     List<Long> keys = convergence.selectExamples();
     List<Long> lostKeys = new ArrayList<>();
     tasks.addTask(

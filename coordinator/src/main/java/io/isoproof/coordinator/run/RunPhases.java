@@ -316,7 +316,7 @@ final class RunPhases {
     long startMillis = context.getClockMillis();
     Optional<String> failure =
         new Rereads(context, new WorkerTasks(context, workers, recorders), checker, sweepSample)
-            .rereadIncompleteKeys();
+            .rereadIncompleteKeys(!nodes.isDataExposed());
     long durationMillis = context.getClockMillis() - startMillis;
     context
         .log()

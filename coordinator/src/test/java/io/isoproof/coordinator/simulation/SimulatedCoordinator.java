@@ -136,6 +136,11 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public boolean hasLaterRun() {
+    return false; // Only local runs call this, and simulated runs use a fleet.
+  }
+
+  @Override
   public boolean isFinishRequested() {
     return directory.finishRequested;
   }

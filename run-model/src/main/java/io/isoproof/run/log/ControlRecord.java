@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
+  @JsonSubTypes.Type(ControlRecord.DatabaseInterrupted.class),
   @JsonSubTypes.Type(ControlRecord.LogsSearched.class),
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
@@ -39,6 +40,7 @@ public sealed interface ControlRecord
         ControlRecord.AgentLocated,
         ControlRecord.WorkerAssigned,
         ControlRecord.ProcessExited,
+        ControlRecord.DatabaseInterrupted,
         ControlRecord.LogsSearched,
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
@@ -126,6 +128,17 @@ public sealed interface ControlRecord
       this(timeMillis, role, name, agent, reason, false, false);
     }
   }
+
+  /**
+   * A fault outside the schedule that may have cost the database data: the harness stopped nodes,
+   * their machine was lost, or the database was unsupervised until {@code isoproof heal}. It is
+   * durable before those nodes start again.
+   *
+   * @param dataExposed whether another run or a person may have replaced the data meanwhile
+   */
+  record DatabaseInterrupted(
+      long timeMillis, List<String> stoppedNodes, boolean dataExposed, String reason)
+      implements ControlRecord {}
 
   /**
    * The search of the nodes' logs for {@code health.log-patterns}.

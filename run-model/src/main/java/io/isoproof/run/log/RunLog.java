@@ -2,6 +2,7 @@ package io.isoproof.run.log;
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.ControlRecord.DatabaseInterrupted;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
 import io.isoproof.run.log.ControlRecord.ProcessExited;
 import io.isoproof.run.log.ControlRecord.RereadsEnded;
@@ -29,6 +30,7 @@ public final class RunLog {
   private final Map<String, String> directoriesByAgent = new HashMap<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
+  private final List<DatabaseInterrupted> interruptions = new ArrayList<>();
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
@@ -96,6 +98,7 @@ public final class RunLog {
           directoriesByAgent.put(location.agent(), location.directory());
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case ProcessExited exit -> processExits.add(exit);
+      case DatabaseInterrupted interruption -> interruptions.add(interruption);
       case MetricsSample sample -> {
         samples.add(sample);
         if (getLastPhase() == RunPhase.RUNNING) {
@@ -133,6 +136,10 @@ public final class RunLog {
 
   public List<WorkerAssigned> getWorkerAssignments() {
     return Collections.unmodifiableList(workerAssignments);
+  }
+
+  public List<DatabaseInterrupted> getInterruptions() {
+    return Collections.unmodifiableList(interruptions);
   }
 
   public List<ProcessExited> getProcessExits() {

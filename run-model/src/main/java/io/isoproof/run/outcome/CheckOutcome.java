@@ -34,6 +34,16 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
       return new CheckOutcome(convertVerdict(result.verdict()), result, null);
     }
     TestConfiguration configuration = log.findRunStart().get().configuration();
+    return decideRunOutcome(
+        DataLossRisk.findRisk(configuration, log)
+            .map(risk -> risk.discardLaterProofs(result))
+            .orElse(result),
+        configuration,
+        log);
+  }
+
+  private static CheckOutcome decideRunOutcome(
+      CheckResult result, TestConfiguration configuration, RunLog log) {
     RunFindings run = collectFindings(configuration, log);
     List<String> doubts =
         new ArrayList<>(findUnconfirmedLoss(result, configuration, log).stream().toList());

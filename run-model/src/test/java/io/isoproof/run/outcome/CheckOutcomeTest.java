@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ConvergenceSampled;
@@ -68,6 +71,64 @@ class CheckOutcomeTest {
         .isEqualTo(RunOutcome.Kind.INVALID);
     assertThat(decideOutcome(run, Verdict.UNKNOWN, AnomalyType.G0).kind())
         .isEqualTo(RunOutcome.Kind.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pause, 1, false, 100, false, UNKNOWN",
+    "pause, 1, false, 50, false, INVALID",
+    "pause, 1, false, 50, true, UNKNOWN",
+    "crash, 1, false, 100, true, INVALID",
+    "crash, 2, false, 100, true, UNKNOWN",
+    "crash, 0, true, 100, true, UNKNOWN",
+    "crash, 0, true, 50, false, INVALID"
+  })
+  void anomalyAfterAnInterruptionBeyondThePlanProvesNothing(
+      String plannedKind,
+      int stoppedNodeCount,
+      boolean dataExposed,
+      long readSecond,
+      boolean isSweepRead,
+      RunOutcome.Kind expected) {
+    RunLog log =
+        new LoggedRun("faults.schedule=[{at: 20s, target: n1, kind: " + plannedKind + "}]")
+            .addRecord(
+                new ControlRecord.DatabaseInterrupted(
+                    100_000,
+                    List.of("n1", "n2").subList(0, stoppedNodeCount),
+                    dataExposed,
+                    "stopped"))
+            .createLog();
+    var read =
+        new ProofTransaction(
+            0,
+            "0:0",
+            0,
+            Outcome.OK,
+            isSweepRead,
+            List.of(),
+            new Timing(0, 0, 0, readSecond * 1_000_000, 1),
+            null,
+            null,
+            null);
+    var proof = new Proof(AnomalyType.G1A, null, List.of(read), List.of(), List.of());
+    var result =
+        new CheckResult(
+            Verdict.INVALID,
+            "Checked.",
+            List.of(),
+            Map.of(proof.type(), List.of(proof)),
+            Map.of(),
+            null,
+            Map.of(),
+            List.of(),
+            null);
+
+    CheckOutcome outcome = CheckOutcome.decideOutcome(result, log);
+
+    assertThat(outcome.kind()).isEqualTo(expected);
+    assertThat(outcome.result().proofs()).hasSize(expected == RunOutcome.Kind.INVALID ? 1 : 0);
+    assertThat(CheckOutcome.decideOutcome(outcome.result(), log)).isEqualTo(outcome);
   }
 
   @Test

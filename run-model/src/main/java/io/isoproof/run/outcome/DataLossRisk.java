@@ -1,0 +1,63 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.history.Timing;
+import io.isoproof.proof.ProofTransaction;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The first interruption after which a correct database may lack data. Later transactions can show
+ * that nothing was lost, but prove no anomaly.
+ *
+ * @param timeMillis the coordinator's wall clock before the interrupted nodes started again
+ */
+record DataLossRisk(long timeMillis, String reason) {
+  /** Allows for the difference between the wall clocks of the coordinator and of a worker. */
+  private static final Duration WALL_CLOCK_TOLERANCE = Duration.ofSeconds(5);
+
+  /**
+   * A test that plans to crash some number of nodes claims that the database survives that many.
+   */
+  static Optional<DataLossRisk> findRisk(TestConfiguration configuration, RunLog log) {
+    int toleratedNodeCount =
+        configuration.generateSchedule().stream()
+            .map(ScheduledFault::specification)
+            .filter(fault -> fault.kind() == FaultKind.CRASH && fault.role() == TargetRole.DATABASE)
+            .mapToInt(fault -> Math.max(1, fault.targets().size()))
+            .max()
+            .orElse(0);
+    Set<String> stoppedNodes = new HashSet<>();
+    for (ControlRecord.DatabaseInterrupted interruption : log.getInterruptions()) {
+      stoppedNodes.addAll(interruption.stoppedNodes());
+      if (interruption.dataExposed() || stoppedNodes.size() > toleratedNodeCount) {
+        return Optional.of(new DataLossRisk(interruption.timeMillis(), interruption.reason()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns {@code result} without the proofs that need a later transaction. */
+  CheckResult discardLaterProofs(CheckResult result) {
+    return result.filterProofs(
+        proof -> proof.transactions().stream().noneMatch(this::isLater),
+        "The database's data changed after an unplanned interruption (%s), which is no proof of a defect."
+            .formatted(reason));
+  }
+
+  private boolean isLater(ProofTransaction transaction) {
+    Timing timing = transaction.timing();
+    return transaction.sweep()
+        || TimeUnit.MICROSECONDS.toMillis(timing.wallStartMicros() + timing.latencyMicros())
+            >= timeMillis - WALL_CLOCK_TOLERANCE.toMillis();
+  }
+}
