@@ -3,6 +3,7 @@ package io.isoproof.benchmarks.recording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.coordinator.run.CheckerMessage;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.transport.Json;
@@ -18,6 +19,7 @@ final class LiveCheckerProcess implements AutoCloseable {
   /** The heap that an agent gives the checker on a machine with 4 GiB. */
   private static final List<String> JAVA_OPTIONS = JvmRole.LIVE_CHECKER.listOptions("-Xmx2g");
 
+  private final Path outputFile;
   private final Process process;
 
   /** Starts the checker in the new {@code directory}. */
@@ -26,10 +28,11 @@ final class LiveCheckerProcess implements AutoCloseable {
     String path = Files.createDirectories(directory).toString();
     List<String> arguments = new ArrayList<>(List.of("follow", path, path));
     arguments.addAll(recorders.getGroup().toArguments());
+    outputFile = directory.resolve("output.jsonl");
     process =
         new ProcessBuilder(launch.createCommand(index, JAVA_OPTIONS, arguments))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectOutput(outputFile.toFile())
             .start();
     TestConfiguration configuration = new TestFileParser().parseTestFile(null).configuration();
     Writer input = process.outputWriter(UTF_8);
@@ -38,7 +41,7 @@ final class LiveCheckerProcess implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     if (!process.isAlive()) {
       throw new IllegalStateException("The live checker exited with code " + process.exitValue());
     }
@@ -48,5 +51,13 @@ final class LiveCheckerProcess implements AutoCloseable {
         .ifPresent(
             time -> System.out.printf("live checker: %.1f s of CPU%n", time.toMillis() / 1e3));
     process.destroyForcibly().onExit().join();
+    long analyzedCount = 0;
+    for (String line : Files.readAllLines(outputFile)) {
+      if (Json.MAPPER.readValue(line, CheckerMessage.class)
+          instanceof CheckerMessage.Progress progress) {
+        analyzedCount = progress.analyzedCount();
+      }
+    }
+    System.out.printf("live checker: %d transactions analyzed%n", analyzedCount);
   }
 }

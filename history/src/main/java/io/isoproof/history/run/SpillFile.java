@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class SpillFile implements AutoCloseable {
   private static final long MAX_HEAP_BYTES = 16 << 20;
 
+  /** This much stays in the heap if it cannot be written, so that a check outlasts a full disk. */
+  private static final long MAX_UNWRITTEN_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private final Path directory;
 
   // Unlike a FileChannel, this stays open when a reading thread is interrupted.
   private @Nullable RandomAccessFile file;
   private long byteCount;
+  private long unwrittenByteCount;
 
   SpillFile(Path directory) {
     this.directory = directory;
@@ -44,6 +48,10 @@ final class SpillFile implements AutoCloseable {
       return new Segment(
           (offset, target, length) -> readBytes(base + offset, target, length), contents.length);
     } catch (IOException exception) {
+      unwrittenByteCount += contents.length;
+      if (unwrittenByteCount <= MAX_UNWRITTEN_BYTES) {
+        return Segment.ofArray(contents);
+      }
       throw new UncheckedIOException("cannot write a temporary file in " + directory, exception);
     }
   }
