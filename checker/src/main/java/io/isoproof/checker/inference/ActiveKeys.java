@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.checker.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,7 +37,8 @@ final class ActiveKeys {
   private final LongArrayList dueRanks = new LongArrayList();
 
   private final List<KeyState> spareStates = new ArrayList<>();
-  private long usedBytes;
+  private final Prefetcher prefetcher = new Prefetcher();
+ private long usedBytes;
   private long nextScanRank;
 
   ActiveKeys(long budgetBytes, long maxIdleRanks, Storage storage) {
@@ -104,11 +106,20 @@ final class ActiveKeys {
     nextScanRank = rank + minIdleRanks;
     allocator.trimSpareArrays(getSpareBytes());
     List<KeyState> retired = new ArrayList<>();
+ long[] dueIndexes = prefetcher.getBuffer(states.size());
+ int dueCount = 0;
     for (int index = 0; index < states.size(); index++) {
-      if (dueRanks.getLong(index) <= rank) {
-        retired.add(states.get(index));
-      }
+      dueIndexes[dueCount] = index;
+ dueCount += (int) ((dueRanks.getLong(index) - rank - 1) >>> 63);
+ }
+ for (int index = 0; index < dueCount; index++) {
+   retired.add(states.get((int) dueIndexes[index]));
+ }
+    long sum = 0;
+    for (KeyState state : retired) {
+      sum += state.endRank;
     }
+    prefetcher.consumeSum(sum);
     retired.removeIf(state -> !updateDueRank(state, rank));
     return retired;
   }

@@ -33,9 +33,13 @@ final class ElementAllocator {
     this.maxHeapLength = maxHeapLength;
   }
 
-  /** Returns an array with unspecified contents, or null if {@code length} belongs on the heap. */
+  boolean fitsHeap(long length) {
+ return length <= maxHeapLength;
+}
+
+/** Returns an array with unspecified contents, or null if {@code length} belongs on the heap. */
   @Nullable OffHeapLongArray allocateLargeArray(long length) {
-    return storage != null && length > maxHeapLength ? new OffHeapLongArray(storage, length) : null;
+    return storage != null && !fitsHeap(length) ? new OffHeapLongArray(storage, length) : null;
   }
 
   /** Returns an array with unspecified contents. */

@@ -61,17 +61,18 @@ final class ElementRecorder {
   /** Records an {@link Append}, and returns whether an earlier read returned its element. */
   boolean recordAppend(KeyState state, long value, long append) {
     ElementTable elements = state.elements;
-    int element = elements.internElement(value);
+    committedAppendCount += Append.isOk(append) ? 1 : 0;
+ int element = elements.findElement(value);
+ if (element < 0) {
+   elements.addElement(value, append);
+   return false;
+ }
     if (elements.getAppend(element) != Append.UNKNOWN) {
       throw describeDuplicateAppend(state.key, value, elements.getAppend(element), append);
     }
     elements.setAppend(element, append);
-    committedAppendCount += Append.getStatus(append) == Append.OK ? 1 : 0;
-    boolean wasRead = state.isRead(element);
-    if (wasRead) {
-      checkReadAppend(state, element);
-    }
-    return wasRead;
+    checkReadAppend(state, element);
+ return true;
   }
 
   /** Records a read of a range of {@code pool}, and returns whether it is a prefix of the order. */

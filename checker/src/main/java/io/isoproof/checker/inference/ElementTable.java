@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The distinct elements that were appended to or read from one key, numbered from 0.
  *
- * <p>One array holds all columns, and is off-heap if it is large. A typical key has two: values and
- * appends. A large table adds the links of a chained hash table, and the first note adds a column
- * for notes. The owner of the enclosing {@link KeyState} owns an instance.
+ * <p>One array holds all columns, and is off-heap if it is large. A typical table is narrow: it has
+ * one column, whose words hold both a value and an append. A wide table has a column for each of
+ * the two, one for the links of a chained hash table if it is large, and one for notes if it has
+ * any. The owner of the enclosing {@link KeyState} owns an instance.
  */
 final class ElementTable {
   private static final int INITIAL_CAPACITY = 12;
@@ -24,6 +25,14 @@ final class ElementTable {
   /** Values that differ only in this many low bits get nearby buckets, which share pages. */
   private static final int LOCALITY_BITS = 10;
 
+  // From the lowest bit on, a narrow word has the value, the append's attributes and its rank.
+  private static final int NARROW_VALUE_BITS = 23;
+  private static final int NARROW_ATTRIBUTE_BITS = 5;
+  private static final int NARROW_RANK_SHIFT = NARROW_VALUE_BITS + NARROW_ATTRIBUTE_BITS;
+  private static final long NARROW_VALUE_MASK = (1L << NARROW_VALUE_BITS) - 1;
+  private static final long NARROW_ATTRIBUTE_MASK = (1L << NARROW_ATTRIBUTE_BITS) - 1;
+  private static final long NARROW_APPEND_MASK = (-1L >>> NARROW_RANK_SHIFT) << Append.RANK_SHIFT | NARROW_ATTRIBUTE_MASK;
+
   private static final long NEXT_MASK = 0xffffffffL;
 
   private final ElementAllocator allocator;
@@ -31,7 +40,8 @@ final class ElementTable {
   private @Nullable OffHeapLongArray largeWords;
   private int capacity;
   private int size;
-  private boolean hasNotes;
+  private boolean isWide;
+ private boolean hasNotes;
 
   ElementTable(ElementAllocator allocator) {
     this.allocator = allocator;
@@ -46,17 +56,23 @@ final class ElementTable {
   }
 
   long getValue(int element) {
-    return getWord(0, element);
+    return isWide ? getWord(0, element) : words[element] & NARROW_VALUE_MASK;
   }
 
   /** Returns the element's {@link Append}. */
   long getAppend(int element) {
-    return getWord(1, element);
+    if (isWide) {
+ return getWord(1, element);
+ }
+ long word = words[element];
+ return (word >>> NARROW_RANK_SHIFT) << Append.RANK_SHIFT | ((word >>> NARROW_VALUE_BITS) & NARROW_ATTRIBUTE_MASK);
   }
 
   void setAppend(int element, long append) {
-    setWord(1, element, append);
-  }
+    if (!isWide) {
+ reallocateColumns(capacity, hasNotes);
+ }
+ setWord(1, element, append); }
 
   /** Returns false if every note is 0. */
   boolean hasNotes() {
@@ -79,18 +95,20 @@ final class ElementTable {
    * Returns whether the values {@code [from, to)} equal {@code pool[offset + from, offset + to)}.
    */
   boolean matchesValues(int from, int to, long[] pool, int offset) {
-    return largeWords == null
-        ? Arrays.equals(words, from, to, pool, offset + from, offset + to)
+    if (!isWide) {
+      int element = from;
+      while (element < to && (words[element] & NARROW_VALUE_MASK) == pool[offset + element]) {
+        element++;
+      }
+      return element == to;
+    }
+    return largeWords == null ? Arrays.equals(words, from, to, pool, offset + from, offset + to)
         : largeWords.matchesRange(from, pool, offset + from, to - from);
   }
 
   /** Returns the number of {@code value}, or -1. */
   int findElement(long value) {
-    if (isIndexed()) {
-      return findIndexedElement(value);
-    }
-    int element = size - 1;
-    while (element >= 0 && getValue(element) != value) {
+    if (isWide) { return findWideElement(value); } int element = size - 1; while (element >= 0 && (words[element] & NARROW_VALUE_MASK) != value) {
       element--;
     }
     return element;
@@ -107,15 +125,27 @@ final class ElementTable {
     if (size == capacity) {
       ensureCapacity(size + 1);
     }
-    writeElement(size, value, append, 0);
+    if (!isWide && ((value & ~NARROW_VALUE_MASK) | (append & ~NARROW_APPEND_MASK)) != 0) {
+      reallocateColumns(capacity, false);
+    }
+    if (isWide) {
+      writeElement(size, value, append, 0);
+    } else {
+      words[size] = Append.getRank(append) << NARROW_RANK_SHIFT | (append & NARROW_ATTRIBUTE_MASK) << NARROW_VALUE_BITS | value;
+    }
     return size++;
   }
 
   /** Exchanges the numbers of two elements. */
   void swapElements(int first, int second) {
-    if (first == second) {
-      return;
+    if (!isWide) {
+      LongArrays.swap(words, first, second);
+    } else if (first != second) {
+      swapWideElements(first, second);
     }
+  }
+
+  private void swapWideElements(int first, int second) {
     if (isIndexed()) {
       unlinkElement(first);
       unlinkElement(second);
@@ -132,10 +162,17 @@ final class ElementTable {
       throw new HistoryFormatException(
           "a key has more than the limit of " + MAX_CAPACITY + " elements");
     }
-    if (minCapacity > capacity) {
-      reallocateColumns(
-          INITIAL_CAPACITY * HashCommon.nextPowerOfTwo(Math.ceilDiv(minCapacity, INITIAL_CAPACITY)),
-          hasNotes);
+    if (minCapacity <= capacity) {
+      return;
+    }
+    int newCapacity = INITIAL_CAPACITY * HashCommon.nextPowerOfTwo(Math.ceilDiv(minCapacity, INITIAL_CAPACITY));
+    if (isWide || newCapacity > MAX_UNINDEXED_CAPACITY || !allocator.fitsHeap(newCapacity)) {
+      reallocateColumns(newCapacity, hasNotes);
+    } else {
+      long[] newWords = allocator.allocateArray(newCapacity);
+      System.arraycopy(words, 0, newWords, 0, size);
+      replaceWords(newWords, null);
+      capacity = newCapacity;
     }
   }
 
@@ -144,7 +181,8 @@ final class ElementTable {
     replaceWords(LongArrays.EMPTY_ARRAY, null);
     capacity = 0;
     size = 0;
-    hasNotes = false;
+ isWide = false;
+ hasNotes = false;
   }
 
   /** Loads what the next operation will probably access, and returns an arbitrary number. */
@@ -153,11 +191,7 @@ final class ElementTable {
       return 0;
     }
     int last = Math.min(size, capacity - 1);
-    return words[last / 3]
-        + words[last - last / 3]
-        + words[last]
-        + words[capacity + last]
-        + words[capacity + Math.max(last - 4, 0)];
+    return words[last / 3] + words[last - last / 3] + words[last] + words[isWide ? capacity + last : last / 2];
   }
 
   private static int getNoteColumn(int capacity) {
@@ -193,7 +227,8 @@ final class ElementTable {
     }
   }
 
-  private void reallocateColumns(int newCapacity, boolean newHasNotes) {
+  /** Also makes the table wide. */
+ private void reallocateColumns(int newCapacity, boolean newHasNotes) {
     long length = (getNoteColumn(newCapacity) + (newHasNotes ? 1L : 0L)) * newCapacity;
     OffHeapLongArray newLargeWords = allocator.allocateLargeArray(length);
     long[] newWords =
@@ -207,17 +242,20 @@ final class ElementTable {
     }
     replaceWords(newWords, newLargeWords);
     capacity = newCapacity;
-    hasNotes = newHasNotes;
+    isWide = true;
+ hasNotes = newHasNotes;
     if (isIndexed()) {
       rebuildIndex();
     }
   }
 
   private void copyColumns(long[] target, int newCapacity, boolean newHasNotes) {
-    System.arraycopy(words, 0, target, 0, size);
-    System.arraycopy(words, capacity, target, newCapacity, size);
-    for (int element = 0; newHasNotes && element < size; element++) {
-      target[getNoteColumn(newCapacity) * newCapacity + element] = getNote(element);
+    for (int element = 0; element < size; element++) {
+      target[element] = getValue(element);
+      target[newCapacity + element] = getAppend(element);
+      if (newHasNotes) {
+        target[getNoteColumn(newCapacity) * newCapacity + element] = getNote(element);
+      }
     }
   }
 
@@ -243,10 +281,10 @@ final class ElementTable {
   // Word i of the link column has the first element of bucket i in its high half, and the successor
   // of element i in its low half. -1 ends a chain.
 
-  private int findIndexedElement(long value) {
-    int element = getFirstInBucket(getBucket(value));
+  private int findWideElement(long value) {
+ int element = isIndexed() ? getFirstInBucket(getBucket(value)) : size - 1;
     while (element >= 0 && getValue(element) != value) {
-      element = getNextInBucket(element);
+      element = isIndexed() ? getNextInBucket(element) : element - 1;
     }
     return element;
   }

@@ -21,7 +21,7 @@ final class KeyState {
 
   private static final int LENGTH_BITS = 24;
   private static final int BYTES_PER_UPDATER = 32;
-  private static final int RETAINED_READER_CAPACITY = 10;
+  private static final int RETAINED_READER_CAPACITY = 6;
 
   /** An element's note is its first reader plus 1, followed by this bit. */
   private static final long SWEPT_NOTE = 1;

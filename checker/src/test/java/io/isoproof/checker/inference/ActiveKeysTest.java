@@ -43,8 +43,8 @@ class ActiveKeysTest {
   }
 
   @Test
-  void budgetHoldsATypicalKeyInAKibibyteAndThenSelectsTheLeastRecentlyUsed() {
-    ActiveKeys keys = new ActiveKeys(100 << 10, MAX_IDLE_RANKS, storage);
+  void budgetHoldsATypicalKeyIn600BytesAndThenSelectsTheLeastRecentlyUsed() {
+    ActiveKeys keys = new ActiveKeys(100 * 600, MAX_IDLE_RANKS, storage);
     for (long key = 0; keys.selectExcessStates().isEmpty(); key++) {
       KeyState state = keys.addState(key, 0);
       state.endRank = key == 7 ? 0 : 1;
@@ -54,7 +54,7 @@ class ActiveKeysTest {
       keys.countBytes(state);
     }
 
-    assertThat(keys.getStates()).hasSizeBetween(100, 200);
+    assertThat(keys.getStates()).hasSizeBetween(100, 150);
     assertThat(keys.selectExcessStates().getFirst().key).isEqualTo(7);
   }
 }

@@ -21,13 +21,15 @@ class ElementTableTest {
   void keepsElementsThroughGrowthAndSwapsWithinItsHeapLimit(int maxHeapLength) {
     ElementTable table = new ElementTable(new ElementAllocator(storage, maxHeapLength));
     SplittableRandom random = new SplittableRandom(1);
-    for (int size : new int[] {2_000, 5, 48, 49, 300}) {
+    for (int size : new int[] {2_000, 2, 5, 12, 30, 48, 49, 150, 300}) {
       List<Element> expected = new ArrayList<>();
       while (expected.size() < size) {
-        long value = random.nextBoolean() ? expected.size() : random.nextLong();
+        boolean isWide = expected.size() > size / 3 && random.nextInt(4) == 0;
+ long value = isWide && random.nextBoolean() ? random.nextLong() : expected.size();
+ long append = Append.pack(random.nextLong(1L << (isWide ? 39 : 36)), random.nextInt(3), random.nextInt(isWide ? 8 : 4), random.nextBoolean());
         boolean hasNote = expected.size() > size / 2 && random.nextInt(4) == 0;
         assertThat(table.findElement(value)).isEqualTo(-1);
-        expected.add(new Element(value, random.nextLong(), hasNote ? random.nextLong() : 0));
+        expected.add(new Element(value, append, hasNote ? random.nextLong() : 0));
         int added = table.addElement(value, expected.getLast().append());
         if (hasNote) {
           table.setNote(added, expected.getLast().note());
