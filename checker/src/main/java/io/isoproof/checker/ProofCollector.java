@@ -1,8 +1,8 @@
 package io.isoproof.checker;
 
 import io.isoproof.checker.evidence.ProofFactory;
-import io.isoproof.checker.inference.Finding;
 import io.isoproof.checker.inference.Inference;
+import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.proof.AnomalyType;

@@ -1,8 +1,8 @@
 package io.isoproof.checker.evidence;
 
-import io.isoproof.checker.inference.ElementPools;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyView;
+import io.isoproof.checker.inference.grouping.ElementPools;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;

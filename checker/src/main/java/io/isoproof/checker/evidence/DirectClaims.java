@@ -1,7 +1,7 @@
 package io.isoproof.checker.evidence;
 
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
-import io.isoproof.checker.inference.Finding;
+import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.proof.Claim;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.isoproof.checker.evidence;
 
 import io.isoproof.checker.graph.Timeline;
-import io.isoproof.checker.inference.Finding;
 import io.isoproof.checker.inference.Inference;
+import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.history.HistorySource;

@@ -2,6 +2,8 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
+import io.isoproof.checker.inference.rules.InferenceContext;
+import io.isoproof.checker.inference.rules.InferenceSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -6,6 +6,20 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.inference.archive.ArchiveAllocators;
+import io.isoproof.checker.inference.finding.FindingSampler;
+import io.isoproof.checker.inference.finishing.BlockEndRanges;
+import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
+import io.isoproof.checker.inference.finishing.LostWriteDetector;
+import io.isoproof.checker.inference.grouping.BlockGrouper;
+import io.isoproof.checker.inference.grouping.BlockSummary;
+import io.isoproof.checker.inference.grouping.GroupedBlock;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.inference.retraction.EdgeRetractor;
+import io.isoproof.checker.inference.retraction.RetractionQueue;
+import io.isoproof.checker.inference.rules.InferenceContext;
+import io.isoproof.checker.inference.rules.InferenceSettings;
+import io.isoproof.checker.inference.rules.ProcessOrder;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.storage.HeapLimiter;
@@ -224,7 +238,7 @@ public final class Inference {
   /** Makes everything that was inferred visible in the graph and the timeline. */
   public void publishGraph() {
     workers.listValues().forEach(worker -> worker.edges.flush());
-    pool.runTasks(new EdgeRetractor(context).createTasks(workers));
+    retractEdges();
     buildPages(graph.listChangedPages(0, graph.getPageCount()));
     timeline.publish(workers.get(0).timePageBuilder);
     heapLimiter.enforceLimit();
@@ -399,7 +413,8 @@ public final class Inference {
       history.readBlock(blockIndex, worker.block);
     }
     worker.grouper.groupBlock(worker.block, baseRank, target);
-    target.summary = BlockSummary.scanBlock(worker.block, baseRank, context);
+    target.summary =
+        BlockSummary.scanBlock(worker.block, baseRank, graph, context.firstSweepRank());
     if (settings.orderScope().includes(OrderScope.PROCESS)) {
       ProcessOrder.linkWithinBlock(worker.block, target, worker.lastRowsByProcess, worker.edges);
     }
@@ -438,10 +453,16 @@ public final class Inference {
       graph.releaseSpareLists();
     }
     if (context.retractions().estimateEdgeCount() > settings.getMaxRetractedEdgeCount()) {
-      pool.runTasks(new EdgeRetractor(context).createTasks(workers));
+      retractEdges();
     }
     offloadLateEdges();
     heapLimiter.enforceLimit();
+  }
+
+  private void retractEdges() {
+    pool.runTasks(
+        new EdgeRetractor(history, graph, context.retractions())
+            .createTasks(worker -> workers.get(worker).block));
   }
 
   private void offloadLateEdges() {

@@ -1,6 +1,16 @@
 package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.inference.archive.ArchiveHandle;
+import io.isoproof.checker.inference.archive.ArchiveIndex;
+import io.isoproof.checker.inference.archive.KeyArchive;
+import io.isoproof.checker.inference.finishing.KeyFinisher;
+import io.isoproof.checker.inference.grouping.GroupedBlock;
+import io.isoproof.checker.inference.key.ActiveKeys;
+import io.isoproof.checker.inference.key.ElementAllocator;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.inference.rules.GroupAnalyzer;
+import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.checker.storage.Storage;

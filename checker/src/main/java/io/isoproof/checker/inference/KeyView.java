@@ -1,6 +1,8 @@
 package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
+import io.isoproof.checker.inference.key.KeyState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;

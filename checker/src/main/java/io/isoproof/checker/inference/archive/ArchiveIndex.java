@@ -1,0 +1,134 @@
+package io.isoproof.checker.inference.archive;
+
+import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.inference.finishing.KeyFinalizer.Finalization;
+import io.isoproof.checker.inference.key.Append;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.storage.OffHeapLongMap;
+import io.isoproof.checker.storage.Storage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+
+/**
+ * The {@link ArchiveHandle}s of one partition's keys. A work list and two counts identify the keys
+ * that need finishing, so only an incomplete sweep causes a scan. One thread at a time modifies an
+ * instance.
+ */
+public final class ArchiveIndex {
+  private final OffHeapLongMap handles;
+
+  /** Keys with the indeterminate writer of an unread append, or with none if not finalized. */
+  private final FinishingList finishingList;
+
+  private long unsweptCount;
+  private long expectedReadCount;
+
+  public ArchiveIndex(Storage storage) {
+    handles = new OffHeapLongMap(storage.indexPool());
+    finishingList = new FinishingList(storage);
+  }
+
+  /** Returns the entry of {@code key}; see {@link ArchiveHandle#isArchived}. */
+  public long getEntry(long key) {
+    return handles.get(key);
+  }
+
+  /** See {@link OffHeapLongMap#prefetchKey}. */
+  public long prefetchKey(long key) {
+    return handles.prefetchKey(key);
+  }
+
+  /** Adds the {@code handle} of the newly archived {@code state}. */
+  public void addKey(KeyState state, long handle) {
+    replaceEntry(state.key, OffHeapLongMap.ABSENT, handle);
+    if (ArchiveHandle.getFinalization(handle) == Finalization.NONE && !state.isListed) {
+      finishingList.addEntry(state.key, KeyState.NONE);
+    }
+    for (int element = state.length; element < state.elements.size(); element++) {
+      long append = state.elements.getAppend(element);
+      if (Append.getStatus(append) == Append.INDETERMINATE
+          && Append.getRank(append) >= state.restoredRank) {
+        finishingList.addEntry(state.key, Append.getRank(append));
+      }
+    }
+  }
+
+  /** Removes the {@code handle} from which {@code state} was just restored. */
+  public void removeKey(KeyState state, long handle) {
+    replaceEntry(state.key, handle, ArchiveHandle.RESTORED);
+    state.isListed |= ArchiveHandle.getFinalization(handle) == Finalization.NONE;
+    state.restoredRank = state.endRank;
+  }
+
+  public void replaceEntry(long key, long oldEntry, long newEntry) {
+    handles.put(key, newEntry);
+    countEntry(oldEntry, -1);
+    countEntry(newEntry, 1);
+  }
+
+  /** Visits each archived key with its handle. */
+  private void visitHandles(OffHeapLongMap.EntryConsumer consumer) {
+    handles.forEach(
+        (key, entry) -> {
+          if (ArchiveHandle.isArchived(entry)) {
+            consumer.accept(key, entry);
+          }
+        });
+  }
+
+  /**
+   * Returns a superset of the archived keys for which the {@code KeyFinisher} would do anything
+   * now, in the order of their records.
+   */
+  public long[] listUnfinishedKeys(RankSet observedRanks, boolean hasSweep) {
+    LongSet keys = new LongOpenHashSet();
+    finishingList.forEach(
+        (key, writer) -> {
+          if (writer == KeyState.NONE || observedRanks.contains(writer)) {
+            long entry = handles.get(key);
+            if (ArchiveHandle.isArchived(entry)
+                && (writer != KeyState.NONE
+                    || ArchiveHandle.getFinalization(entry) == Finalization.NONE)) {
+              keys.add(key);
+            }
+          }
+        });
+    if (expectedReadCount > 0 || (hasSweep && unsweptCount > 0)) {
+      visitHandles(
+          (key, handle) -> {
+            if (expectsRead(handle) || (hasSweep && !ArchiveHandle.isSwept(handle))) {
+              keys.add(key);
+            }
+          });
+    }
+    return sortByAddress(keys.toLongArray());
+  }
+
+  /** Returns all archived keys, in the order of their records. */
+  public long[] listAllKeys() {
+    LongArrayList keys = new LongArrayList();
+    visitHandles((key, _) -> keys.add(key));
+    return sortByAddress(keys.toLongArray());
+  }
+
+  private long[] sortByAddress(long[] keys) {
+    long[] addresses =
+        Arrays.stream(keys).map(key -> ArchiveHandle.getAddress(handles.get(key))).toArray();
+    LongArrays.quickSort(addresses, keys);
+    return keys;
+  }
+
+  private static boolean expectsRead(long handle) {
+    return ArchiveHandle.getFinalization(handle) == Finalization.EXPECTS_READ;
+  }
+
+  private void countEntry(long entry, int increment) {
+    if (ArchiveHandle.isArchived(entry)) {
+      unsweptCount += ArchiveHandle.isSwept(entry) ? 0 : increment;
+      expectedReadCount += expectsRead(entry) ? increment : 0;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.isoproof.checker.inference.finishing;
+
+import io.isoproof.checker.graph.EdgeBuffer;
+import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.graph.EdgeSink;
+import io.isoproof.checker.inference.key.Append;
+import io.isoproof.checker.inference.key.ElementTable;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.inference.rules.AppendOrderRules;
+import io.isoproof.checker.inference.rules.InferenceSettings;
+import it.unimi.dsi.fastutil.Arrays;
+
+/**
+ * Gives a retired key the edges that its unread ok appends are expected to have at the end of the
+ * history, while their pages are still in memory. Any other outcome takes the slow path, which
+ * reverts them, so no final graph has a wrong edge. One thread owns an instance.
+ */
+public final class KeyFinalizer {
+  /** What a key's edges assume about the rest of the history. */
+  public enum Finalization {
+    /** Nothing: the key has one version order, which holds all of its ok appends. */
+    COMPLETE,
+
+    /** A read returns the unread ok appends in rank order. */
+    EXPECTS_READ,
+
+    /** The key has no further operation. */
+    EXPECTS_NO_READ,
+
+    /** Nothing, but the key needs the {@link KeyFinisher}. */
+    NONE
+  }
+
+  private final boolean expectsSweep;
+  private final EdgeSink adder;
+  private final EdgeSink remover;
+  private final UnreadAppendLinker linker;
+  private long unreadAppendCount;
+
+  public KeyFinalizer(InferenceSettings settings, EdgeBuffer edges) {
+    expectsSweep = settings.expectsSweep();
+    adder = edges::addEdge;
+    remover = edges::removeEdge;
+    linker = new UnreadAppendLinker(settings.maxDirectFanOut());
+  }
+
+  /** Returns the unread appends of the keys that expect no read, minus those of reverted ones. */
+  public long getUnreadAppendCount() {
+    return unreadAppendCount;
+  }
+
+  /** Returns the finalization of a key without adding an edge. */
+  public static Finalization classifyKey(KeyState state) {
+    return hasIncompleteOrder(state) || hasUnreadOkAppend(state)
+        ? Finalization.NONE
+        : Finalization.COMPLETE;
+  }
+
+  /** Adds the expected edges. It may renumber the elements outside the version order. */
+  public Finalization finalizeKey(KeyState state) {
+    if (!state.isResolved() || state.sweepReader != KeyState.NONE || !hasUnreadOkAppend(state)) {
+      return classifyKey(state);
+    }
+    return expectsSweep ? expectRead(state) : expectNoRead(state);
+  }
+
+  /** Undoes the {@link #finalizeKey} of an equal state that returned {@code finalization}. */
+  public void revertFinalization(KeyState state, Finalization finalization) {
+    switch (finalization) {
+      case EXPECTS_READ -> visitExpectedOrder(state, remover);
+      case EXPECTS_NO_READ -> {
+        unreadAppendCount -= linker.selectAppends(state, Append::isOk);
+        linker.visitEdges(remover);
+      }
+      case COMPLETE, NONE -> {}
+    }
+  }
+
+  /** Returns how many leading elements of a finalized key the next read is expected to return. */
+  public static int computeExpectedLength(KeyState state) {
+    int length = state.length;
+    while (length < state.elements.size() && Append.isOk(state.elements.getAppend(length))) {
+      length++;
+    }
+    return length;
+  }
+
+  /** Extends the version order by the expected read, whose ww and rw edges exist already. */
+  public static void applyExpectedRead(KeyState state, long reader, boolean isSweep) {
+    state.length = computeExpectedLength(state);
+    state.resolvedLength = state.length;
+    state.witness = reader;
+    state.workloadRead = isSweep ? state.workloadRead : KeyState.packRead(reader, state.length);
+    state.lastWriter = Append.getRank(state.getAppendAt(state.length - 1));
+    state.tailReaders.clear();
+  }
+
+  private static boolean hasIncompleteOrder(KeyState state) {
+    return !state.isResolved()
+        || (state.sweepReader != KeyState.NONE && state.shortestSweptLength < state.length);
+  }
+
+  private static boolean hasUnreadOkAppend(KeyState state) {
+    boolean found = false;
+    for (int element = state.length; element < state.elements.size(); element++) {
+      found |= Append.isOk(state.elements.getAppend(element));
+    }
+    return found;
+  }
+
+  private Finalization expectNoRead(KeyState state) {
+    int appendCount = linker.selectAppends(state, Append::isOk);
+    if (linker.needsAuxiliaryVertex()) {
+      return Finalization.NONE;
+    }
+    unreadAppendCount += appendCount;
+    linker.visitEdges(adder);
+    return Finalization.EXPECTS_NO_READ;
+  }
+
+  private Finalization expectRead(KeyState state) {
+    ElementTable elements = state.elements;
+    int end = state.length;
+    for (int element = end; element < elements.size(); element++) {
+      if (Append.isOk(elements.getAppend(element))) {
+        elements.swapElements(element, end++);
+      }
+    }
+    Arrays.quickSort(
+        state.length,
+        end,
+        (left, right) -> Long.compare(elements.getAppend(left), elements.getAppend(right)),
+        elements::swapElements);
+    if (!AppendOrderRules.isRegularExtension(state, end)) {
+      return Finalization.NONE;
+    }
+    visitExpectedOrder(state, adder);
+    return Finalization.EXPECTS_READ;
+  }
+
+  private static void visitExpectedOrder(KeyState state, EdgeSink sink) {
+    long firstWriter = Append.getRank(state.getAppendAt(state.length));
+    for (int index = 0; index < state.tailReaders.size(); index++) {
+      sink.acceptEdge(state.tailReaders.getLong(index), firstWriter, EdgeKind.READ_WRITE);
+    }
+    long previous = state.lastWriter;
+    for (int index = state.length, end = computeExpectedLength(state); index < end; index++) {
+      long writer = Append.getRank(state.getAppendAt(index));
+      if (previous != KeyState.NONE) {
+        sink.acceptEdge(previous, writer, EdgeKind.WRITE_WRITE);
+      }
+      previous = writer;
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.isoproof.checker.inference.key;
+
+import io.isoproof.checker.storage.Prefetcher;
+import io.isoproof.checker.storage.Storage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The states of one partition's keys that are in use, and the choice of those to archive. One
+ * thread at a time modifies an instance.
+ */
+public final class ActiveKeys {
+  /** The ratio of the longest and the shortest idle period after which a key counts as retired. */
+  private static final int IDLE_RANGE_RATIO = 64;
+
+  /** Minus the logarithm of the probability that a live key counts as retired, which is 1e-4. */
+  private static final double RETIREMENT_CONFIDENCE = 9.2;
+
+  /** A key with more elements stays active, because encoding it would take too much heap. */
+  private static final int MAX_ARCHIVED_SIZE = 1 << 17;
+
+  private static final int MAX_HEAP_ARRAY_LENGTH = 1 << 17;
+
+  private final long budgetBytes;
+  private final long minIdleRanks;
+  private final long maxIdleRanks;
+  private final ElementAllocator allocator;
+  private final Long2ObjectOpenHashMap<KeyState> statesByKey =
+      new Long2ObjectOpenHashMap<>(4, 0.4f);
+  private final List<KeyState> states = new ArrayList<>();
+
+  /** For each of {@link #states}, the rank before which it cannot count as retired. */
+  private final LongArrayList dueRanks = new LongArrayList();
+
+  private final List<KeyState> spareStates = new ArrayList<>();
+  private final Prefetcher prefetcher = new Prefetcher();
+  private long usedBytes;
+  private long nextScanRank;
+
+  public ActiveKeys(long budgetBytes, long maxIdleRanks, Storage storage) {
+    this.budgetBytes = budgetBytes;
+    this.maxIdleRanks = maxIdleRanks;
+    minIdleRanks = maxIdleRanks / IDLE_RANGE_RATIO;
+    allocator =
+        new ElementAllocator(
+            storage, Math.clamp(budgetBytes / 4 / Long.BYTES, 0, MAX_HEAP_ARRAY_LENGTH));
+  }
+
+  public @Nullable KeyState findState(long key) {
+    return statesByKey.get(key);
+  }
+
+  public List<KeyState> getStates() {
+    return states;
+  }
+
+  /** Adds an empty state for a key that is used at {@code rank}. */
+  public KeyState addState(long key, long rank) {
+    KeyState state = spareStates.isEmpty() ? new KeyState(allocator) : spareStates.removeLast();
+    state.key = key;
+    state.firstRank = rank;
+    state.activeIndex = states.size();
+    state.countedBytes = 0;
+    states.add(state);
+    dueRanks.add(rank + minIdleRanks);
+    statesByKey.put(key, state);
+    return state;
+  }
+
+  /** Updates the count of used bytes after a change to {@code state}. */
+  public void countBytes(KeyState state) {
+    long byteCount = state.estimateBytes();
+    usedBytes += byteCount - state.countedBytes;
+    state.countedBytes = byteCount;
+  }
+
+  public void removeState(KeyState state) {
+    KeyState last = states.removeLast();
+    long lastDueRank = dueRanks.popLong();
+    if (state.activeIndex < states.size()) {
+      last.activeIndex = state.activeIndex;
+      states.set(last.activeIndex, last);
+      dueRanks.set(last.activeIndex, lastDueRank);
+    }
+    statesByKey.remove(state.key);
+    usedBytes -= state.countedBytes;
+    state.clear();
+    if ((long) spareStates.size() * KeyState.FIXED_BYTES < getSpareBytes()) {
+      spareStates.add(state);
+    }
+  }
+
+  public static boolean canArchive(KeyState state) {
+    return state.elements.size() + state.tailReaders.size() <= MAX_ARCHIVED_SIZE;
+  }
+
+  /** Returns some of the states that count as retired at {@code rank}. */
+  public List<KeyState> selectRetiredStates(long rank) {
+    if (rank < nextScanRank) {
+      return List.of();
+    }
+    nextScanRank = rank + minIdleRanks;
+    allocator.trimSpareArrays(getSpareBytes());
+    List<KeyState> retired = new ArrayList<>();
+    long[] dueIndexes = prefetcher.getBuffer(states.size());
+    int dueCount = 0;
+    for (int index = 0; index < states.size(); index++) {
+      dueIndexes[dueCount] = index;
+      dueCount += (int) ((dueRanks.getLong(index) - rank - 1) >>> 63);
+    }
+    for (int index = 0; index < dueCount; index++) {
+      retired.add(states.get((int) dueIndexes[index]));
+    }
+    long sum = 0;
+    for (KeyState state : retired) {
+      sum += state.endRank;
+    }
+    prefetcher.consumeSum(sum);
+    retired.removeIf(state -> !updateDueRank(state, rank));
+    return retired;
+  }
+
+  /** Returns the least recently used states if the budget is exceeded, and otherwise none. */
+  public List<KeyState> selectExcessStates() {
+    if (usedBytes <= budgetBytes) {
+      return List.of();
+    }
+    List<KeyState> sorted =
+        states.stream()
+            .filter(ActiveKeys::canArchive)
+            .sorted(Comparator.comparingLong(state -> state.endRank))
+            .toList();
+    int count = 0;
+    for (long bytes = usedBytes; count < sorted.size() && bytes > budgetBytes / 8 * 7; count++) {
+      bytes -= sorted.get(count).countedBytes;
+    }
+    return sorted.subList(0, count);
+  }
+
+  /** Returns the limit of the spare states, and that of the spare arrays. */
+  private long getSpareBytes() {
+    return Math.max((budgetBytes - usedBytes) / 2, budgetBytes / 16);
+  }
+
+  /**
+   * Returns whether {@code state} counts as retired. After n operations at random times in a period
+   * T, the next one takes longer than x with the probability {@code (1 + x / T)^-n}. So the idle
+   * period follows each key's own rate, whatever the number of live keys is.
+   */
+  private boolean updateDueRank(KeyState state, long rank) {
+    long usedRanks = state.endRank - state.firstRank;
+    double exponent = RETIREMENT_CONFIDENCE / Math.max(1, state.operationCount - 1);
+    // The first terms of expm1, which is not an intrinsic.
+    double factor = exponent * (1 + exponent / 2 * (1 + exponent / 3));
+    long retirementRank =
+        state.endRank + Math.clamp((long) (usedRanks * factor), minIdleRanks, maxIdleRanks);
+    // Further operations can lower that rank, so it is computed again before the key's age doubles.
+    dueRanks.set(state.activeIndex, Math.min(retirementRank, 2 * rank - state.firstRank));
+    return retirementRank <= rank && canArchive(state);
+  }
+}

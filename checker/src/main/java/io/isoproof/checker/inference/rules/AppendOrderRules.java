@@ -1,0 +1,102 @@
+package io.isoproof.checker.inference.rules;
+
+import io.isoproof.checker.inference.finding.Finding;
+import io.isoproof.checker.inference.finding.FindingSampler;
+import io.isoproof.checker.inference.key.Append;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * Finds dirty updates, intermediate reads and reordered appends in a key's version order. One
+ * thread owns an instance.
+ */
+public final class AppendOrderRules {
+  private final FindingSampler findings;
+  private final LongSet sequences = new LongOpenHashSet();
+
+  AppendOrderRules(FindingSampler findings) {
+    this.findings = findings;
+  }
+
+  /** Checks the element at {@code index} of the version order against those before it. */
+  void checkElement(KeyState state, int index) {
+    long append = state.getAppendAt(index);
+    long previous = index == 0 ? Append.UNKNOWN : state.getAppendAt(index - 1);
+    long writer = Append.getRank(append);
+    long value = state.elements.getValue(index);
+    if (Append.getStatus(previous) == Append.FAILED && Append.mayCommit(append)) {
+      findings.addFinding(
+          new Finding(
+              AnomalyType.DIRTY_UPDATE,
+              state.key,
+              state.witness,
+              writer,
+              value,
+              Append.getRank(previous)));
+    }
+    if (Append.isIntermediate(previous) && !isSuccessor(previous, append)) {
+      state.interleaved = true;
+    }
+    if (!Append.isFirst(append) && !hasPredecessorBefore(state, append, index)) {
+      state.interleaved = true;
+      findings.addFinding(AnomalyType.INCOMPATIBLE_ORDER, state, state.witness, writer, value);
+    }
+  }
+
+  /**
+   * Checks that a read of {@code length} elements has the successor of each intermediate append.
+   */
+  void checkRead(KeyState state, long reader, int length) {
+    if (!findings.mayKeep(AnomalyType.G1B, reader)) {
+      return;
+    }
+    int from = state.interleaved ? 0 : length - 1;
+    sequences.clear();
+    for (int index = from; state.interleaved && index < length; index++) {
+      sequences.add(Append.getSequence(state.getAppendAt(index)));
+    }
+    for (int index = from; index < length; index++) {
+      long append = state.getAppendAt(index);
+      if (Append.isIntermediate(append)
+          && Append.getRank(append) != reader
+          && !sequences.contains(Append.getSequence(append) + 1)) {
+        findings.addFinding(
+            AnomalyType.G1B, state, reader, Append.getRank(append), state.elements.getValue(index));
+      }
+    }
+  }
+
+  /**
+   * Returns whether a read of the first {@code length} elements would break none of these rules.
+   */
+  public static boolean isRegularExtension(KeyState state, int length) {
+    long previous = state.length == 0 ? Append.UNKNOWN : state.getAppendAt(state.length - 1);
+    for (int index = state.length; index < length; index++) {
+      long append = state.getAppendAt(index);
+      if (Append.getStatus(previous) == Append.FAILED
+          || !(Append.isIntermediate(previous)
+              ? isSuccessor(previous, append)
+              : Append.isFirst(append))) {
+        return false;
+      }
+      previous = append;
+    }
+    return !state.interleaved && !Append.isIntermediate(previous);
+  }
+
+  private static boolean hasPredecessorBefore(KeyState state, long append, int index) {
+    for (int earlier = index - 1; earlier >= 0; earlier--) {
+      if (isSuccessor(state.getAppendAt(earlier), append)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSuccessor(long previous, long append) {
+    return Append.isIntermediate(previous)
+        && Append.getSequence(previous) + 1 == Append.getSequence(append);
+  }
+}

@@ -1,0 +1,174 @@
+package io.isoproof.checker.inference.rules;
+
+import io.isoproof.checker.inference.finding.FindingSampler;
+import io.isoproof.checker.inference.grouping.ElementPools;
+import io.isoproof.checker.inference.grouping.GroupedBlock;
+import io.isoproof.checker.inference.grouping.OperationHeader;
+import io.isoproof.checker.inference.key.Append;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+
+/**
+ * Applies a block's operations on one key, and checks the transactions that use the key more than
+ * once. One thread owns an instance.
+ */
+public final class GroupAnalyzer {
+  private static final int NONE = -1;
+
+  private final FindingSampler findings;
+  private final ElementRecorder recorder;
+  private final DependencyResolver resolver;
+
+  /** The elements that the current transaction has appended to the key so far. */
+  private final LongArrayList ownAppends = new LongArrayList();
+
+  public GroupAnalyzer(
+      FindingSampler findings, ElementRecorder recorder, DependencyResolver resolver) {
+    this.findings = findings;
+    this.recorder = recorder;
+    this.resolver = resolver;
+  }
+
+  public void analyzeGroup(KeyState state, GroupedBlock block, int from, int to) {
+    recorder.beginGroup();
+    for (int operation = from; operation < to; ) {
+      int header = block.getHeader(operation);
+      int row = OperationHeader.getRow(header);
+      int end = operation + 1;
+      while (end < to && OperationHeader.getRow(block.getHeader(end)) == row) {
+        end++;
+      }
+      long rank = block.baseRank + row;
+      if (end > operation + 1) {
+        analyzeTransaction(state, block, operation, end);
+      } else if (OperationHeader.isRead(header)) {
+        recorder.recordRead(state, rank, header, block.elements, block.getReadRange(operation));
+      } else {
+        recorder.recordAppend(
+            state,
+            block.getAppendedValue(operation),
+            Append.pack(rank, OperationHeader.getOutcome(header), 0, false));
+      }
+      operation = end;
+    }
+    resolver.resolveKnownWriters(state);
+    state.endRank = block.endRank;
+    state.operationCount += to - from;
+  }
+
+  private void analyzeTransaction(KeyState state, GroupedBlock block, int from, int to) {
+    if (to - from > Append.MAX_ORDINAL) {
+      throw new HistoryFormatException(
+          "a transaction has more than the limit of "
+              + Append.MAX_ORDINAL
+              + " operations on one key");
+    }
+    long rank = block.getRank(from);
+    int lastAppend = to - 1;
+    while (lastAppend >= from && OperationHeader.isRead(block.getHeader(lastAppend))) {
+      lastAppend--;
+    }
+    ownAppends.clear();
+    int ordinal = 0;
+    int previousRead = NONE;
+    boolean isConsistent = true;
+    for (int operation = from; operation < to; operation++) {
+      int header = block.getHeader(operation);
+      long argument = block.getArgument(operation);
+      if (OperationHeader.isRead(header)) {
+        boolean isPrefix = recorder.recordRead(state, rank, header, block.elements, argument);
+        if (isPrefix && ordinal == 0 && operation < lastAppend) {
+          checkLostUpdate(state, rank, TransactionBlock.getReadLength(argument));
+        }
+        if (!isInternallyConsistent(block, from, previousRead, operation)) {
+          isConsistent = false;
+          findings.addFinding(AnomalyType.INTERNAL, state, rank, 0, operation - from);
+        }
+        if (!isConsistent && ordinal > 0 && findings.mayKeep(AnomalyType.MISSED_OWN_APPEND, rank)) {
+          checkOwnAppends(state, rank, block.elements, argument);
+        }
+        previousRead = operation;
+      } else {
+        ownAppends.add(argument);
+        long append =
+            Append.pack(
+                rank, OperationHeader.getOutcome(header), ordinal++, operation < lastAppend);
+        if (recorder.recordAppend(state, argument, append)
+            && isReadIn(block, from, operation, argument)) {
+          findings.addFinding(AnomalyType.FUTURE_READ, state, rank, 0, argument);
+        }
+      }
+    }
+  }
+
+  private void checkOwnAppends(KeyState state, long rank, long[] pool, long range) {
+    LongSet values =
+        new LongOpenHashSet(
+            pool,
+            TransactionBlock.getReadLength(range) == 0 ? 0 : TransactionBlock.getReadOffset(range),
+            TransactionBlock.getReadLength(range));
+    ownAppends
+        .longStream()
+        .filter(value -> !values.contains(value))
+        .findFirst()
+        .ifPresent(
+            value -> findings.addFinding(AnomalyType.MISSED_OWN_APPEND, state, rank, 0, value));
+  }
+
+  private void checkLostUpdate(KeyState state, long rank, int length) {
+    long firstUpdater = state.updaters.getOrDefault(length, rank);
+    if (firstUpdater == rank) {
+      state.addUpdater(length, rank);
+    } else {
+      findings.addFinding(AnomalyType.LOST_UPDATE, state, rank, firstUpdater, 0);
+    }
+  }
+
+  /** Returns whether a read is the previous read, or any list, followed by the appends since. */
+  private static boolean isInternallyConsistent(
+      GroupedBlock block, int from, int previousRead, int read) {
+    int firstAppend = previousRead == NONE ? from : previousRead + 1;
+    int start = TransactionBlock.getReadOffset(block.getArgument(read));
+    int end = start + TransactionBlock.getReadLength(block.getArgument(read));
+    int suffixStart = end - (read - firstAppend);
+    if (suffixStart < start) {
+      return false;
+    }
+    for (int append = firstAppend; append < read; append++) {
+      if (block.elements[suffixStart + append - firstAppend] != block.getAppendedValue(append)) {
+        return false;
+      }
+    }
+    if (previousRead == NONE) {
+      return true;
+    }
+    int previousStart = TransactionBlock.getReadOffset(block.getArgument(previousRead));
+    int previousLength = TransactionBlock.getReadLength(block.getArgument(previousRead));
+    return previousLength == suffixStart - start
+        && (previousLength == 0
+            || previousStart == start
+            || Arrays.equals(
+                block.elements,
+                start,
+                suffixStart,
+                block.elements,
+                previousStart,
+                previousStart + previousLength));
+  }
+
+  private static boolean isReadIn(GroupedBlock block, int from, int to, long value) {
+    for (int operation = from; operation < to; operation++) {
+      if (OperationHeader.isRead(block.getHeader(operation))
+          && ElementPools.containsValue(block.elements, block.getArgument(operation), value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
