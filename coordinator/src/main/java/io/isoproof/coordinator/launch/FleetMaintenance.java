@@ -62,7 +62,9 @@ public final class FleetMaintenance implements AutoCloseable {
   public List<String> releaseAgents() throws IOException, InterruptedException {
     rejectActiveCoordinator();
     return new AgentRelease(loop, fleet, manifest)
-        .releaseAgents(files.readStatus().map(RunStatus::faults).orElse(List.of()));
+        .releaseAgents(
+            files.readStatus().map(RunStatus::faults).orElse(List.of()),
+            files.readOutcome().filter(RunOutcome::lacksSealedHistory).isPresent());
   }
 
   private void rejectActiveCoordinator() throws InterruptedException {

@@ -111,7 +111,11 @@ final class ActiveCoordinator {
                 + "; releasing the agents and collecting logs");
       }
       shareOutcome(outcome);
-      new RunCleanup(context).endRun(outcome.kind() != RunOutcome.Kind.VALID, manifest.usesFleet());
+      new RunCleanup(context)
+          .endRun(
+              outcome.kind() != RunOutcome.Kind.VALID,
+              manifest.usesFleet() && outcome.lacksSealedHistory(),
+              manifest.usesFleet());
       return outcome;
     }
   }

@@ -22,9 +22,10 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
    * Heals and stops the run on each agent that still serves it.
    *
    * @param openFaults the faults of the run's last status
+   * @param awaitsHeal whether the run ended unsealed, and so left its nodes running
    * @return a message for each fault that may remain
    */
-  public List<String> releaseAgents(List<FaultRecord> openFaults) {
+  public List<String> releaseAgents(List<FaultRecord> openFaults, boolean awaitsHeal) {
     LocalSettings.FleetSection section = Objects.requireNonNull(manifest.localSettings().fleet());
     List<String> requiredAgents =
         openFaults.stream().flatMap(fault -> fault.agents().stream()).distinct().toList();
@@ -39,7 +40,7 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
             .toList();
     Placement placement = manifest.placement();
     TestConfiguration.DatabaseSection database = manifest.configuration().database();
-    if (placement != null && (!serving.isEmpty() || database.leaveRunning())) {
+    if (placement != null && (!serving.isEmpty() || awaitsHeal || database.leaveRunning())) {
       fleet.openRun(
           new RunDescription(manifest.runId(), manifest.configuration(), placement)
               .createAssignment(database.options()),

@@ -17,19 +17,21 @@ record RunCleanup(RunContext context) {
    * Ends the run on every reachable agent.
    *
    * @param keepData whether the nodes' directories, or an attached cluster's tables, are kept
+   * @param awaitsHeal whether the nodes keep running, so that {@code isoproof heal} can sweep them
    */
-  void endRun(boolean keepData, boolean collectLogs) {
+  void endRun(boolean keepData, boolean awaitsHeal, boolean collectLogs) {
     TestConfiguration.DatabaseSection database = context.getConfiguration().database();
-    boolean deleteData = !keepData && !database.leaveRunning();
+    boolean leaveRunning = awaitsHeal || database.leaveRunning();
+    boolean deleteData = !keepData && !leaveRunning;
     if (deleteData && !database.managesNodes()) {
       awaitStep("drop the run's tables", context.database().tearDownDatabase(), DATABASE_TIMEOUT);
     }
     awaitStep("close the database plugin", context.database().closeDatabase(), DATABASE_TIMEOUT);
     context
         .fleet()
-        .endRun(new AgentRequest.EndRun(database.leaveRunning(), deleteData))
+        .endRun(new AgentRequest.EndRun(leaveRunning, deleteData))
         .forEach(context::printMessage);
-    if (database.leaveRunning()) {
+    if (leaveRunning) {
       context.getPlacement().nodes().forEach(this::printNodeAccess);
     }
     if (collectLogs) {
