@@ -6,6 +6,7 @@ import io.isoproof.recorder.CpuPriority;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.network.RecorderServer;
+import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.storage.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,13 +52,25 @@ public final class RecorderCommand implements Callable<Integer> {
       description = "Distorts this recorder's clock, for example {\"driftPpm\":500}.")
   private String clockFault = "{}";
 
-  /** Starts a new incarnation after each storage failure; it repairs the directory from peers. */
+  /**
+   * A replaced recorder stays idle instead of exiting, which would make its supervisor restart it.
+   */
   @Override
   public Integer call() throws InterruptedException {
+    System.err.println("Serving no longer: " + serveUntilReplaced().getMessage());
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  /** Starts a new incarnation after each storage failure; it repairs the directory from peers. */
+  private RecorderReplacedException serveUntilReplaced() throws InterruptedException {
     while (true) {
       try (RecorderServer server = startServer()) {
         CpuPriority.lowerCompilerThreads();
         Throwable failure = server.awaitFailure();
+        if (failure instanceof RecorderReplacedException replaced) {
+          return replaced;
+        }
         if (!(failure instanceof DamagedFileException || failure instanceof UncheckedIOException)) {
           throw new IllegalStateException("recorder " + index + " failed", failure);
         }
@@ -73,7 +86,10 @@ public final class RecorderCommand implements Callable<Integer> {
       ClockFault fault = new ObjectMapper().readValue(clockFault, ClockFault.class);
       return RecorderServer.start(
           new RecorderConfiguration(group, index, directory, maxBytes, fault));
-    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+    } catch (IOException
+        | UncheckedIOException
+        | IllegalArgumentException
+        | RecorderReplacedException e) {
       throw new BadInputException(
           "cannot start the recorder in " + directory + ": " + e.getMessage());
     }

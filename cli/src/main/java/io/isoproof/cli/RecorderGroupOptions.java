@@ -15,7 +15,8 @@ final class RecorderGroupOptions {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "All recorders of the run, in the same order everywhere.")
+      description =
+          "All recorders of the run, in the same order everywhere. A replacement has @EPOCH appended.")
   private List<String> addresses = List.of();
 
   @Option(

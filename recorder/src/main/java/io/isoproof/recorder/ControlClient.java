@@ -1,6 +1,7 @@
 package io.isoproof.recorder;
 
 import io.isoproof.recorder.network.NetworkControlClient;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,12 @@ public interface ControlClient extends AutoCloseable {
    * @return the number of batches in each stream, by stream ID
    */
   CompletableFuture<Map<Integer, Long>> sealRun(Duration timeout);
+
+  /**
+   * Sends to the greater locations of {@code placement} from now on, and returns them merged with
+   * those learned from the recorders. Needs no epoch and no answer.
+   */
+  CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement);
 
   /** Returns each recorder's status, by index. Needs no epoch, and does not fail on timeout. */
   CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout);

@@ -1,7 +1,8 @@
 package io.isoproof.recorder;
 
+import io.isoproof.recorder.protocol.RecorderLocation;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The recorders of one run. Serializable as JSON.
  *
  * @param runId identifies the run; recorders refuse peers, clients and directories of other runs
- * @param addresses {@code host:port} of each recorder, in the same order in every process
+ * @param addresses the {@link RecorderLocation} of each recorder, in the same order in every
+ *     process
  * @param credentialsDirectory mutual TLS credentials on the local machine, or null on loopback
  */
 public record RecorderGroup(
@@ -22,9 +24,17 @@ public record RecorderGroup(
       throw new IllegalArgumentException(
           "expected 1 to " + MAX_RECORDER_COUNT + " recorder addresses, got " + addresses.size());
     }
-    if (new HashSet<>(addresses).size() != addresses.size()) {
+    if (RecorderPlacement.parseAddresses(addresses).locations().stream()
+            .map(RecorderLocation::address)
+            .distinct()
+            .count()
+        != addresses.size()) {
       throw new IllegalArgumentException("recorder addresses must be distinct: " + addresses);
     }
+  }
+
+  public RecorderPlacement parsePlacement() {
+    return RecorderPlacement.parseAddresses(addresses);
   }
 
   /** Returns the options that name this group to {@code isoproof recorder} and {@code follow}. */

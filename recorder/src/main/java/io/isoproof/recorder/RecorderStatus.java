@@ -5,6 +5,7 @@ package io.isoproof.recorder;
  *
  * @param incarnation increases with each start; 0 until enough peers have answered
  * @param epoch the highest coordinator epoch that the recorder knows
+ * @param complete the disk has been caught up at some time and has shown no damage since
  * @param missingBatchCount batches that peers are known to hold and this recorder does not
  * @param invocationTotal covers every stored batch and every count that a writer or peer reported
  * @param lowSpace true when the run should stop and seal
@@ -15,6 +16,7 @@ public record RecorderStatus(
     State state,
     long incarnation,
     int epoch,
+    boolean complete,
     boolean sealed,
     int streamCount,
     long batchCount,
@@ -39,6 +41,6 @@ public record RecorderStatus(
 
   public static RecorderStatus createUnreachable(int index) {
     return new RecorderStatus(
-        index, State.UNREACHABLE, 0, 0, false, 0, 0, 0, 0, 0, 0, false, false);
+        index, State.UNREACHABLE, 0, 0, false, false, 0, 0, 0, 0, 0, 0, false, false);
   }
 }

@@ -16,6 +16,7 @@ class SpaceShortageTest {
             RecorderStatus.State.ACTIVE,
             1,
             1,
+            true,
             false,
             1,
             0,

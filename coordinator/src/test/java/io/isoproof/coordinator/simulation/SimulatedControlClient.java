@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
 import java.time.Duration;
@@ -128,6 +129,11 @@ final class SimulatedControlClient implements ControlClient {
     return recorders.hasMajority(coordinator)
         ? simulator.completeLater(5, recorders.getWorkerStreamLengths())
         : CompletableFuture.failedFuture(new IOException("no majority answers"));
+  }
+
+  @Override
+  public CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement) {
+    return CompletableFuture.completedFuture(placement);
   }
 
   @Override

@@ -155,6 +155,7 @@ final class SimulatedRecorders {
         recorder.active ? RecorderStatus.State.ACTIVE : RecorderStatus.State.WAITING_FOR_PEERS,
         recorder.pid,
         epoch,
+        true,
         recorder.hasSeal,
         1,
         batchCount,

@@ -2,6 +2,14 @@ package io.isoproof.recorder.network;
 
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.transport.Request;
+import java.util.List;
 
 /** Asks a recorder for its status. */
-record GetStatus() implements Request<RecorderStatus> {}
+record GetStatus() implements Request<GetStatus.Reply> {
+  record Reply(RecorderStatus status, List<Long> incarnations) implements IncarnationReply {
+    @Override
+    public int recorder() {
+      return status.index();
+    }
+  }
+}

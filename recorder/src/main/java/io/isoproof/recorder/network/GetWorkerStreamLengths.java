@@ -1,6 +1,7 @@
 package io.isoproof.recorder.network;
 
 import io.isoproof.transport.Request;
+import java.util.List;
 import java.util.Map;
 
 /** Asks a recorder how many batches of each worker stream it has. */
@@ -10,5 +11,6 @@ record GetWorkerStreamLengths() implements Request<GetWorkerStreamLengths.Reply>
    *
    * @param active false if the recorder may lack batches that it acknowledged before its restart
    */
-  record Reply(boolean active, Map<Integer, Long> lengths) {}
+  record Reply(int recorder, List<Long> incarnations, boolean active, Map<Integer, Long> lengths)
+      implements IncarnationReply {}
 }

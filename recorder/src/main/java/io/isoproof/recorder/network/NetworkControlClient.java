@@ -13,16 +13,16 @@ import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.Quorums;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** A {@link ControlSession} on an event loop of its own, with a timeout on each operation. */
 public final class NetworkControlClient implements ControlClient {
@@ -66,13 +66,18 @@ public final class NetworkControlClient implements ControlClient {
   public CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout) {
     return startOperation(
         () -> {
-          List<CompletableFuture<RecorderStatus>> statuses =
-              IntStream.range(0, loop.getLinks().size())
-                  .mapToObj(index -> requestStatus(index, timeout))
+          List<CompletableFuture<GetStatus.Reply>> requests =
+              loop.getLinks().stream()
+                  .map(link -> link.sendRequest(new GetStatus(), timeout))
                   .toList();
-          return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
-              .thenApply(_ -> statuses.stream().map(CompletableFuture::join).toList());
+          return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+              .handle((_, _) -> collectStatuses(requests));
         });
+  }
+
+  @Override
+  public CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement) {
+    return startOperation(() -> CompletableFuture.completedFuture(loop.mergePlacement(placement)));
   }
 
   @Override
@@ -86,19 +91,26 @@ public final class NetworkControlClient implements ControlClient {
     loop.close();
   }
 
-  private CompletableFuture<RecorderStatus> requestStatus(int index, Duration timeout) {
-    return loop.getLinks()
-        .get(index)
-        .sendRequest(new GetStatus(), timeout)
-        .exceptionally(_ -> RecorderStatus.createUnreachable(index));
+  /** A replaced recorder may still call itself active, so its reply counts as none. */
+  private static List<RecorderStatus> collectStatuses(
+      List<CompletableFuture<GetStatus.Reply>> requests) {
+    RecorderStatus[] statuses = new RecorderStatus[requests.size()];
+    Arrays.setAll(statuses, RecorderStatus::createUnreachable);
+    List<GetStatus.Reply> replies =
+        requests.stream()
+            .filter(request -> !request.isCompletedExceptionally())
+            .map(CompletableFuture::join)
+            .toList();
+    IncarnationReply.selectCurrent(replies)
+        .forEach(reply -> statuses[reply.recorder()] = reply.status());
+    return List.of(statuses);
   }
 
-  /** Returns the maximum length of each stream among the first majority of active recorders. */
+  /** Returns the maximum length of each stream once a majority of active recorders has answered. */
   private CompletableFuture<Map<Integer, Long>> requestLengthsFromMajority(Duration timeout) {
     CompletableFuture<Map<Integer, Long>> result = new CompletableFuture<>();
     Map<Integer, Long> maxLengths = new ConcurrentHashMap<>();
-    AtomicInteger missingReplyCount =
-        new AtomicInteger(Quorums.getMajoritySize(loop.getLinks().size()));
+    Queue<GetWorkerStreamLengths.Reply> replies = new ConcurrentLinkedQueue<>();
     for (RecorderLink link : loop.getLinks()) {
       var _ =
           link.sendRequest(new GetWorkerStreamLengths(), timeout)
@@ -107,7 +119,12 @@ public final class NetworkControlClient implements ControlClient {
                     reply
                         .lengths()
                         .forEach((stream, length) -> maxLengths.merge(stream, length, Math::max));
-                    if (reply.active() && missingReplyCount.decrementAndGet() == 0) {
+                    replies.add(reply);
+                    long voteCount =
+                        IncarnationReply.selectCurrent(List.copyOf(replies)).stream()
+                            .filter(GetWorkerStreamLengths.Reply::active)
+                            .count();
+                    if (voteCount >= Quorums.getMajoritySize(loop.getLinks().size())) {
                       result.complete(Map.copyOf(maxLengths));
                     }
                   });

@@ -5,6 +5,8 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.MessageCodec;
+import io.isoproof.recorder.protocol.PlacementTracker;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
@@ -19,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +31,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link StateMachine} on one event loop, with a link to each recorder. The machine is
- * flushed once after all ready sockets have been read, which is what batches writes.
+ * Runs one {@link StateMachine} on one event loop, with a link to each recorder that follows its
+ * replacements. The machine is flushed once after all ready sockets have been read, which is what
+ * batches writes.
  */
 final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
   /** Detects a peer that lost power, whose connection would otherwise stay open for minutes. */
@@ -39,11 +43,18 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
   private final EventLoop eventLoop;
   private final Protocol protocol;
   private final List<RecorderLink> links;
+  private final PlacementTracker placementTracker;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private @Nullable StateMachine machine;
   private boolean flushScheduled;
 
+  /** Creates the loop of a client. */
   ProtocolLoop(RecorderGroup group) {
+    this(group, PlacementTracker.CLIENT);
+  }
+
+  /** Creates the loop of recorder {@code ownIndex}, which fails once that is replaced. */
+  ProtocolLoop(RecorderGroup group, int ownIndex) {
     String credentials = group.credentialsDirectory();
     try {
       transport = new Transport(1, credentials == null ? null : Path.of(credentials));
@@ -56,10 +67,32 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
             "recorder/" + group.runId(),
             List.of(GetStatus.class, GetWorkerStreamLengths.class, GetStoredSamples.class),
             IDLE_TIMEOUT);
+    RecorderPlacement placement = group.parsePlacement();
     links =
-        group.addresses().stream()
-            .map(address -> new RecorderLink(address, eventLoop, this::connect))
+        placement.locations().stream()
+            .map(location -> new RecorderLink(location.address(), eventLoop, this::connect))
             .toList();
+    placementTracker = new PlacementTracker(ownIndex, placement, links, System::nanoTime);
+  }
+
+  /** Adopts the greater locations of {@code placement}, and returns all. Runs on the event loop. */
+  RecorderPlacement mergePlacement(RecorderPlacement placement) {
+    placementTracker.mergePlacement(placement);
+    updateLinks();
+    return placementTracker.getPlacement();
+  }
+
+  private void updateLinks() {
+    List<Integer> connectedRecorders = new ArrayList<>();
+    for (int index = 0; index < links.size(); index++) {
+      RecorderLink link = links.get(index);
+      link.setAddress(placementTracker.getPlacement().getLocation(index).address());
+      link.reconnectIfLost();
+      if (link.isConnected()) {
+        connectedRecorders.add(index);
+      }
+    }
+    placementTracker.onTick(connectedRecorders);
   }
 
   List<RecorderLink> getLinks() {
@@ -80,7 +113,7 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
     scheduleRepeatedly(
         StateMachine.TICK_INTERVAL,
         () -> {
-          links.forEach(RecorderLink::reconnectIfLost);
+          updateLinks();
           startedMachine.onTick();
         });
   }
@@ -137,7 +170,12 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
   @Override
   public void onFrame(Connection connection, ByteBuf payload) {
     Message message = MessageCodec.decode(payload, links.size());
-    runEvent(() -> getMachine().onMessage(message, new ConnectionEndpoint(connection)));
+    ConnectionEndpoint sender = new ConnectionEndpoint(connection);
+    if (message instanceof Message.PlacementGossip gossip) {
+      runEvent(() -> placementTracker.onGossip(gossip, sender));
+    } else {
+      runEvent(() -> getMachine().onMessage(message, sender));
+    }
   }
 
   /** Stops the machine with {@link Reason#CLOSED}, and closes all sockets. */

@@ -24,9 +24,9 @@ final class RecorderLink implements Endpoint {
   /** Without a back-off, a thousand writers would flood the machine of a restarting recorder. */
   private static final long MAX_RECONNECT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final String address;
   private final EventLoop eventLoop;
   private final Function<InetSocketAddress, CompletableFuture<Connection>> connector;
+  private String address;
   private @Nullable Connection connection;
   private CompletableFuture<Connection> attempt = new CompletableFuture<>();
   private long attemptNanos;
@@ -56,8 +56,27 @@ final class RecorderLink implements Endpoint {
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  boolean isConnected() {
+    return connection != null && connection.isOpen();
+  }
+
+  /** Leads to {@code newAddress} from now on. */
+  void setAddress(String newAddress) {
+    if (!newAddress.equals(address)) {
+      LOGGER.info("The recorder at {} was replaced by the one at {}", address, newAddress);
+      address = newAddress;
+      if (connection != null) {
+        connection.close();
+      }
+      connection = null;
+      reconnectIntervalNanos = MIN_RECONNECT_INTERVAL_NANOS;
+      refusalLogged = false;
+      connect();
+    }
+  }
+
   void reconnectIfLost() {
-    if ((connection == null || !connection.isOpen())
+    if (!isConnected()
         && attempt.isDone()
         && System.nanoTime() - attemptNanos >= reconnectIntervalNanos) {
       connect();
@@ -65,15 +84,24 @@ final class RecorderLink implements Endpoint {
   }
 
   void connect() {
+    String target = address;
     attemptNanos = System.nanoTime();
     // Name resolution blocks, so it must not run on the event loop.
     attempt =
-        CompletableFuture.supplyAsync(() -> Addresses.parse(address), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(() -> Addresses.parse(target), Thread::startVirtualThread)
             .thenComposeAsync(connector, eventLoop)
-            .whenCompleteAsync(this::finishAttempt, eventLoop);
+            .whenCompleteAsync(
+                (opened, failure) -> finishAttempt(target, opened, failure), eventLoop);
   }
 
-  private void finishAttempt(@Nullable Connection opened, @Nullable Throwable failure) {
+  private void finishAttempt(
+      String target, @Nullable Connection opened, @Nullable Throwable failure) {
+    if (!target.equals(address)) {
+      if (opened != null) {
+        opened.close();
+      }
+      return;
+    }
     connection = opened;
     reconnectIntervalNanos =
         failure == null

@@ -10,6 +10,7 @@ import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.FileDisk;
@@ -45,7 +46,7 @@ public final class RecorderServer implements AutoCloseable {
   private State loggedState = State.UNREACHABLE;
 
   private RecorderServer(RecorderConfiguration configuration) throws IOException {
-    loop = new ProtocolLoop(configuration.group());
+    loop = new ProtocolLoop(configuration.group(), configuration.index());
     try {
       disk = new FileDisk(configuration.directory());
     } catch (IOException e) {
@@ -97,7 +98,8 @@ public final class RecorderServer implements AutoCloseable {
             COMPACTION_PARALLELISM);
     store = new RecorderStore(disk, options, this::executeInBackground);
     Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
-    Replica replica = new Replica(index, loop.getLinks(), store, environment);
+    RecorderLocation location = group.parsePlacement().getLocation(index);
+    Replica replica = new Replica(index, location.epoch(), loop.getLinks(), store, environment);
     loop.start(replica);
     loop.execute(store::resumeCompaction);
     loop.scheduleRepeatedly(StateMachine.TICK_INTERVAL, store::measureSpace);
@@ -105,13 +107,17 @@ public final class RecorderServer implements AutoCloseable {
     loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> logStateChange(replica.getStatus()));
     GetStoredSamples.Reply storedSamples = new GetStoredSamples.Reply(store.listStoredSamples());
     loop.listen(
-        group.addresses().get(index),
+        location.address(),
         request ->
             switch (request) {
-              case GetStatus _ -> replica.getStatus();
+              case GetStatus _ ->
+                  new GetStatus.Reply(replica.getStatus(), replica.getVector().listIncarnations());
               case GetWorkerStreamLengths _ ->
                   new GetWorkerStreamLengths.Reply(
-                      replica.isActive(), replica.getWorkerStreamLengths());
+                      index,
+                      replica.getVector().listIncarnations(),
+                      replica.isActive(),
+                      replica.getWorkerStreamLengths());
               case GetStoredSamples _ -> storedSamples;
               default -> throw new IllegalArgumentException("unsupported request " + request);
             });

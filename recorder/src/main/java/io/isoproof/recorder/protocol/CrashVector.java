@@ -1,6 +1,7 @@
 package io.isoproof.recorder.protocol;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +9,14 @@ import org.jspecify.annotations.Nullable;
  * The latest known incarnation of each recorder. Every vote carries its sender's vector, and a vote
  * is discarded once any vector shows a later incarnation of its sender. Immutable.
  *
- * <p>An incarnation is a start counter in the high 32 bits and a random number in the low 32 bits,
- * so a recorder that lost its disk does not repeat one.
+ * <p>From its high bits down, an incarnation is a placement epoch (10 bits), a start counter (21)
+ * and a random number (32). So a replaced recorder never supersedes its replacement, and one that
+ * lost its disk does not repeat an incarnation.
  */
 public final class CrashVector {
+  private static final int PLACEMENT_EPOCH_SHIFT = 53;
+  public static final int MAX_PLACEMENT_EPOCH = getPlacementEpoch(Long.MAX_VALUE);
+
   private final long[] incarnations;
 
   CrashVector(long[] incarnations) {
@@ -30,10 +35,20 @@ public final class CrashVector {
     return incarnations[recorder];
   }
 
-  public CrashVector withNextIncarnation(int recorder, RandomGenerator random) {
+  public List<Long> listIncarnations() {
+    return Arrays.stream(incarnations).boxed().toList();
+  }
+
+  public static int getPlacementEpoch(long incarnation) {
+    return (int) (incarnation >>> PLACEMENT_EPOCH_SHIFT);
+  }
+
+  public CrashVector withNextIncarnation(int recorder, int placementEpoch, RandomGenerator random) {
     long[] next = incarnations.clone();
-    long startCount = (incarnations[recorder] >>> Integer.SIZE) + 1;
-    next[recorder] = (startCount << Integer.SIZE) | Integer.toUnsignedLong(random.nextInt());
+    long previous =
+        Math.max(incarnations[recorder], (long) placementEpoch << PLACEMENT_EPOCH_SHIFT);
+    long highBits = (previous >>> Integer.SIZE) + 1;
+    next[recorder] = (highBits << Integer.SIZE) | Integer.toUnsignedLong(random.nextInt());
     return new CrashVector(next);
   }
 

@@ -71,6 +71,9 @@ public sealed interface Message {
     }
   }
 
+  /** Any process to a recorder, and back: the sender's placement. See {@link PlacementTracker}. */
+  record PlacementGossip(RecorderPlacement placement) implements Message {}
+
   /** Coordinator to recorder: merge {@code group}, then reply with a {@link Summary}. */
   record ControlRequest(GroupState group) implements Message {}
 

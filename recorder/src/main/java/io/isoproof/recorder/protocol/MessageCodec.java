@@ -7,6 +7,7 @@ import io.isoproof.recorder.protocol.Message.Append;
 import io.isoproof.recorder.protocol.Message.ControlRequest;
 import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.Message.PlacementGossip;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class MessageCodec {
   private static final int CONTROL_REQUEST = 4;
   private static final int FETCH = 5;
   private static final int FETCH_REPLY = 6;
+  private static final int PLACEMENT_GOSSIP = 16;
   private static final List<Message.AppendResult> RESULTS_BY_CODE =
       List.of(Message.AppendResult.STORED, Message.AppendResult.GAP, Message.AppendResult.FENCED);
 
@@ -31,6 +33,8 @@ public final class MessageCodec {
       case Acknowledgement reply -> writeAcknowledgement(writer.writeInt(ACKNOWLEDGEMENT), reply);
       case Summary summary -> writeSummary(writer.writeInt(SUMMARY), summary);
       case ControlRequest request -> writer.writeInt(CONTROL_REQUEST).writeGroup(request.group());
+      case PlacementGossip gossip ->
+          writer.writeInt(PLACEMENT_GOSSIP).writePlacement(gossip.placement());
       case Fetch fetch ->
           writer
               .writeInt(FETCH)
@@ -55,6 +59,7 @@ public final class MessageCodec {
           case ACKNOWLEDGEMENT -> readAcknowledgement(reader);
           case SUMMARY -> readSummary(reader);
           case CONTROL_REQUEST -> new ControlRequest(reader.readGroup());
+          case PLACEMENT_GOSSIP -> new PlacementGossip(reader.readPlacement());
           case FETCH -> new Fetch(reader.readLong(), reader.readBoolean(), reader.readCounts());
           case FETCH_REPLY -> readFetchReply(reader);
           default -> throw new HistoryFormatException("unknown message type " + type);

@@ -1,5 +1,7 @@
 package io.isoproof.recorder.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.codec.ByteReader;
@@ -80,6 +82,16 @@ public final class WireReader {
     long[] incarnations = new long[recorderCount];
     Arrays.setAll(incarnations, _ -> readCount());
     return new CrashVector(incarnations);
+  }
+
+  RecorderPlacement readPlacement() {
+    String[] addresses = new String[recorderCount];
+    Arrays.setAll(addresses, _ -> new String(readBytes(), UTF_8));
+    try {
+      return RecorderPlacement.parseAddresses(List.of(addresses));
+    } catch (IllegalArgumentException e) {
+      throw new HistoryFormatException(String.valueOf(e.getMessage()));
+    }
   }
 
   public StreamCounts readCounts() {

@@ -1,5 +1,7 @@
 package io.isoproof.recorder.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,6 +45,10 @@ public final class WireWriter {
       writeLong(vector.getIncarnation(recorder));
     }
     return this;
+  }
+
+  void writePlacement(RecorderPlacement placement) {
+    placement.formatAddresses().forEach(address -> writeBytes(address.getBytes(UTF_8)));
   }
 
   public WireWriter writeCounts(StreamCounts counts) {

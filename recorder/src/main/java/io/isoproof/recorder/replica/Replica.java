@@ -3,6 +3,7 @@ package io.isoproof.recorder.replica;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.GroupState;
@@ -14,6 +15,7 @@ import io.isoproof.recorder.protocol.Message.ControlRequest;
 import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.Message.Summary;
+import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamCounts;
@@ -41,6 +43,7 @@ public final class Replica implements StateMachine {
       long arrivalReading) {}
 
   private final int index;
+  private final int placementEpoch;
   private final List<? extends Endpoint> recorders;
   private final Storage storage;
   private final Environment environment;
@@ -64,7 +67,12 @@ public final class Replica implements StateMachine {
 
   /** Starts a new incarnation. The endpoint at {@code index} in {@code recorders} is not used. */
   public Replica(
-      int index, List<? extends Endpoint> recorders, Storage storage, Environment environment) {
+      int index,
+      int placementEpoch,
+      List<? extends Endpoint> recorders,
+      Storage storage,
+      Environment environment) {
+    this.placementEpoch = placementEpoch;
     this.index = index;
     this.recorders = recorders;
     this.storage = storage;
@@ -73,7 +81,8 @@ public final class Replica implements StateMachine {
     catchUp = new CatchUp(index, recorders, storage, environment);
     writers = new WriterCounter(environment.readTimerNanos());
     group = storage.getState().group();
-    complete = storage.getState().complete();
+    // The directory of an earlier placement lacks what the machines in between acknowledged.
+    complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
     invocations.updateAll(storage.getState().invocationCounts());
     startIncarnation();
   }
@@ -86,7 +95,7 @@ public final class Replica implements StateMachine {
       case ControlRequest request -> onControlRequest(request, sender);
       case Fetch fetch -> storage.read(fetch, sender::send);
       case FetchReply reply -> catchUp.onReply(reply, this::updateProgress);
-      case Acknowledgement _ -> {}
+      case Acknowledgement _, Message.PlacementGossip _ -> {}
     }
   }
 
@@ -118,6 +127,10 @@ public final class Replica implements StateMachine {
     return lengths;
   }
 
+  public CrashVector getVector() {
+    return group.vector();
+  }
+
   public RecorderStatus getStatus() {
     Storage.Usage usage = storage.getUsage();
     StreamCounts lengths = storage.getLengths();
@@ -126,6 +139,7 @@ public final class Replica implements StateMachine {
         getReportedState(),
         group.vector().getIncarnation(index),
         group.fence().epoch(),
+        complete,
         isSealStored(),
         lengths.size(),
         lengths.getTotal(),
@@ -218,7 +232,7 @@ public final class Replica implements StateMachine {
     GroupState previous = group;
     group = previous.merge(other);
     if (group.vector().getIncarnation(index) > previous.vector().getIncarnation(index)) {
-      // The disk had forgotten an earlier start, so this incarnation's number is too low.
+      // The disk had forgotten an earlier start, or another machine runs this recorder.
       startIncarnation();
     } else if (!group.equals(previous)) {
       queueSummaryForPeers();
@@ -231,8 +245,17 @@ public final class Replica implements StateMachine {
     summaryRecipients.remove(recorders.get(index));
   }
 
+  private int getKnownPlacementEpoch() {
+    return CrashVector.getPlacementEpoch(group.vector().getIncarnation(index));
+  }
+
   private void startIncarnation() {
-    group = group.withVector(group.vector().withNextIncarnation(index, environment.random()));
+    if (getKnownPlacementEpoch() > placementEpoch) {
+      throw new RecorderReplacedException(index, getKnownPlacementEpoch());
+    }
+    group =
+        group.withVector(
+            group.vector().withNextIncarnation(index, placementEpoch, environment.random()));
     progress = State.WAITING_FOR_PEERS;
     pendingReplies.clear();
     queueSummaryForPeers();

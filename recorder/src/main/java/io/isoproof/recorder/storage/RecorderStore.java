@@ -87,6 +87,9 @@ public final class RecorderStore implements Storage, AutoCloseable {
   @Override
   public void saveState(DurableState state) {
     syncLogs();
+    if (getState().complete() && !state.complete()) {
+      stateFile.markDamaged();
+    }
     stateFile.saveState(state);
     updateMembershipFile();
   }

@@ -54,20 +54,33 @@ final class ClientRecord {
     return acknowledgedLengths.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** No majority of active recorders may lack an acknowledged batch, at any instant. */
-  void checkEveryMajorityHasAcknowledged(List<SimulatedRecorder> recorders) {
+  /** No majority that a client would accept may lack an acknowledged batch, at any instant. */
+  void checkEveryMajorityHasAcknowledged(RecorderMachines machines) {
     acknowledgedLengths.forEach(
         (stream, length) -> {
-          int lackingCount = 0;
-          for (SimulatedRecorder recorder : recorders) {
-            lackingCount += recorder.isActive() && recorder.getLength(stream) < length ? 1 : 0;
-          }
-          if (2 * lackingCount > recorders.size()) {
+          int lackingCount =
+              countJointVotes(
+                  machines.all.stream()
+                      .filter(
+                          recorder -> recorder.isActive() && recorder.getLength(stream) < length)
+                      .toList());
+          if (2 * lackingCount > machines.current.size()) {
             throw new Violation(
                 "%d active recorders lack acknowledged batch %d of stream %d"
                     .formatted(lackingCount, length - 1, stream));
           }
         });
+  }
+
+  /** Returns the size of the largest subset of {@code recorders} whose votes count together. */
+  private static int countJointVotes(List<SimulatedRecorder> recorders) {
+    int maxCount = 0;
+    for (int index = 0; index + maxCount < recorders.size(); index++) {
+      List<SimulatedRecorder> others =
+          recorders.stream().skip(index + 1).filter(recorders.get(index)::canVoteWith).toList();
+      maxCount = Math.max(maxCount, 1 + countJointVotes(others));
+    }
+    return maxCount;
   }
 
   /** Takeovers and seals must include every acknowledgement, even one that arrived after them. */

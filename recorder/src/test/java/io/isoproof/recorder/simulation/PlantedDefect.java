@@ -1,5 +1,6 @@
 package io.isoproof.recorder.simulation;
 
+import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Fence;
 import io.isoproof.recorder.protocol.GroupState;
 import io.isoproof.recorder.protocol.Message;
@@ -10,6 +11,7 @@ import io.isoproof.recorder.replica.Storage;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
 /** Defects that the simulation must detect. Each wraps a real component. */
@@ -49,22 +51,21 @@ enum PlantedDefect {
   NO_CRASH_VECTOR {
     @Override
     Message alterReply(Message message) {
-      Acknowledgement reply = (Acknowledgement) message;
-      long[] incarnations = new long[reply.vector().size()];
-      incarnations[reply.recorder()] = reply.vector().getIncarnation(reply.recorder());
-      return new Acknowledgement(
-          reply.recorder(),
-          TestVectors.createVector(incarnations),
-          reply.result(),
-          reply.length(),
-          reply.attempt(),
-          reply.invocationTotal(),
-          reply.writerCount(),
-          reply.sendStamp(),
-          reply.arrivalReading(),
-          reply.replyReading());
+      return hideIncarnations(message, _ -> true);
     }
   },
+
+  /** Acknowledgements reveal restarts but not replacements, so a replaced recorder still counts. */
+  REPLACED_RECORDER_COUNTS {
+    @Override
+    Message alterReply(Message message) {
+      return hideIncarnations(
+          message, incarnation -> CrashVector.getPlacementEpoch(incarnation) > 0);
+    }
+  },
+
+  /** {@link #VOTE_BEFORE_CATCH_UP} on replacement machines only. */
+  REPLACEMENT_VOTES_BEFORE_CATCH_UP,
 
   /** A reader counts the batches that recorders copy from each other after sealing began. */
   READER_IGNORES_FENCE {
@@ -95,6 +96,31 @@ enum PlantedDefect {
   /** Applied to each message that a worker receives. */
   Message alterReply(Message message) {
     return message;
+  }
+
+  PlantedDefect getDefectOfReplacement() {
+    return this == REPLACEMENT_VOTES_BEFORE_CATCH_UP ? VOTE_BEFORE_CATCH_UP : this;
+  }
+
+  private static Message hideIncarnations(Message message, LongPredicate isHidden) {
+    Acknowledgement reply = (Acknowledgement) message;
+    long[] incarnations = new long[reply.vector().size()];
+    for (int index = 0; index < incarnations.length; index++) {
+      long incarnation = reply.vector().getIncarnation(index);
+      incarnations[index] =
+          index != reply.recorder() && isHidden.test(incarnation) ? 0 : incarnation;
+    }
+    return new Acknowledgement(
+        reply.recorder(),
+        TestVectors.createVector(incarnations),
+        reply.result(),
+        reply.length(),
+        reply.attempt(),
+        reply.invocationTotal(),
+        reply.writerCount(),
+        reply.sendStamp(),
+        reply.arrivalReading(),
+        reply.replyReading());
   }
 
   private static Storage replaceResult(

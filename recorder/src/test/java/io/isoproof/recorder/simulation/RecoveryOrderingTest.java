@@ -4,15 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchEncoder;
-import io.isoproof.history.storage.Membership;
 import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.control.ControlSession;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.SealedLengths;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,13 +27,9 @@ final class RecoveryOrderingTest {
 
   private final Scheduler scheduler = new Scheduler(0);
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler, 3);
-  private final List<SimulatedRecorder> recorders =
-      IntStream.range(0, 3)
-          .mapToObj(
-              index ->
-                  new SimulatedRecorder(
-                      new Membership(index, 3), scheduler, network, PlantedDefect.NONE))
-          .toList();
+  private final RecorderMachines machines =
+      new RecorderMachines(scheduler, network, PlantedDefect.NONE);
+  private final List<SimulatedRecorder> recorders = machines.current;
 
   /** Process 3. */
   private final ControlSession first = startSession();
@@ -123,6 +118,53 @@ final class RecoveryOrderingTest {
 
     assertThat(takeover).isNotDone();
     assertThat(recorders).noneMatch(SimulatedRecorder::isActive);
+  }
+
+  @Test
+  void replacedRecorderThatNeverStoppedCompletesNoMajority() {
+    SimulatedRecorder old = recorders.get(0);
+    SimulatedRecorder replacement = machines.replaceRecorder(0, network.getLatestPlacement());
+    runWithOnly(1, 2, replacement.getProcessId());
+    assertThat(List.of(old, replacement)).allMatch(SimulatedRecorder::isActive);
+
+    CompletableFuture<?> append = first.append(PAYLOAD);
+    runWithOnly(0, 3);
+    runWithOnly(1, 3);
+    assertThat(append).isNotDone();
+
+    runWithOnly(0, 1, 3, replacement.getProcessId());
+    assertThat(append).isCompleted();
+    assertThat(old.isActive()).isFalse();
+  }
+
+  @Test
+  void replacementLetsWaitingRecordersRecover() {
+    recorders.get(0).stopPermanently();
+    recorders.forEach(recorder -> recorder.crash(true));
+    runWithOnly(1, 2);
+    assertThat(recorders).noneMatch(SimulatedRecorder::isActive);
+
+    int replacementId = machines.replaceRecorder(0, network.getLatestPlacement()).getProcessId();
+    runWithOnly(1, 2, replacementId);
+    assertThat(recorders).allMatch(recorder -> recorder.isActive() && recorder.getLength(-1) == 1);
+
+    CompletableFuture<ControlSession.Acquisition> takeover = second.acquireEpoch();
+    runWithOnly(2, 4, replacementId);
+    assertThat(takeover.resultNow().batches()).containsExactly(new Batch(-1, 0, PAYLOAD));
+  }
+
+  @Test
+  void majorityOfReplacementsDoesNotVoteEvenWithOldDirectories() {
+    RecorderPlacement known = network.getLatestPlacement();
+    for (int index = 0; index < 2; index++) {
+      SimulatedDisk oldDisk = recorders.get(index).getDisk().createCopy();
+      machines.replaceRecorder(index, known).replaceDisk(oldDisk);
+    }
+    CompletableFuture<?> takeover = second.acquireEpoch();
+    runWithOnly(2, 4, recorders.get(0).getProcessId(), recorders.get(1).getProcessId());
+
+    assertThat(takeover).isNotDone();
+    assertThat(recorders.subList(0, 2)).noneMatch(SimulatedRecorder::isActive);
   }
 
   private ControlSession startSession() {

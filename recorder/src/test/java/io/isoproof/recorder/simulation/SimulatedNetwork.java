@@ -3,9 +3,12 @@ package io.isoproof.recorder.simulation;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.MessageCodec;
+import io.isoproof.recorder.protocol.PlacementTracker;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,7 @@ final class SimulatedNetwork {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final Set<Link> slowLinks = new HashSet<>();
+  private final List<RecorderPlacement> placements = new ArrayList<>();
   private final long delayMillis;
   private double faultProbability;
 
@@ -31,12 +35,15 @@ final class SimulatedNetwork {
   SimulatedNetwork(Scheduler scheduler, int recorderCount) {
     this.scheduler = scheduler;
     this.recorderCount = recorderCount;
+    placements.add(
+        RecorderPlacement.parseAddresses(
+            IntStream.range(0, recorderCount).mapToObj(Integer::toString).toList()));
     delayMillis = scheduler.drawElement(List.of(2, 10, 40));
     faultProbability = scheduler.drawElement(List.of(0.0, 0.02, 0.15));
   }
 
-  SimulatedProcess addProcess(Consumer<RuntimeException> onStorageFailure) {
-    processes.add(new SimulatedProcess(processes.size(), scheduler, onStorageFailure));
+  SimulatedProcess addProcess(Consumer<RuntimeException> onFailure) {
+    processes.add(new SimulatedProcess(processes.size(), scheduler, onFailure));
     return processes.getLast();
   }
 
@@ -44,10 +51,70 @@ final class SimulatedNetwork {
     return scheduler.drawElement(processes);
   }
 
+  /** Returns the address of the next process that is added. */
+  String getNextAddress() {
+    return Integer.toString(processes.size());
+  }
+
+  void addPlacement(RecorderPlacement placement) {
+    placements.add(getLatestPlacement().merge(placement));
+  }
+
+  RecorderPlacement getLatestPlacement() {
+    return placements.getLast();
+  }
+
+  /** Returns the latest placement, or one of the two before it. */
+  RecorderPlacement drawPlacement() {
+    return scheduler.drawElement(
+        placements.subList(Math.max(0, placements.size() - 3), placements.size()));
+  }
+
+  /** Returns the endpoints of a client, which may start with a stale placement. */
   List<Endpoint> getRecorderEndpoints(SimulatedProcess source) {
-    return IntStream.range(0, recorderCount)
-        .<Endpoint>mapToObj(index -> new LinkEndpoint(this, new Link(source.id, index)))
-        .toList();
+    return getRecorderEndpoints(source, PlacementTracker.CLIENT, drawPlacement());
+  }
+
+  List<Endpoint> getRecorderEndpoints(
+      SimulatedProcess source, int ownIndex, RecorderPlacement placement) {
+    List<Endpoint> endpoints =
+        IntStream.range(0, recorderCount)
+            .<Endpoint>mapToObj(index -> message -> send(getLink(source, index), message))
+            .toList();
+    source.setPlacementTracker(
+        new PlacementTracker(ownIndex, placement, endpoints, scheduler::getNanos),
+        () ->
+            IntStream.range(0, recorderCount)
+                .filter(index -> isConnected(getLink(source, index)))
+                .boxed()
+                .toList());
+    return endpoints;
+  }
+
+  /** Acts as the coordinator does for a process that knows the address of no current recorder. */
+  void updateObsoletePlacements() {
+    RecorderPlacement latest = getLatestPlacement();
+    for (SimulatedProcess process : processes) {
+      if (process.isRunning()
+          && Collections.disjoint(
+              process.getPlacementTracker().getPlacement().locations(), latest.locations())) {
+        process.scheduleWithin(1, () -> process.getPlacementTracker().mergePlacement(latest));
+      }
+    }
+  }
+
+  void cutBothWays(int firstId, int secondId) {
+    cutLinks.add(new Link(firstId, secondId));
+    cutLinks.add(new Link(secondId, firstId));
+  }
+
+  private static Link getLink(SimulatedProcess source, int recorder) {
+    RecorderPlacement placement = source.getPlacementTracker().getPlacement();
+    return new Link(source.id, Integer.parseInt(placement.getLocation(recorder).address()));
+  }
+
+  private boolean isConnected(Link link) {
+    return processes.get(link.destination()).isRunning() && !cutLinks.contains(link);
   }
 
   void cutRandomLinks() {

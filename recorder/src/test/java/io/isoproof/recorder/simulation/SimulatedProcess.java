@@ -3,10 +3,14 @@ package io.isoproof.recorder.simulation;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.Message;
+import io.isoproof.recorder.protocol.PlacementTracker;
+import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.storage.DamagedFileException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A network address at which one state machine at a time runs, with a timer that drifts. */
 final class SimulatedProcess {
@@ -14,15 +18,17 @@ final class SimulatedProcess {
 
   final int id;
   private final Scheduler scheduler;
-  private final Consumer<RuntimeException> onStorageFailure;
+  private final Consumer<RuntimeException> onFailure;
   private StateMachine machine;
+  private PlacementTracker placementTracker;
+  private Supplier<List<Integer>> connectedRecorders;
   private boolean paused;
   private boolean flushScheduled;
 
-  SimulatedProcess(int id, Scheduler scheduler, Consumer<RuntimeException> onStorageFailure) {
+  SimulatedProcess(int id, Scheduler scheduler, Consumer<RuntimeException> onFailure) {
     this.id = id;
     this.scheduler = scheduler;
-    this.onStorageFailure = onStorageFailure;
+    this.onFailure = onFailure;
   }
 
   Environment createEnvironment() {
@@ -36,6 +42,15 @@ final class SimulatedProcess {
     machine = startedMachine;
     flushScheduled = false;
     scheduleTick();
+  }
+
+  void setPlacementTracker(PlacementTracker tracker, Supplier<List<Integer>> connected) {
+    placementTracker = tracker;
+    connectedRecorders = connected;
+  }
+
+  PlacementTracker getPlacementTracker() {
+    return placementTracker;
   }
 
   void kill() {
@@ -52,7 +67,11 @@ final class SimulatedProcess {
 
   /** Delivers to whichever incarnation runs now, even if the message was sent to an earlier one. */
   void deliver(Message message, Endpoint sender) {
-    runEvent(machine, () -> machine.onMessage(message, sender));
+    if (message instanceof Message.PlacementGossip gossip) {
+      runEvent(machine, () -> placementTracker.onGossip(gossip, sender));
+    } else {
+      runEvent(machine, () -> machine.onMessage(message, sender));
+    }
   }
 
   /** Runs {@code event} on this process's thread, unless the process is killed first. */
@@ -66,6 +85,7 @@ final class SimulatedProcess {
         MAX_TICK_INTERVAL_MILLIS,
         () -> {
           scheduleTick();
+          placementTracker.onTick(connectedRecorders.get());
           machine.onTick();
         });
   }
@@ -84,8 +104,10 @@ final class SimulatedProcess {
     }
     try {
       event.run();
-    } catch (SimulatedDisk.InterruptedOperation | DamagedFileException e) {
-      onStorageFailure.accept(e);
+    } catch (SimulatedDisk.InterruptedOperation
+        | DamagedFileException
+        | RecorderReplacedException e) {
+      onFailure.accept(e);
     }
   }
 

@@ -3,6 +3,8 @@ package io.isoproof.recorder.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.storage.Membership;
+import io.isoproof.recorder.protocol.RecorderPlacement;
+import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.DamagedFileException;
 import io.isoproof.recorder.storage.RecorderStore;
@@ -19,23 +21,76 @@ final class SimulatedRecorder {
   private final SimulatedProcess process;
   private final StoreOptions options;
   private final PlantedDefect defect;
+  private final RecorderPlacement placement;
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private RecorderStore store;
   private Replica replica;
   private boolean hasLostData = true;
+  private boolean stoppedPermanently;
 
   SimulatedRecorder(
-      Membership membership, Scheduler scheduler, SimulatedNetwork network, PlantedDefect defect) {
+      int index,
+      RecorderPlacement placement,
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      PlantedDefect defect) {
     this.scheduler = scheduler;
     this.network = network;
-    this.defect = defect;
-    process = network.addProcess(this::onStorageFailure);
+    this.placement = placement;
+    this.defect =
+        placement.getLocation(index).epoch() > 0 ? defect.getDefectOfReplacement() : defect;
+    Membership membership = new Membership(index, placement.locations().size());
+    process = network.addProcess(this::onFailure);
     int logBytes = scheduler.drawElement(List.of(500, 2000, 100_000));
     options = new StoreOptions("simulation", membership, MAX_BYTES, logBytes, 2);
     disk = createEmptyDisk();
     oldDisk = createEmptyDisk();
     scheduler.scheduleWithin(50, this::start);
+  }
+
+  int getIndex() {
+    return options.membership().recorderIndex();
+  }
+
+  int getProcessId() {
+    return process.id;
+  }
+
+  private int getPlacementEpoch() {
+    return placement.getLocation(getIndex()).epoch();
+  }
+
+  /** Returns whether this recorder's replies invalidate those of {@code other}. */
+  boolean supersedes(SimulatedRecorder other) {
+    return replica != null
+        && replica.getVector().getIncarnation(other.getIndex())
+            > other.replica.getVector().getIncarnation(other.getIndex());
+  }
+
+  /** Returns whether a client may count the replies of both recorders toward one majority. */
+  boolean canVoteWith(SimulatedRecorder other) {
+    return getIndex() != other.getIndex() && !supersedes(other) && !other.supersedes(this);
+  }
+
+  /**
+   * Returns whether this machine, placed in the same epoch, may have votes that {@code other}
+   * lacks.
+   */
+  boolean canSupersede(SimulatedRecorder other) {
+    return !equals(other)
+        && getIndex() == other.getIndex()
+        && getPlacementEpoch() == other.getPlacementEpoch()
+        && (!stoppedPermanently || supersedes(other));
+  }
+
+  void stopPermanently() {
+    stoppedPermanently = true;
+    process.kill();
+  }
+
+  boolean isStoppedPermanently() {
+    return stoppedPermanently;
   }
 
   SimulatedDisk getDisk() {
@@ -109,14 +164,19 @@ final class SimulatedRecorder {
     return process.isRunning() ? "\n" + replica.getStatus() + " " + disk : "\nstopped";
   }
 
-  private void onStorageFailure(RuntimeException failure) {
+  private void onFailure(RuntimeException failure) {
+    if (failure instanceof RecorderReplacedException) {
+      assertThat(network.getLatestPlacement().getLocation(getIndex()))
+          .isGreaterThan(placement.getLocation(getIndex()));
+      stoppedPermanently = scheduler.drawChance(0.5);
+    }
     if (failure instanceof DamagedFileException && !hasLostData) {
       throw new AssertionError("an intact disk was reported as damaged", failure);
     }
     crash(scheduler.drawChance(0.5));
   }
 
-  private void replaceDisk(SimulatedDisk replacement) {
+  void replaceDisk(SimulatedDisk replacement) {
     disk = replacement;
     hasLostData = true;
     crash(true);
@@ -127,19 +187,20 @@ final class SimulatedRecorder {
   }
 
   private void start() {
-    if (process.isRunning()) {
+    if (process.isRunning() || stoppedPermanently) {
       return;
     }
     try {
       store = new RecorderStore(disk, options, this::executeInBackground);
       replica =
           new Replica(
-              options.membership().recorderIndex(),
-              network.getRecorderEndpoints(process),
+              getIndex(),
+              getPlacementEpoch(),
+              network.getRecorderEndpoints(process, getIndex(), placement),
               defect.wrapStorage(store),
               process.createEnvironment());
     } catch (SimulatedDisk.InterruptedOperation e) {
-      onStorageFailure(e);
+      onFailure(e);
       return;
     }
     process.start(replica);

@@ -1,6 +1,5 @@
 package io.isoproof.recorder.simulation;
 
-import io.isoproof.history.storage.Membership;
 import io.isoproof.recorder.protocol.SealedLengths;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +20,7 @@ final class Simulation {
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
 
   /** Counts that identify an execution. */
-  record Result(long eventCount, long acknowledgedCount, long faultCount) {}
+  record Result(long eventCount, long acknowledgedCount, long faultCount, int replacementCount) {}
 
   private enum Fault {
     CRASH,
@@ -35,6 +34,7 @@ final class Simulation {
     CUT_LINKS,
     SLOW_LINKS,
     PAUSE,
+    REPLACED_RECORDER,
     REPLACED_WORKER,
     SECOND_COORDINATOR,
     EARLY_SEAL
@@ -44,7 +44,8 @@ final class Simulation {
   private final SimulatedNetwork network;
   private final PlantedDefect defect;
   private final ClientRecord clientRecord = new ClientRecord();
-  private final List<SimulatedRecorder> recorders = new ArrayList<>();
+  private final RecorderMachines machines;
+  private final List<SimulatedRecorder> recorders;
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   private final List<SimulatedReader> readers = new ArrayList<>();
@@ -55,10 +56,8 @@ final class Simulation {
     scheduler = new Scheduler(seed);
     int recorderCount = scheduler.drawElement(List.of(1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 7));
     network = new SimulatedNetwork(scheduler, recorderCount);
-    for (int index = 0; index < recorderCount; index++) {
-      recorders.add(
-          new SimulatedRecorder(new Membership(index, recorderCount), scheduler, network, defect));
-    }
+    machines = new RecorderMachines(scheduler, network, defect);
+    recorders = machines.current;
   }
 
   Result run() {
@@ -89,7 +88,17 @@ final class Simulation {
           () -> recorder.hasSeal(seal.epoch()) && !recorder.hasLostData());
       clientRecord.checkDiskIsWhole(recorder.getDisk(), seal);
     }
-    return new Result(scheduler.getEventCount(), clientRecord.countAcknowledged(), faultCount);
+    runUntil(
+        "each replaced recorder has stopped",
+        () ->
+            machines.all.stream()
+                .allMatch(
+                    machine -> recorders.contains(machine) || machine.isStoppedPermanently()));
+    return new Result(
+        scheduler.getEventCount(),
+        clientRecord.countAcknowledged(),
+        faultCount,
+        machines.all.size() - recorders.size());
   }
 
   /** Each schedule uses a random subset of the faults, which makes rare combinations likelier. */
@@ -112,7 +121,7 @@ final class Simulation {
       case CRASH_DURING_DISK_OPERATION ->
           recorder.getDisk().interruptAfter(scheduler.random.nextInt(12));
       case POWER_LOSS_OF_SEVERAL ->
-          recorders.stream()
+          machines.all.stream()
               .filter(_ -> scheduler.drawChance(0.85))
               .forEach(each -> each.crash(true));
       case EMPTY_DISK -> loseDataIfMinority(recorder, recorder::restartWithEmptyDisk);
@@ -123,6 +132,7 @@ final class Simulation {
       case CUT_LINKS -> network.cutRandomLinks();
       case SLOW_LINKS -> network.slowRandomLinks();
       case PAUSE -> pauseTemporarily(network.drawProcess());
+      case REPLACED_RECORDER -> loseDataIfMinority(recorder, () -> replaceRecorder(recorder));
       case REPLACED_WORKER -> {
         workers.get(workers.size() - 2).kill();
         startWorker();
@@ -142,10 +152,35 @@ final class Simulation {
 
   private void loseDataIfMinority(SimulatedRecorder recorder, Runnable loseData) {
     long lostCount =
-        recorders.stream().filter(other -> other.hasLostData() || other.equals(recorder)).count();
+        recorders.stream()
+            .filter(other -> machines.hasLostData(other) || other.equals(recorder))
+            .count();
     if (2 * lostCount < recorders.size()) {
       loseData.run();
     }
+  }
+
+  /** The old machine is destroyed, returns later, or keeps serving the clients that reach it. */
+  private void replaceRecorder(SimulatedRecorder old) {
+    SimulatedRecorder replacement =
+        machines.replaceRecorder(
+            old.getIndex(),
+            scheduler.drawChance(0.3) ? network.drawPlacement() : network.getLatestPlacement());
+    if (scheduler.drawChance(0.2)) {
+      replacement.replaceDisk(old.getDisk().createCopy());
+    }
+    if (recorders.contains(old)) {
+      return;
+    }
+    List<Runnable> failures =
+        List.of(
+            old::stopPermanently,
+            () -> old.crash(true),
+            old::restartWithOldDisk,
+            () -> machines.isolateFromPeers(old),
+            () -> machines.isolateFromPeers(old),
+            () -> {});
+    scheduler.drawElement(failures).run();
   }
 
   private void pauseTemporarily(SimulatedProcess process) {
@@ -188,12 +223,13 @@ final class Simulation {
         throw new IllegalStateException(
             "timed out waiting until " + description + ": " + recorders);
       }
+      network.updateObsoletePlacements();
       runOneInterval();
     }
   }
 
   private void runOneInterval() {
     scheduler.runFor(CHECK_INTERVAL_MILLIS);
-    clientRecord.checkEveryMajorityHasAcknowledged(recorders);
+    clientRecord.checkEveryMajorityHasAcknowledged(machines);
   }
 }

@@ -28,10 +28,11 @@ final class SimulationTest {
 
     long acknowledgedCount = results.stream().mapToLong(Simulation.Result::acknowledgedCount).sum();
     System.out.printf(
-        "%d schedules, %d events, %d faults, %d acknowledged batches%n",
+        "%d schedules, %d events, %d faults, %d replacements, %d acknowledged batches%n",
         results.size(),
         results.stream().mapToLong(Simulation.Result::eventCount).sum(),
         results.stream().mapToLong(Simulation.Result::faultCount).sum(),
+        results.stream().mapToLong(Simulation.Result::replacementCount).sum(),
         acknowledgedCount);
     assertThat(acknowledgedCount).isGreaterThan(SCHEDULE_COUNT);
   }
