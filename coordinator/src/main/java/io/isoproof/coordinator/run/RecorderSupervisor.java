@@ -144,7 +144,7 @@ final class RecorderSupervisor {
   /** Returns why no more transactions can be recorded, if that is so. */
   Optional<String> findRecordingFailure() {
     if (isMajorityLost()) {
-      return Optional.of("a majority of the recorders is lost: " + formatStates());
+      return findSpaceShortage(SpaceShortage::wasLowAtLastAnswer).or(() -> Optional.of("a majority of the recorders is lost")).map(reason -> reason + ": " + formatStates());
     }
     return findSpaceShortage(SpaceShortage::endsRecording);
   }

@@ -19,6 +19,7 @@ final class SpaceShortage {
   private long usedBytesBeforeShortage;
   private @Nullable Long fullSinceMillis;
   private boolean low;
+private boolean lowAtLastAnswer;
   private boolean endsWorkload;
   private boolean endsRecording;
   private boolean atSizeLimit;
@@ -39,6 +40,7 @@ final class SpaceShortage {
       usedBytesBeforeShortage = status.usedBytes();
     }
     low = status.lowSpace();
+lowAtLastAnswer = RecorderSupervisor.isReachable(status) ? low : lowAtLastAnswer;
     fullSinceMillis = status.full() ? requireNonNullElse(fullSinceMillis, nowMillis) : null;
     atSizeLimit = low && status.usedBytes() >= maxBytes - maxBytes / 4;
     endsWorkload =
@@ -61,7 +63,10 @@ final class SpaceShortage {
     return endsRecording;
   }
 
-  boolean isAtSizeLimit() {
+  /** A recorder exits when a write fails, so this may be why it no longer answers. */
+boolean wasLowAtLastAnswer() { return lowAtLastAnswer; }
+
+boolean isAtSizeLimit() {
     return atSizeLimit;
   }
 }
