@@ -37,11 +37,12 @@ public final class Fleet {
   /** How long a report may be overdue before the agent's work also goes to others. */
   private static final long REPORT_DELAY_TOLERANCE_MILLIS = 1_000;
 
+  private static final long STALL_MILLIS = 2_000;
   private static final Duration UNRESPONSIVE_AGENT_TIMEOUT = Duration.ofSeconds(2);
 
   private final EventLoop loop;
   private final Consumer<String> messageSink;
-  private final long creationMillis;
+
   private final Map<String, AgentSession> agentsByName = new HashMap<>();
   private final Map<AgentConnection, AgentSession> agentsByConnection = new HashMap<>();
   private final Set<String> printedRefusals = new HashSet<>();
@@ -49,13 +50,20 @@ public final class Fleet {
       new ArrayList<>();
   private @Nullable RunAssignment run;
   private int epoch;
+
+  /** Since when the coordinator has run without a stall. */
+  private long observationStartMillis;
+
+  private long lastTickMillis;
   private long lastReportMillis;
 
   public Fleet(EventLoop loop, Consumer<String> messageSink) {
     this.loop = loop;
     this.messageSink = messageSink;
-    creationMillis = loop.getClockMillis();
-    lastReportMillis = creationMillis;
+    observationStartMillis = loop.getClockMillis();
+    lastTickMillis = observationStartMillis;
+    lastReportMillis = observationStartMillis;
+    loop.addPeriodicTask(Duration.ZERO, this::detectStall);
     loop.addPeriodicTask(Duration.ofMillis(100), this::openRunOnAgents);
   }
 
@@ -232,6 +240,14 @@ public final class Fleet {
     return findConnectedAgent(name).filter(AgentSession::isReady);
   }
 
+  /** Agents get their whole timeout to reconnect after the coordinator itself was suspended. */
+  private void detectStall() {
+    if (loop.getClockMillis() - lastTickMillis > STALL_MILLIS) {
+      observationStartMillis = loop.getClockMillis();
+    }
+    lastTickMillis = loop.getClockMillis();
+  }
+
   private int computeReportIntervalSeconds() {
     return Math.min(
         MAX_REPORT_INTERVAL_SECONDS, Math.ceilDiv(agentsByName.size(), TARGET_REPORTS_PER_SECOND));
@@ -259,7 +275,10 @@ public final class Fleet {
   /** Returns whether the agent is unreachable, and has not reported for {@code timeout}. */
   public boolean isAgentLost(String name, Duration timeout) {
     AgentSession agent = agentsByName.get(name);
-    long lastContactMillis = agent == null ? creationMillis : agent.getLastContactMillis();
+    long lastContactMillis =
+        agent == null
+            ? observationStartMillis
+            : Math.max(observationStartMillis, agent.getLastContactMillis());
     return findReadyAgent(name).isEmpty()
         && loop.getClockMillis() - lastContactMillis > timeout.toMillis();
   }

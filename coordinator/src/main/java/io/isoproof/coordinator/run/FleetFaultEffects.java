@@ -109,7 +109,9 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
-    return nodes.pollUnreadyNodes(fault.specification().targets(), sinceMillis);
+    // A node that has missed its deadline is not excused by a later loss of its machine.
+    boolean missedDeadline = fault.state() == FaultState.STUCK && fault.undoCommand() == null;
+    return nodes.pollUnreadyNodes(fault.specification().targets(), sinceMillis, !missedDeadline);
   }
 
   @Override

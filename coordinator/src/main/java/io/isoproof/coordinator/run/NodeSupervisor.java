@@ -32,12 +32,17 @@ import java.util.function.Predicate;
 final class NodeSupervisor {
   private static final Duration SET_UP_RETRY_INTERVAL = Duration.ofMillis(250);
 
+  /** A second of reconciliations. They are counted, so that a stall of the coordinator is not. */
+  private static final int MAX_SILENT_POLL_COUNT = 10;
+
   private final RunContext context;
   private final ExitMonitor exitMonitor;
   private final Map<Placement.Location, Throttle> restartThrottles = new LinkedHashMap<>();
   private final Map<String, Placement.Location> locationsByName = new HashMap<>();
   private final Map<String, ReadinessProbe> probesByName = new LinkedHashMap<>();
   private final InterruptionMonitor interruptions;
+  private final Map<String, Integer> silentPollCountByName = new HashMap<>();
+  private final Map<String, Long> lastAnswerMillisByName = new HashMap<>();
   private boolean databaseSetUp;
 
   NodeSupervisor(RunContext context, ExitMonitor exitMonitor, boolean databaseSetUp) {
@@ -67,7 +72,22 @@ final class NodeSupervisor {
             RunContext.RECONCILE_PERIOD, () -> restartThrottles.forEach(this::reconcileNode));
   }
 
+  /** A node can outlive its agent, so it is asked itself while that does not respond. */
+  private void pollSilence(Placement.Location node) {
+    long sinceMillis =
+        lastAnswerMillisByName.computeIfAbsent(node.name(), _ -> context.getClockMillis());
+    if (context.fleet().isAgentResponsive(node.agent())
+        || context.log().isStalled()
+        || getProbe(node.name()).pollReadiness(sinceMillis)) {
+      silentPollCountByName.remove(node.name());
+      lastAnswerMillisByName.put(node.name(), context.getClockMillis());
+    } else {
+      silentPollCountByName.merge(node.name(), 1, Integer::sum);
+    }
+  }
+
   private void reconcileNode(Placement.Location node, Throttle throttle) {
+    pollSilence(node);
     AgentSession agent = context.fleet().findReadyAgent(node.agent()).orElse(null);
     // Without the log, a node that has lost its data cannot be told from a new one.
     // After the seal, a predecessor may have deleted the data.
@@ -106,13 +126,13 @@ final class NodeSupervisor {
 
   /**
    * Returns, by agent, why one of {@code nodeNames} has not been ready since {@code sinceMillis}.
-   * Lost nodes are exempt.
    */
-  SortedMap<String, String> pollUnreadyNodes(List<String> nodeNames, long sinceMillis) {
+  SortedMap<String, String> pollUnreadyNodes(
+      List<String> nodeNames, long sinceMillis, boolean exemptLostNodes) {
     SortedMap<String, String> problems = new TreeMap<>();
     for (String name : nodeNames) {
       ReadinessProbe probe = getProbe(name);
-      if (!isLost(name) && !probe.pollReadiness(sinceMillis)) {
+      if (!(exemptLostNodes && isLost(name)) && !probe.pollReadiness(sinceMillis)) {
         problems.merge(
             requireNonNull(locationsByName.get(name)).agent(),
             probe.describeFailure() + " is not ready again",
@@ -159,14 +179,23 @@ final class NodeSupervisor {
                     .formatted(pending.size(), getProbe(name).describeFailure()));
   }
 
-  /** Forms the cluster and creates the run's tables. Returns the failure, if any. */
-  Optional<String> setUpDatabase(Duration timeout, BooleanSupplier abortCondition) {
+  /**
+   * Forms the cluster and creates the run's tables. Returns the failure, if any.
+   *
+   * @param isEpochCurrent must hold for each attempt, because the database does not fence a
+   *     coordinator that has been replaced
+   */
+  Optional<String> setUpDatabase(
+      Duration timeout, BooleanSupplier isEpochCurrent, BooleanSupplier abortCondition) {
     long deadlineMillis = context.getClockMillis() + timeout.toMillis();
     BooleanSupplier expired =
         () -> abortCondition.getAsBoolean() || context.getClockMillis() >= deadlineMillis;
     String lastError = "none";
     CompletableFuture<Boolean> previous = CompletableFuture.completedFuture(false);
     while (!expired.getAsBoolean()) {
+      if (!context.loop().runUntil(isEpochCurrent, SET_UP_RETRY_INTERVAL)) {
+        continue;
+      }
       CompletableFuture<Boolean> call = context.database().setUpDatabase();
       CompletableFuture<Boolean> attempt =
           previous.isDone() ? call : call.applyToEither(previous, result -> result);
@@ -204,15 +233,18 @@ final class NodeSupervisor {
   }
 
   /** Returns whether the node's machine is lost, or has lost the node's data. */
-  boolean isLost(String nodeName) {
+  private boolean isLost(String nodeName) {
     Placement.Location location = locationsByName.get(nodeName);
     return location != null
-        && (!restartThrottles.containsKey(location) || context.isAgentLost(location.agent()));
+        && (!restartThrottles.containsKey(location)
+            || (context.isAgentLost(location.agent()) && isUnreachable(nodeName)));
   }
 
-  /** Returns whether the node is managed by an agent that does not respond. */
-  boolean isOnUnresponsiveAgent(String nodeName) {
+  /** Returns whether the node has lost its data, or neither it nor its agent responds. */
+  boolean isUnreachable(String nodeName) {
     Placement.Location location = locationsByName.get(nodeName);
-    return location != null && !context.fleet().isAgentResponsive(location.agent());
+    return location != null
+        && (!restartThrottles.containsKey(location)
+            || silentPollCountByName.getOrDefault(nodeName, 0) > MAX_SILENT_POLL_COUNT);
   }
 }

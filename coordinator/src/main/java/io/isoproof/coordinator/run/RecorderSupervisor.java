@@ -26,6 +26,9 @@ final class RecorderSupervisor {
   /** How long a full disk may take to get free space again. */
   private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(20);
 
+  /** Less than the time after which a standby takes over, and more than two status polls. */
+  private static final long EPOCH_LEASE_MILLIS = 6_000;
+
   private final RunContext context;
   private final ControlClient client;
   private final ExitMonitor exitMonitor;
@@ -33,6 +36,8 @@ final class RecorderSupervisor {
   private final List<SpaceShortage> shortages;
   private List<RecorderStatus> statuses;
   private long lastMajorityMillis;
+  private long epochLeaseStartMillis = Long.MAX_VALUE;
+  private long epochLeaseEndMillis = Long.MIN_VALUE;
   private boolean polling;
   private long pollCount;
 
@@ -83,6 +88,7 @@ final class RecorderSupervisor {
       return;
     }
     polling = true;
+    long startMillis = context.getClockMillis();
     context
         .loop()
         .handleCompletion(
@@ -94,6 +100,10 @@ final class RecorderSupervisor {
                   status ->
                       shortages.get(status.index()).addStatus(status, context.getClockMillis()));
               pollCount++;
+              if (holdsForMajority(
+                  status -> isActive(status) && status.epoch() <= context.log().getEpoch())) {
+                epochLeaseEndMillis = startMillis + EPOCH_LEASE_MILLIS;
+              }
               if (hasMajority()) {
                 lastMajorityMillis = context.getClockMillis();
               }
@@ -129,6 +139,19 @@ final class RecorderSupervisor {
     return holdsForMajority(RecorderSupervisor::isActive);
   }
 
+  /**
+   * Returns whether a majority recently knew of no later coordinator, and no earlier one can still
+   * believe the same.
+   */
+  boolean isEpochCurrent() {
+    long nowMillis = context.getClockMillis();
+    epochLeaseStartMillis =
+        Math.min(
+            epochLeaseStartMillis,
+            nowMillis + (context.log().getEpoch() > 1 ? EPOCH_LEASE_MILLIS : 0));
+    return nowMillis >= epochLeaseStartMillis && nowMillis < epochLeaseEndMillis;
+  }
+
   boolean acceptsWorkers() {
     return holdsForMajority(status -> isActive(status) && !status.full());
   }
@@ -144,7 +167,9 @@ final class RecorderSupervisor {
   /** Returns why no more transactions can be recorded, if that is so. */
   Optional<String> findRecordingFailure() {
     if (isMajorityLost()) {
-      return findSpaceShortage(SpaceShortage::wasLowAtLastAnswer).or(() -> Optional.of("a majority of the recorders is lost")).map(reason -> reason + ": " + formatStates());
+      return findSpaceShortage(SpaceShortage::wasLowAtLastAnswer)
+          .or(() -> Optional.of("a majority of the recorders is lost"))
+          .map(reason -> reason + ": " + formatStates());
     }
     return findSpaceShortage(SpaceShortage::endsRecording);
   }

@@ -194,7 +194,7 @@ final class RunPhases {
     Optional<String> failure =
         nodes
             .awaitReadiness(timeout, _ -> false, aborted)
-            .or(() -> nodes.setUpDatabase(timeout, aborted));
+            .or(() -> nodes.setUpDatabase(timeout, recorders::isEpochCurrent, aborted));
     if (failure.isEmpty()) {
       context
           .loop()
@@ -276,9 +276,7 @@ final class RunPhases {
 
   /** Returns whether the sweep does not wait for the node: it is stuck, or its machine is lost. */
   private boolean isNodeExempt(String nodeName) {
-    return nodes.isLost(nodeName)
-        || nodes.isOnUnresponsiveAgent(nodeName)
-        || faults.hasOpenFault(nodeName);
+    return nodes.isUnreachable(nodeName) || faults.hasOpenFault(nodeName);
   }
 
   private void awaitIdleWorkers() {

@@ -19,7 +19,7 @@ final class SpaceShortage {
   private long usedBytesBeforeShortage;
   private @Nullable Long fullSinceMillis;
   private boolean low;
-private boolean lowAtLastAnswer;
+  private boolean lowAtLastAnswer;
   private boolean endsWorkload;
   private boolean endsRecording;
   private boolean atSizeLimit;
@@ -40,7 +40,7 @@ private boolean lowAtLastAnswer;
       usedBytesBeforeShortage = status.usedBytes();
     }
     low = status.lowSpace();
-lowAtLastAnswer = RecorderSupervisor.isReachable(status) ? low : lowAtLastAnswer;
+    lowAtLastAnswer = RecorderSupervisor.isReachable(status) ? low : lowAtLastAnswer;
     fullSinceMillis = status.full() ? requireNonNullElse(fullSinceMillis, nowMillis) : null;
     atSizeLimit = low && status.usedBytes() >= maxBytes - maxBytes / 4;
     endsWorkload =
@@ -64,9 +64,11 @@ lowAtLastAnswer = RecorderSupervisor.isReachable(status) ? low : lowAtLastAnswer
   }
 
   /** A recorder exits when a write fails, so this may be why it no longer answers. */
-boolean wasLowAtLastAnswer() { return lowAtLastAnswer; }
+  boolean wasLowAtLastAnswer() {
+    return lowAtLastAnswer;
+  }
 
-boolean isAtSizeLimit() {
+  boolean isAtSizeLimit() {
     return atSizeLimit;
   }
 }

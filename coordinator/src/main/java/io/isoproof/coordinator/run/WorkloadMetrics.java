@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkloadMetrics {
   static final long STATUS_PERIOD_MILLIS = 1_000;
 
+  /** Exceeds the longest interval between the reports of an agent. */
+  private static final long MAX_STATUS_INTERVAL_MILLIS = 4_000;
+
   /** Transactions by outcome. */
   record Counts(long okCount, long failCount, long indeterminateCount, long appendOkCount) {
     static final Counts ZERO = new Counts(0, 0, 0, 0);
@@ -44,6 +47,8 @@ final class WorkloadMetrics {
   private final Map<Integer, Counts> countsByStream = new HashMap<>();
   private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
   private final Set<Integer> runningStreams = new HashSet<>();
+  private final Map<Integer, Long> arrivalMillisByStream = new HashMap<>();
+  private final Map<Integer, Long> backlogEndMillisByStream = new HashMap<>();
   private final Deque<Increment> recentIncrements = new ArrayDeque<>();
   private final Latencies transactionLatencies = new Latencies();
   private final Latencies recordingLatencies = new Latencies();
@@ -76,12 +81,27 @@ final class WorkloadMetrics {
         || counts.computeTotal() > previous.computeTotal()) {
       runningStreams.add(status.streamId());
     }
-    recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1)));
+    Counts increment = counts.addScaled(previous, -1);
+    if (recordArrival(status.streamId(), nowMillis)) {
+      // These appends committed at unknown times, so they cannot count toward a coverage window.
+      increment =
+          new Counts(increment.okCount(), increment.failCount(), increment.indeterminateCount(), 0);
+    }
+    recentIncrements.add(new Increment(nowMillis, increment));
     transactionLatencies.addHistogram(status.transactionLatencies());
     recordingLatencies.addHistogram(status.recordingLatencies());
     if (status.lastError() != null) {
       lastError = status.lastError();
     }
+  }
+
+  /** Returns whether the status may be part of the backlog that follows a silence. */
+  private boolean recordArrival(int streamId, long nowMillis) {
+    Long previousMillis = arrivalMillisByStream.put(streamId, nowMillis);
+    if (previousMillis != null && nowMillis - previousMillis > MAX_STATUS_INTERVAL_MILLIS) {
+      backlogEndMillisByStream.put(streamId, nowMillis + STATUS_PERIOD_MILLIS);
+    }
+    return nowMillis < backlogEndMillisByStream.getOrDefault(streamId, Long.MIN_VALUE);
   }
 
   long getRecordedCount(int streamId) {

@@ -182,6 +182,22 @@ class RunScenarioTest {
   }
 
   @Test
+  void replicaThatAnswersIsJudgedAlthoughItsAgentHangs() {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 5_000, () -> fleet.getMachine("node-3").getAgent().hung = true);
+
+    assertThat(
+            awaitOutcome(RunOutcome.Kind.UNHEALTHY)
+                .findConvergence()
+                .orElseThrow()
+                .nodes()
+                .getLast()
+                .failure())
+        .isNotNull();
+  }
+
+  @Test
   void successorNamesTheDirectoryOfAnAgentThatItNeverSaw() {
     startRun(DatabaseDefect.NONE, createCrash(5, 30, "n3"));
     failMachine(10, "node-3", FailureKind.CRASH, PERMANENT);

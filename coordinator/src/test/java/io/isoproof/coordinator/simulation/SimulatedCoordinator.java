@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /** A coordinator process, which runs the real {@link Coordinator} as a coroutine. */
 final class SimulatedCoordinator extends SimulatedProcess
     implements CoordinatorHost, CoordinatorHost.Server {
-  private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+  static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
 
   private final SimulatedRun run;
   private final SimulatedRunDirectory directory;

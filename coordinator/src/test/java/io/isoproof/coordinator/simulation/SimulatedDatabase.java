@@ -109,13 +109,14 @@ final class SimulatedDatabase {
   }
 
   SimulatedProcess startNode(SimulatedMachine machine, String name, boolean initialize) {
-    assertThat(initialize && commitCount > 0)
+    int index = parseIndex(name);
+    boolean isRestart = nodes[index] != null && commitCount > 0;
+    assertThat(initialize && isRestart)
         .as("the harness starts %s without its data", name)
         .isFalse();
-    int index = parseIndex(name);
     boolean failsToStart =
         index == DEFECTIVE_NODE_INDEX
-            && commitCount > 0
+            && isRestart
             && (defect == DatabaseDefect.HANGS_AFTER_RESTART
                 || defect == DatabaseDefect.EXITS_AFTER_RESTART);
     defectOccurred |= failsToStart && run.getPhase().compareTo(RunPhase.SWEEPING) < 0;

@@ -9,6 +9,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
@@ -228,11 +229,13 @@ final class SimulatedRun {
   void observeRecord(ControlRecord record) {
     if (record instanceof ControlRecord.PhaseStarted start) {
       observePhase(start.phase());
-    } else if (record instanceof ControlRecord.CoordinatorStarted
-        && phase == RunPhase.RUNNING
-        && readLog().getSamples().isEmpty()) {
-      // Without a sample, a successor follows the plan from its beginning.
-      startMillisByPhase.put(RunPhase.RUNNING, simulator.getNowMillis());
+    } else if (record instanceof MetricsSample sample) {
+      // A coordinator that fails before its first sample delays the whole plan.
+      startMillisByPhase.put(
+          RunPhase.RUNNING,
+          sample.timeMillis()
+              - sample.elapsedMillis()
+              - SimulatedCoordinator.WALL_CLOCK_ORIGIN_MILLIS);
     } else if (record instanceof FaultRecord fault && fault.state() == FaultState.HEALED) {
       assertThat(listEffectiveFaultIds())
           .as("P4: the faults in effect when one is logged as healed")
@@ -283,7 +286,7 @@ final class SimulatedRun {
     if (!hasWorkloadStarted()) {
       throw new AssertionError("the workload runs before its start is logged");
     }
-    return (int) ((simulator.getNowMillis() - getStartMillis(RunPhase.RUNNING)) / 1_000);
+    return (int) (Math.max(0, simulator.getNowMillis() - getStartMillis(RunPhase.RUNNING)) / 1_000);
   }
 
   List<Long> listEffectiveFaultIds() {
