@@ -76,7 +76,7 @@ final class CheckPipeline implements AutoCloseable {
             policy,
             inference,
             search,
-            new ProofFactory(history, inference, timeline, pool, policy.permitsDirtyReads()));
+            new ProofFactory(history, inference, timeline, pool, policy.permitsDirtyReads(), tuning.getWalkSegmentLength()));
   }
 
   /** Analyzes the remaining blocks and returns the result. */

@@ -1,5 +1,6 @@
 package io.isoproof.checker;
 
+import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.checker.evidence.ProofFactory;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.finding.Finding;
@@ -25,6 +26,9 @@ final class ProofCollector {
       Set.of(AnomalyType.GARBAGE_READ, AnomalyType.LOST_WRITE);
 
   private static final int EXACT_EVIDENCE_COUNT = 8;
+
+/** The most transactions in an example of a type that includes one with an example. */
+private static final int MAX_OPTIONAL_WALK_LENGTH = 256;
 
   private final AnomalyPolicy policy;
   private final Inference inference;
@@ -80,11 +84,7 @@ final class ProofCollector {
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {
       if (type.isCycle()) {
-        List<CycleCandidate> examples = search.findExamples(type, policy.getExampleCount(type));
-        cycles.addAll(examples);
-        cycles.addAll(
-            search.findRemainingCycles(
-                type, examples.isEmpty() && policy.isWidestForbiddenType(type)));
+cycles.addAll(selectCycles(type, cycles));
       } else if (!hasGaps || !ABSENCE_TYPES.contains(type)) {
         findings.addAll(selectFindings(type));
       }
@@ -95,6 +95,18 @@ final class ProofCollector {
             .collect(Collectors.groupingBy(Proof::type));
     proofs.replaceAll((type, group) -> group.stream().limit(policy.getExampleCount(type)).toList());
     return proofs;
+  }
+
+  /** Returns examples of {@code type}, given those of the types before it. */
+  private List<CycleCandidate> selectCycles(AnomalyType type, List<CycleCandidate> earlierCycles) {
+    List<AnomalyType> narrowerTypes = earlierCycles.stream().map(CycleCandidate::type).filter(other -> CycleTypes.includes(type, other)).toList();
+    List<CycleCandidate> cycles = new ArrayList<>(search.findExamples(type, policy.getExampleCount(type)));
+    boolean isExact = cycles.isEmpty() && narrowerTypes.isEmpty() && policy.isWidestForbiddenType(type);
+    cycles.addAll(search.findRemainingCycles(type, isExact, !narrowerTypes.isEmpty()));
+    if (narrowerTypes.stream().anyMatch(other -> other.getOrderScope() == type.getOrderScope())) {
+      cycles.removeIf(cycle -> cycle.ranks().size() > MAX_OPTIONAL_WALK_LENGTH);
+    }
+    return cycles;
   }
 
   private List<Proof> proveAll(List<Finding> findings, List<CycleCandidate> cycles) {

@@ -1,5 +1,8 @@
 package io.isoproof.checker.evidence;
 
+import io.isoproof.checker.search.BreadthFirstSearch;
+import io.isoproof.checker.search.CycleAutomaton;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.graph.EdgeKind;
@@ -35,12 +38,10 @@ final class CycleMinimizer {
    * Returns a minimal cycle within {@code walk}, with the narrowest type that its transactions
    * allow.
    */
-  Claim.Cycle minimizeWalk(List<LoadedTransaction> walk, AnomalyType widestType) {
+  MinimalCycle minimizeWalk(List<LoadedTransaction> walk, AnomalyType widestType) {
     List<LoadedTransaction> members = walk.stream().distinct().toList();
     List<ReadReference> conflictingReads = new ArrayList<>();
-    InducedSubgraph graph = new InducedSubgraph(members.size());
-    addOrderEdges(graph, members);
-    groupByKey(members).forEach((key, users) -> addDataEdges(graph, key, users, conflictingReads));
+    InducedSubgraph graph = buildGraph(members, conflictingReads);
     LongList cycle = findCycle(graph, members, widestType);
     if (cycle.isEmpty()) {
       throw new UnprovableClaimException(
@@ -57,10 +58,35 @@ final class CycleMinimizer {
     for (AnomalyType type : CycleTypes.listIncludedTypes(widestType)) {
       LongList narrowerCycle = type == widestType ? LongList.of() : findCycle(graph, members, type);
       if (!narrowerCycle.isEmpty()) {
-        return new Claim.Cycle(graph.createEdges(type, narrowerCycle), conflictingReads);
+        return new MinimalCycle(members, graph.createEdges(type, narrowerCycle), conflictingReads);
       }
     }
-    return new Claim.Cycle(graph.createEdges(widestType, cycle), conflictingReads);
+    return new MinimalCycle(members, graph.createEdges(widestType, cycle), conflictingReads);
+  }
+
+  /** Returns a subsequence of {@code path} with the same ends, which may replace it in a walk of {@code type}. */
+  List<LoadedTransaction> shortenPath(List<LoadedTransaction> path, AnomalyType type) {
+    InducedSubgraph graph = buildGraph(path, new ArrayList<>());
+    BreadthFirstSearch.PredecessorSource source = graph.createSource(0, _ -> true);
+    CycleAutomaton automaton = new CycleAutomaton(type);
+    List<LoadedTransaction> remaining = new ArrayList<>();
+    for (int vertex = path.size() - 1; vertex >= 0; ) {
+      LoadedTransaction target = path.get(vertex);
+      remaining.add(target);
+      // A shortcut other than rw cannot make the class of a walk less severe.
+      LongList nodes = new LongArrayList();
+      source.listPredecessors(automaton, CycleAutomaton.packNode(vertex, CycleAutomaton.RESTRICTED), nodes);
+      vertex = nodes.longStream().mapToInt(node -> (int) CycleAutomaton.getVertex(node))
+          .filter(earlier -> path.get(earlier).getRank() != target.getRank()).reduce(vertex - 1, Math::min);
+    }
+    return remaining.reversed();
+  }
+
+  private InducedSubgraph buildGraph(List<LoadedTransaction> members, List<ReadReference> conflictingReads) {
+    InducedSubgraph graph = new InducedSubgraph(members.size());
+    addOrderEdges(graph, members);
+    groupByKey(members).forEach((key, users) -> addDataEdges(graph, key, users, conflictingReads));
+    return graph;
   }
 
   private LongList findCycle(
@@ -101,13 +127,13 @@ final class CycleMinimizer {
           EdgeKind.PROCESS,
           ranks,
           (from, to) ->
-              new Edge.ProcessOrder(members.get(from).getRank(), members.get(to).getRank()));
+              EdgeDraft.fromEdge(new Edge.ProcessOrder(members.get(from).getRank(), members.get(to).getRank())));
     }
     graph.addRelation(
         InducedSubgraph.REALTIME,
         intervals,
         (from, to) ->
-            new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank()));
+            EdgeDraft.fromEdge(new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank())));
   }
 
   /** Returns the transactions by vertex for each key on which two of them can conflict. */
@@ -142,24 +168,17 @@ final class CycleMinimizer {
     if (view.isOrdered()) {
       KeyDependencies dependencies =
           new KeyDependencies(
-              history, key, users, view.getVersionOrder(), length -> findWitness(key, length));
+              history, key, users, view.getVersionOrder(), length -> keyLoader.apply(key).findWitness(length));
       dependencies.addWriteEdges(graph);
       dependencies.addReadEdges(graph);
       return;
     }
     for (ObservedRead read : listReads(view.listWriteOrderReaders(), key)) {
-      new KeyDependencies(history, key, users, read.values(), _ -> read.reference())
+      new KeyDependencies(history, key, users, read.values(), _ -> read.reference().transaction())
           .addWriteEdges(graph);
     }
     listReads(view.listConflictingReaders(), key)
         .forEach(read -> conflictingReads.add(read.reference()));
-  }
-
-  private ReadReference findWitness(long key, int length) {
-    return history
-        .loadTransaction(keyLoader.apply(key).findWitness(length))
-        .findRead(key, read -> read.values().size() >= length)
-        .reference();
   }
 
   private List<ObservedRead> listReads(LongList readers, long key) {

@@ -49,9 +49,9 @@ final class InducedSubgraph {
   /** A vertex precedes each other one whose {@code targetValue} exceeds its {@code sourceValue}. */
   record Endpoint(int vertex, long sourceValue, long targetValue) {}
 
-  /** Creates the proof's edge between two vertices, which may load a witness. */
+  /** Creates the proof's edge between two vertices. */
   interface EdgeFactory {
-    Edge createEdge(int from, int to);
+    EdgeDraft createEdge(int from, int to);
   }
 
   /** The edges of one kind on one key, in one process or in real time. */
@@ -148,10 +148,10 @@ final class InducedSubgraph {
     return shortest;
   }
 
-  /** Returns the edges of a cycle of {@code type}, beginning at its lowest rank. */
-  List<Edge> createEdges(AnomalyType type, LongList cycle) {
+  /** Returns the edges of a cycle of {@code type}. */
+  List<EdgeDraft> createEdges(AnomalyType type, LongList cycle) {
     CycleAutomaton automaton = new CycleAutomaton(type);
-    List<Edge> edges = new ArrayList<>();
+    List<EdgeDraft> edges = new ArrayList<>();
     for (int index = 0; index < cycle.size(); index++) {
       int source = (int) cycle.getLong(index);
       int target = (int) cycle.getLong((index + 1) % cycle.size());
@@ -169,14 +169,11 @@ final class InducedSubgraph {
               .factory
               .createEdge(source, target));
     }
-    Collections.rotate(
-        edges, -edges.indexOf(Collections.min(edges, Comparator.comparingLong(Edge::from))));
-    preferPlainAntiDependency(edges);
     return edges;
   }
 
   /** Returns the edges for one search, which omit the predecessors that it has already seen. */
-  private BreadthFirstSearch.PredecessorSource createSource(
+  BreadthFirstSearch.PredecessorSource createSource(
       int minVertex, IntPredicate isEligible) {
     List<Map<Relation, Cursor>> cursorsByState = List.of(new HashMap<>(), new HashMap<>());
     return (automaton, node, predecessors) -> {
@@ -199,19 +196,4 @@ final class InducedSubgraph {
     };
   }
 
-  /** A G-single cycle reads better with its one rw edge than with none. */
-  private static void preferPlainAntiDependency(List<Edge> edges) {
-    if (edges.stream().anyMatch(Edge.ReadWrite.class::isInstance)) {
-      return;
-    }
-    for (int index = edges.size() - 1; index >= 0; index--) {
-      if (edges.get(index) instanceof Edge.SnapshotWriteWrite edge) {
-        edges.set(
-            index,
-            new Edge.ReadWrite(
-                edge.from(), edge.to(), edge.key(), edge.toElement(), edge.operation()));
-        return;
-      }
-    }
-  }
 }

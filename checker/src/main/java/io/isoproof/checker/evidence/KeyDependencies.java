@@ -1,5 +1,6 @@
 package io.isoproof.checker.evidence;
 
+import java.util.function.IntToLongFunction;
 import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.graph.EdgeKind;
@@ -24,7 +25,7 @@ final class KeyDependencies {
 
   private final TransactionCache history;
   private final long key;
-  private final IntFunction<ReadReference> witnessFinder;
+  private final IntToLongFunction witnessFinder;
   private final Map<Integer, Access> accessesByVertex = new TreeMap<>();
 
   /** A transaction's first and last append in the order, and its shortest and longest read. */
@@ -67,7 +68,7 @@ final class KeyDependencies {
   /**
    * Locates the operations of {@code transactionsByVertex} in {@code order}.
    *
-   * @param witnessFinder returns a read that starts with the given number of elements of {@code
+   * @param witnessFinder returns a transaction with a read that starts with the given number of elements of {@code
    *     order}
    */
   KeyDependencies(
@@ -75,7 +76,7 @@ final class KeyDependencies {
       long key,
       Map<Integer, LoadedTransaction> transactionsByVertex,
       LongList order,
-      IntFunction<ReadReference> witnessFinder) {
+      IntToLongFunction witnessFinder) {
     this.history = history;
     this.key = key;
     this.witnessFinder = witnessFinder;
@@ -107,12 +108,12 @@ final class KeyDependencies {
         graph,
         EdgeKind.WRITE_READ,
         access -> new Endpoint(access.vertex, access.firstIndex, access.maxReadLength),
-        this::createWriteRead);
+        (from, to) -> EdgeDraft.fromEdge(createWriteRead(from, to)));
     addRelation(
         graph,
         EdgeKind.READ_WRITE,
         access -> new Endpoint(access.vertex, access.minReadLength, access.lastIndex + 1),
-        this::createReadWrite);
+        (from, to) -> EdgeDraft.fromEdge(createReadWrite(from, to)));
     addRelation(
         graph,
         EdgeKind.SNAPSHOT_WRITE_WRITE,
@@ -121,14 +122,14 @@ final class KeyDependencies {
                 access.vertex,
                 access.lastIndex >= 0 ? access.minReadLength : InducedSubgraph.NO_SOURCE,
                 access.lastIndex + 1),
-        this::createSnapshotWriteWrite);
+        (from, to) -> EdgeDraft.fromEdge(createSnapshotWriteWrite(from, to)));
   }
 
   private void addRelation(
       InducedSubgraph graph,
       int kind,
       Function<Access, Endpoint> locator,
-      BiFunction<Access, Access, Edge> factory) {
+      BiFunction<Access, Access, EdgeDraft> factory) {
     graph.addRelation(
         kind,
         accessesByVertex.values().stream().map(locator).toList(),
@@ -139,14 +140,16 @@ final class KeyDependencies {
     return Objects.requireNonNull(accessesByVertex.get(vertex));
   }
 
-  private Edge createWriteWrite(Access from, Access to) {
-    return new Edge.WriteWrite(
-        from.getRank(),
-        to.getRank(),
-        history.formatKey(key),
-        history.formatElement(from.firstValue),
-        history.formatElement(to.lastValue),
-        witnessFinder.apply((int) (to.lastIndex == UNREAD ? from.firstIndex : to.lastIndex) + 1));
+  private EdgeDraft createWriteWrite(Access from, Access to) {
+    int length = (int) (to.lastIndex == UNREAD ? from.firstIndex : to.lastIndex) + 1;
+    long witness = witnessFinder.applyAsLong(length);
+    return new EdgeDraft(witness, () -> new Edge.WriteWrite(from.getRank(), to.getRank(), history.formatKey(key), history.formatElement(from.firstValue), history.formatElement(to.lastValue),
+        history.loadTransaction(witness).findRead(key, read -> read.values().size() >= length && showsOrder(read.values(), from.firstValue, to.lastValue)).reference()));
+  }
+
+  private static boolean showsOrder(LongList values, long earlier, long later) {
+    int index = values.indexOf(earlier);
+    return index >= 0 && !values.subList(0, index).contains(later);
   }
 
   private Edge createWriteRead(Access from, Access to) {

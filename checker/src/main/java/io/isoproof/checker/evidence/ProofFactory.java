@@ -1,5 +1,8 @@
 package io.isoproof.checker.evidence;
 
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.finding.Finding;
@@ -24,13 +27,15 @@ public final class ProofFactory {
   private final Timeline timeline;
   private final WorkerPool pool;
   private final boolean permitsDirtyReads;
+private final int segmentLength;
 
   public ProofFactory(
       HistorySource history,
       Inference inference,
       Timeline timeline,
       WorkerPool pool,
-      boolean permitsDirtyReads) {
+      boolean permitsDirtyReads, int segmentLength) {
+this.segmentLength = segmentLength;
     this.permitsDirtyReads = permitsDirtyReads;
     this.history = new TransactionCache(history, inference);
     this.inference = inference;
@@ -51,10 +56,12 @@ public final class ProofFactory {
 
   /** Returns a verified proof of a minimal cycle within each of {@code candidates}. */
   public List<Proof> proveCycles(List<CycleCandidate> candidates) {
-    history.preloadRanks(
-        candidates.stream().flatMapToLong(candidate -> candidate.ranks().longStream()), pool);
-    return pool.mapInputs(
-        candidates, (worker, candidate) -> proveClaim(worker, createCycleClaim(worker, candidate)));
+    history.borrowDecodeBuffers();
+    List<CycleCandidate> shortened = candidates.stream().map(this::shortenCandidate).toList();
+    history.preloadRanks(shortened.stream().flatMapToLong(candidate -> candidate.ranks().longStream()), pool);
+    List<MinimalCycle> cycles = pool.mapInputs(shortened, this::minimizeCandidate);
+    history.preloadRanks(pool.mapInputs(cycles, this::listWitnesses).stream().flatMapToLong(LongList::longStream), pool);
+    return pool.mapInputs(cycles, (worker, cycle) -> proveClaim(worker, cycle.createClaim()));
   }
 
   /**
@@ -82,8 +89,39 @@ public final class ProofFactory {
     }
   }
 
-  private Claim createCycleClaim(int workerIndex, CycleCandidate candidate) {
-    return new CycleMinimizer(history, timeline, key -> inference.loadKey(workerIndex, key))
+  /** Shortens the segments of a long walk in parallel, and keeps only the remaining transactions. */
+  private CycleCandidate shortenCandidate(CycleCandidate candidate) {
+    LongList ranks = candidate.ranks();
+    if (ranks.size() <= segmentLength) {
+      return candidate;
+    }
+    List<LongList> segments = IntStream.iterate(0, from -> from < ranks.size(), from -> from + segmentLength)
+        .mapToObj(from -> ranks.subList(from, Math.min(ranks.size(), from + segmentLength))).toList();
+    LongList remaining = new LongArrayList();
+    for (List<LoadedTransaction> path : pool.mapInputs(segments, (worker, segment) -> createMinimizer(worker).shortenPath(history.loadWithoutCaching(segment), candidate.type()))) {
+      path.forEach(history::cacheTransaction);
+      path.forEach(transaction -> remaining.add(transaction.getRank()));
+    }
+    return new CycleCandidate(candidate.type(), remaining);
+  }
+
+  private CycleMinimizer createMinimizer(int workerIndex) {
+    return new CycleMinimizer(history, timeline, key -> inference.loadKey(workerIndex, key));
+  }
+
+  private LongList listWitnesses(int workerIndex, MinimalCycle cycle) {
+    LongList ranks = LongArrayList.toList(cycle.drafts().stream().mapToLong(EdgeDraft::witness));
+    CommitWitnessFinder finder = new CommitWitnessFinder(history, inference, workerIndex);
+    for (LoadedTransaction member : cycle.members()) {
+      if (!member.isOk()) {
+        finder.findFirstReader(member).ifPresent(ranks::add);
+      }
+    }
+    return ranks;
+  }
+
+  private MinimalCycle minimizeCandidate(int workerIndex, CycleCandidate candidate) {
+    return createMinimizer(workerIndex)
         .minimizeWalk(
             candidate.ranks().longStream().mapToObj(history::loadTransaction).toList(),
             candidate.type());

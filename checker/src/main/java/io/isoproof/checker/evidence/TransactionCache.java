@@ -1,5 +1,8 @@
 package io.isoproof.checker.evidence;
 
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.Consumer;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.history.ClockEvidence;
@@ -33,10 +36,21 @@ final class TransactionCache implements HistorySource {
     this.history = history;
   }
 
-  /** Loads {@code ranks} in one phase of {@code pool}, decoding each block once. */
+  /** Decodes into the buffers of inference. The pipeline's thread calls this between phases. */
+void borrowDecodeBuffers() { idleBuffers.clear(); idleBuffers.addAll(inference.listDecodeBuffers()); }
+
+List<LoadedTransaction> loadWithoutCaching(LongList ranks) {
+  Map<Long, LoadedTransaction> loaded = new HashMap<>();
+  ranks.longStream().distinct().boxed().collect(Collectors.groupingBy(history::findBlockIndex))
+     .forEach((blockIndex, blockRanks) -> readFromBlock(blockIndex, blockRanks, each -> loaded.put(each.getRank(), each)));
+  return ranks.longStream().mapToObj(loaded::get).toList();
+}
+
+void cacheTransaction(LoadedTransaction transaction) { transactions.putIfAbsent(transaction.getRank(), transaction); }
+
+/** Loads {@code ranks} in one phase of {@code pool}, decoding each block once. */
   void preloadRanks(LongStream ranks, WorkerPool pool) {
-    idleBuffers.clear();
-    idleBuffers.addAll(inference.listDecodeBuffers());
+    borrowDecodeBuffers();
     List<WorkerPool.Task> tasks = new ArrayList<>();
     ranks
         .distinct()
@@ -54,7 +68,9 @@ final class TransactionCache implements HistorySource {
     return Objects.requireNonNull(transactions.get(rank));
   }
 
-  private void loadFromBlock(int blockIndex, List<Long> ranks) {
+  private void loadFromBlock(int blockIndex, List<Long> ranks) { readFromBlock(blockIndex, ranks, this::cacheTransaction); }
+
+private void readFromBlock(int blockIndex, List<Long> ranks, Consumer<LoadedTransaction> consumer) {
     long baseRank = history.getBlockBase(blockIndex);
     TransactionBlock buffer =
         Objects.requireNonNullElseGet(idleBuffers.poll(), TransactionBlock::new);
@@ -63,8 +79,7 @@ final class TransactionCache implements HistorySource {
             blockIndex, ranks.stream().map(rank -> (int) (rank - baseRank)).toList(), buffer);
     idleBuffers.add(buffer);
     for (int index = 0; index < ranks.size(); index++) {
-      transactions.putIfAbsent(
-          ranks.get(index), new LoadedTransaction(ranks.get(index), loaded.get(index)));
+      consumer.accept( new LoadedTransaction(ranks.get(index), loaded.get(index)));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** Finds a shortest cycle through one node of any graph. One thread owns an instance. */
 public final class BreadthFirstSearch {
   private static final long NONE = -1;
+private static final int EDGES_PER_VISIT = 16;
 
   /** The graph to search. */
   public interface PredecessorSource {
@@ -17,6 +18,7 @@ public final class BreadthFirstSearch {
 
   private final LongArrayList queue = new LongArrayList();
   private final LongArrayList predecessors = new LongArrayList();
+private long edgeCount;
 
   /**
    * Returns the vertices of a shortest cycle through {@code startNode} in edge order, or an empty
@@ -27,13 +29,15 @@ public final class BreadthFirstSearch {
     Long2LongOpenHashMap successors = new Long2LongOpenHashMap();
     successors.put(startNode, NONE);
     queue.clear();
+edgeCount = 0;
     queue.add(startNode);
     LongList cycle = new LongArrayList();
     for (int head = 0; head < queue.size(); head++) {
       long node = queue.getLong(head);
       predecessors.clear();
       graph.listPredecessors(automaton, node, predecessors);
-      Arrays.sort(predecessors.elements(), 0, predecessors.size());
+      edgeCount += predecessors.size();
+Arrays.sort(predecessors.elements(), 0, predecessors.size());
       for (int index = 0; index < predecessors.size(); index++) {
         long predecessor = predecessors.getLong(index);
         if (automaton.closesCycle(startNode, predecessor)) {
@@ -51,8 +55,6 @@ public final class BreadthFirstSearch {
     return cycle;
   }
 
-  /** Returns the number of nodes that the last search reached. */
-  int getVisitCount() {
-    return queue.size();
-  }
+/** Returns the cost of the last search in visits. A node with many edges counts as several. */
+long getVisitCount() { return Math.max(queue.size(), edgeCount / EDGES_PER_VISIT); }
 }

@@ -29,8 +29,11 @@ import java.util.stream.IntStream;
 public final class CycleSearch {
   private static final int PAGES_PER_GROUP = 256;
 
+/** The budget of a group, in budgets of one page, for a type that cannot change a verdict. */
+private static final int OPTIONAL_PAGE_BUDGETS = 16;
+
   /** A long cycle is costly to minimize, because its transactions are in many blocks. */
-  private static final int MAX_LONG_EXAMPLES = 2;
+  private static final int MAX_LONG_EXAMPLES = 1;
 
   /** How many pages with narrower cycles are searched for a type, which cannot change a verdict. */
   private static final int MAX_OTHER_PAGES = 24;
@@ -152,8 +155,10 @@ public final class CycleSearch {
    * Returns cycles that {@link #findExamples} cannot see. If a cycle of {@code type} exists, then
    * the two methods return one between them, for this type or for one that it includes. G-single is
    * exempt when G-nonadjacent is searched too, unless {@code exact} is set.
+   *
+   * @param hasNarrowerCycle whether an included type has an example, which bounds the effort
    */
-  public List<CycleCandidate> findRemainingCycles(AnomalyType type, boolean exact) {
+  public List<CycleCandidate> findRemainingCycles(AnomalyType type, boolean exact, boolean hasNarrowerCycle) {
     AnomalyType searchedType = CycleTypes.getSearchedType(type);
     if (type != searchedType) {
       return exact ? findSingleCycles(type, searchedType) : List.of();
@@ -167,13 +172,13 @@ public final class CycleSearch {
       groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
     }
     List<GroupResult> groupResults =
-        searchGroups(type, List.copyOf(groups.values()), visitsPerPage * PAGES_PER_GROUP);
+        searchGroups(type, List.copyOf(groups.values()), visitsPerPage * (hasNarrowerCycle ? OPTIONAL_PAGE_BUDGETS : PAGES_PER_GROUP));
     List<CycleCandidate> cycles = selectLongCycles(groupResults);
     IntList undecidedPages = new IntArrayList();
     groupResults.stream()
         .filter(result -> result.status() == DepthFirstSearch.Status.OVER_BUDGET)
         .forEach(result -> undecidedPages.addAll(result.pageIndexes()));
-    return cycles.isEmpty() && !undecidedPages.isEmpty()
+    return cycles.isEmpty() && !undecidedPages.isEmpty() && !hasNarrowerCycle
         ? selectLongCycles(searchGroups(type, List.of(undecidedPages), Long.MAX_VALUE))
         : cycles;
   }

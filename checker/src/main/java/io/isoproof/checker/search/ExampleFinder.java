@@ -53,13 +53,14 @@ final class ExampleFinder {
             1,
             graph.getPageSize());
     remainingVisits = VISITS_PER_PAGE;
+LongSet startNodes = new LongOpenHashSet();
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
         depthFirstBudget,
         node -> {
           int part = (int) ((long) graph.getRow(depthFirst.getRoot()) * count / rowCount);
-          if (!cycles.containsKey(part)) {
+          if (!cycles.containsKey(part) && startNodes.add(node)) {
             findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
                 .ifPresent(cycle -> cycles.put(part, cycle));
           }
@@ -73,13 +74,14 @@ final class ExampleFinder {
    */
   Optional<CycleCandidate> findSingleCycleExhaustively(AnomalyType type, int pageIndex) {
     List<CycleCandidate> cycles = new ArrayList<>();
+LongSet startNodes = new LongOpenHashSet();
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
         Long.MAX_VALUE,
         node -> {
-          findCycleThrough(type, node, Long.MAX_VALUE / 2, Integer.MAX_VALUE)
-              .ifPresent(cycles::add);
+          if (startNodes.add(node)) { findCycleThrough(type, node, Long.MAX_VALUE / 2, Integer.MAX_VALUE)
+              .ifPresent(cycles::add); }
           return cycles.isEmpty();
         });
     return cycles.stream().findFirst();

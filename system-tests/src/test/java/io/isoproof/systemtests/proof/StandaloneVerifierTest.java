@@ -13,6 +13,8 @@ import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Locale;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -101,6 +103,24 @@ class StandaloneVerifierTest {
         .contains("G-single-item-realtime", "G-single-item", "incompatible-order");
   }
 
+  @Test
+  void bothAcceptACycleOfTenThousandTransactions() throws Exception {
+    int length = 10_000;
+    List<String> lines = new ArrayList<>();
+    for (String type : List.of("invoke", "ok")) {
+      for (int index = 0; index < length; index++) {
+        lines.add("{:type :%s, :process %d, :value [[:append %d 1] [:r %d [1]]]}".formatted(type, index, index, (index + 1) % length));
+      }
+    }
+    Files.write(directory.resolve("history.edn"), lines);
+    IsoproofProcess.runCommand(directory, "check", "history.edn", "--directory=output");
+
+    Path proof = directory.resolve("output/proofs/G1c-1.json");
+    assertThat(MAPPER.readTree(proof.toFile()).at("/claim/edges").size()).isEqualTo(length);
+    runProgram(0, SCRIPT, List.of(proof));
+    assertThat(IsoproofProcess.runCommand(directory, "verify", proof).exitCode()).isZero();
+  }
+
   @ExtendedTest
   @ParameterizedTest
   @CsvSource({
@@ -147,6 +167,7 @@ class StandaloneVerifierTest {
     for (ObjectNode proof : proofByType.values()) {
       List<ObjectNode> alterations = new ArrayList<>();
       visitAlterations(proof, proof.get("claim"), () -> alterations.add(proof.deepCopy()));
+visitMalformedVariants(proof, () -> alterations.add(proof.deepCopy()));
       for (ObjectNode altered : alterations) {
         String name = proof.get("type").asText() + "." + validDigestFiles.size();
         staleDigestFiles.add(writeProof(name + ".stale", altered));
@@ -159,7 +180,7 @@ class StandaloneVerifierTest {
     Result expected =
         IsoproofProcess.runCommand(
             directory, Stream.concat(Stream.of("verify"), validDigestFiles.stream()).toArray());
-    assertThat(result.standardOutput()).doesNotContain("digest");
+    assertThat(result.standardOutput()).doesNotContain("digest does not match");
     assertThat(listRejectedFiles(result)).hasSameElementsAs(listRejectedFiles(expected));
     assertThat(listRejectedFiles(result))
         .map(name -> name.substring(0, name.indexOf('.')))
@@ -194,6 +215,38 @@ class StandaloneVerifierTest {
         visitAlterations(value, claim, visitor);
       }
     }
+  }
+
+  /** Runs {@code visitor} with each field absent or of another type, in the first element of each array. */
+  private static void visitMalformedVariants(JsonNode node, Runnable visitor) {
+    if (node.isArray() && !node.isEmpty()) {
+      visitMalformedVariants(node.get(0), visitor);
+    }
+    if (!(node instanceof ObjectNode object)) {
+      return;
+    }
+    for (String name : object.propertyStream().map(Map.Entry::getKey).filter(key -> !key.equals("digest")).toList()) {
+      JsonNode value = object.remove(name);
+      visitor.run();
+      for (Object replacement : listMalformedValues(value)) {
+        if (!object.set(name, MAPPER.valueToTree(replacement)).get(name).equals(value)) {
+          visitor.run();
+        }
+      }
+      object.set(name, value);
+      visitMalformedVariants(value, visitor);
+    }
+    object.put("unknown", 0);
+    visitor.run();
+    object.remove("unknown");
+  }
+
+  private static List<?> listMalformedValues(JsonNode value) {
+    return switch (value.getNodeType()) {
+      case NUMBER -> List.of(value.asText(), value.asInt() % 1000 * 1.0, value.asLong() == 1, value.asLong() + (1L << 32), BigInteger.TWO.pow(63));
+      case STRING -> List.of(value.asText().toUpperCase(Locale.ROOT), " " + value.asText(), 1, MAPPER.nullNode());
+      default -> List.of(MAPPER.nullNode(), 0, "", List.of(value));
+    };
   }
 
   private static boolean shouldAlterElement(ArrayNode array, int index, JsonNode claim) {
