@@ -134,9 +134,15 @@ final class KeyTable {
   private void wipeLiveKeys() {
     wipeIndex = NO_WIPE;
     for (int slot = 0; slot < liveKeys.length; slot++) {
-      liveKeys[slot].markReplaced();
-      releaseKey(liveKeys[slot]);
-      liveKeys[slot] = new SimulatedKey(liveKeys[slot].getId());
+      SimulatedKey old = liveKeys[slot];
+liveKeys[slot] = new SimulatedKey(old.getId());
+if (old.isInherited()) {
+// The key's append counts still depend on the previous epoch.
+liveKeys[slot].markInherited();
+inheritedKeyCount++;
+}
+old.markReplaced();
+releaseKey(old);
     }
   }
 
