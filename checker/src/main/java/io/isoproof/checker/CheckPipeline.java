@@ -76,7 +76,13 @@ final class CheckPipeline implements AutoCloseable {
             policy,
             inference,
             search,
-            new ProofFactory(history, inference, timeline, pool, policy.permitsDirtyReads(), tuning.getWalkSegmentLength()));
+            new ProofFactory(
+                history,
+                inference,
+                timeline,
+                pool,
+                policy.permitsDirtyReads(),
+                tuning.getWalkSegmentLength()));
   }
 
   /** Analyzes the remaining blocks and returns the result. */

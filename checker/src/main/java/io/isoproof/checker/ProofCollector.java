@@ -1,11 +1,11 @@
 package io.isoproof.checker;
 
-import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.checker.evidence.ProofFactory;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.checker.search.CycleSearch;
+import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ final class ProofCollector {
 
   private static final int EXACT_EVIDENCE_COUNT = 8;
 
-/** The most transactions in an example of a type that includes one with an example. */
-private static final int MAX_OPTIONAL_WALK_LENGTH = 256;
+  /** The most transactions in an example of a type that includes one with an example. */
+  private static final int MAX_OPTIONAL_WALK_LENGTH = 256;
 
   private final AnomalyPolicy policy;
   private final Inference inference;
@@ -84,7 +84,7 @@ private static final int MAX_OPTIONAL_WALK_LENGTH = 256;
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {
       if (type.isCycle()) {
-cycles.addAll(selectCycles(type, cycles));
+        cycles.addAll(selectCycles(type, cycles));
       } else if (!hasGaps || !ABSENCE_TYPES.contains(type)) {
         findings.addAll(selectFindings(type));
       }
@@ -99,9 +99,15 @@ cycles.addAll(selectCycles(type, cycles));
 
   /** Returns examples of {@code type}, given those of the types before it. */
   private List<CycleCandidate> selectCycles(AnomalyType type, List<CycleCandidate> earlierCycles) {
-    List<AnomalyType> narrowerTypes = earlierCycles.stream().map(CycleCandidate::type).filter(other -> CycleTypes.includes(type, other)).toList();
-    List<CycleCandidate> cycles = new ArrayList<>(search.findExamples(type, policy.getExampleCount(type)));
-    boolean isExact = cycles.isEmpty() && narrowerTypes.isEmpty() && policy.isWidestForbiddenType(type);
+    List<AnomalyType> narrowerTypes =
+        earlierCycles.stream()
+            .map(CycleCandidate::type)
+            .filter(other -> CycleTypes.includes(type, other))
+            .toList();
+    List<CycleCandidate> cycles =
+        new ArrayList<>(search.findExamples(type, policy.getExampleCount(type)));
+    boolean isExact =
+        cycles.isEmpty() && narrowerTypes.isEmpty() && policy.isWidestForbiddenType(type);
     cycles.addAll(search.findRemainingCycles(type, isExact, !narrowerTypes.isEmpty()));
     if (narrowerTypes.stream().anyMatch(other -> other.getOrderScope() == type.getOrderScope())) {
       cycles.removeIf(cycle -> cycle.ranks().size() > MAX_OPTIONAL_WALK_LENGTH);

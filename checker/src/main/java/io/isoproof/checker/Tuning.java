@@ -23,6 +23,8 @@ record Tuning(
   static final Tuning DEFAULT =
       new Tuning(14, 4 << 14, 4096, 1 << 23, 1 << 21, 4, 1 << 18, Duration.ofMillis(200));
 
-/** Returns how many transactions of a long walk a thread loads at a time. */
-int getWalkSegmentLength() { return Math.max(3, (1 << pageShift) / 16); }
+  /** Returns how many transactions of a long walk a thread loads at a time. */
+  int getWalkSegmentLength() {
+    return Math.max(3, (1 << pageShift) / 16);
+  }
 }

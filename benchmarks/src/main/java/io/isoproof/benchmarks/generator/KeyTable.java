@@ -135,14 +135,14 @@ final class KeyTable {
     wipeIndex = NO_WIPE;
     for (int slot = 0; slot < liveKeys.length; slot++) {
       SimulatedKey old = liveKeys[slot];
-liveKeys[slot] = new SimulatedKey(old.getId());
-if (old.isInherited()) {
-// The key's append counts still depend on the previous epoch.
-liveKeys[slot].markInherited();
-inheritedKeyCount++;
-}
-old.markReplaced();
-releaseKey(old);
+      liveKeys[slot] = new SimulatedKey(old.getId());
+      if (old.isInherited()) {
+        // The key's append counts still depend on the previous epoch.
+        liveKeys[slot].markInherited();
+        inheritedKeyCount++;
+      }
+      old.markReplaced();
+      releaseKey(old);
     }
   }
 

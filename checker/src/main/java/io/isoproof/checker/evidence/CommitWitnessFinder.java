@@ -31,10 +31,16 @@ final class CommitWitnessFinder {
 
   /** Returns the transaction that {@link #findWitness} loads unless it uses the sweep. */
   OptionalLong findFirstReader(LoadedTransaction writer) {
-    return writer.getKeys().stream().flatMapToLong(key -> {
-      KeyView view = inference.loadKey(workerIndex, key);
-      return writer.getAppends(key).longStream().flatMap(value -> view.findReader(value).stream());
-    }).findFirst();
+    return writer.getKeys().stream()
+        .flatMapToLong(
+            key -> {
+              KeyView view = inference.loadKey(workerIndex, key);
+              return writer
+                  .getAppends(key)
+                  .longStream()
+                  .flatMap(value -> view.findReader(value).stream());
+            })
+        .findFirst();
   }
 
   /** Returns a read of one of the appends of {@code writer}. */

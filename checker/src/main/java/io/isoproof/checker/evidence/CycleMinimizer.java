@@ -1,18 +1,17 @@
 package io.isoproof.checker.evidence;
 
-import io.isoproof.checker.search.BreadthFirstSearch;
-import io.isoproof.checker.search.CycleAutomaton;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.KeyView;
+import io.isoproof.checker.search.BreadthFirstSearch;
+import io.isoproof.checker.search.CycleAutomaton;
 import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.Claim;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.ReadReference;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -64,7 +63,10 @@ final class CycleMinimizer {
     return new MinimalCycle(members, graph.createEdges(widestType, cycle), conflictingReads);
   }
 
-  /** Returns a subsequence of {@code path} with the same ends, which may replace it in a walk of {@code type}. */
+  /**
+   * Returns a subsequence of {@code path} with the same ends, which may replace it in a walk of
+   * {@code type}.
+   */
   List<LoadedTransaction> shortenPath(List<LoadedTransaction> path, AnomalyType type) {
     InducedSubgraph graph = buildGraph(path, new ArrayList<>());
     BreadthFirstSearch.PredecessorSource source = graph.createSource(0, _ -> true);
@@ -75,14 +77,20 @@ final class CycleMinimizer {
       remaining.add(target);
       // A shortcut other than rw cannot make the class of a walk less severe.
       LongList nodes = new LongArrayList();
-      source.listPredecessors(automaton, CycleAutomaton.packNode(vertex, CycleAutomaton.RESTRICTED), nodes);
-      vertex = nodes.longStream().mapToInt(node -> (int) CycleAutomaton.getVertex(node))
-          .filter(earlier -> path.get(earlier).getRank() != target.getRank()).reduce(vertex - 1, Math::min);
+      source.listPredecessors(
+          automaton, CycleAutomaton.packNode(vertex, CycleAutomaton.RESTRICTED), nodes);
+      vertex =
+          nodes
+              .longStream()
+              .mapToInt(node -> (int) CycleAutomaton.getVertex(node))
+              .filter(earlier -> path.get(earlier).getRank() != target.getRank())
+              .reduce(vertex - 1, Math::min);
     }
     return remaining.reversed();
   }
 
-  private InducedSubgraph buildGraph(List<LoadedTransaction> members, List<ReadReference> conflictingReads) {
+  private InducedSubgraph buildGraph(
+      List<LoadedTransaction> members, List<ReadReference> conflictingReads) {
     InducedSubgraph graph = new InducedSubgraph(members.size());
     addOrderEdges(graph, members);
     groupByKey(members).forEach((key, users) -> addDataEdges(graph, key, users, conflictingReads));
@@ -127,13 +135,15 @@ final class CycleMinimizer {
           EdgeKind.PROCESS,
           ranks,
           (from, to) ->
-              EdgeDraft.fromEdge(new Edge.ProcessOrder(members.get(from).getRank(), members.get(to).getRank())));
+              EdgeDraft.fromEdge(
+                  new Edge.ProcessOrder(members.get(from).getRank(), members.get(to).getRank())));
     }
     graph.addRelation(
         InducedSubgraph.REALTIME,
         intervals,
         (from, to) ->
-            EdgeDraft.fromEdge(new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank())));
+            EdgeDraft.fromEdge(
+                new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank())));
   }
 
   /** Returns the transactions by vertex for each key on which two of them can conflict. */
@@ -168,7 +178,11 @@ final class CycleMinimizer {
     if (view.isOrdered()) {
       KeyDependencies dependencies =
           new KeyDependencies(
-              history, key, users, view.getVersionOrder(), length -> keyLoader.apply(key).findWitness(length));
+              history,
+              key,
+              users,
+              view.getVersionOrder(),
+              length -> keyLoader.apply(key).findWitness(length));
       dependencies.addWriteEdges(graph);
       dependencies.addReadEdges(graph);
       return;

@@ -1,9 +1,11 @@
 package io.isoproof.checker.evidence;
 
-import java.util.function.Supplier;
 import io.isoproof.proof.Edge;
+import java.util.function.Supplier;
+
 /**
- * An edge whose witness is not loaded yet, so that the witnesses of a long cycle can be loaded together.
+ * An edge whose witness is not loaded yet, so that the witnesses of a long cycle can be loaded
+ * together.
  *
  * @param witness the rank of a transaction that {@code factory} may load
  */

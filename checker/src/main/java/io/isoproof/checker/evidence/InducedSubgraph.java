@@ -4,12 +4,10 @@ import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.search.BreadthFirstSearch;
 import io.isoproof.checker.search.CycleAutomaton;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.Edge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -173,8 +171,7 @@ final class InducedSubgraph {
   }
 
   /** Returns the edges for one search, which omit the predecessors that it has already seen. */
-  BreadthFirstSearch.PredecessorSource createSource(
-      int minVertex, IntPredicate isEligible) {
+  BreadthFirstSearch.PredecessorSource createSource(int minVertex, IntPredicate isEligible) {
     List<Map<Relation, Cursor>> cursorsByState = List.of(new HashMap<>(), new HashMap<>());
     return (automaton, node, predecessors) -> {
       int target = (int) CycleAutomaton.getVertex(node);
@@ -195,5 +192,4 @@ final class InducedSubgraph {
       }
     };
   }
-
 }

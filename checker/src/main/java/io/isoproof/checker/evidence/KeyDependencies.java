@@ -1,11 +1,9 @@
 package io.isoproof.checker.evidence;
 
-import java.util.function.IntToLongFunction;
 import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.proof.Edge;
-import io.isoproof.proof.ReadReference;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -14,7 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 
 /**
  * The dependencies among some transactions that one order of a key gives. One thread owns an
@@ -68,8 +66,8 @@ final class KeyDependencies {
   /**
    * Locates the operations of {@code transactionsByVertex} in {@code order}.
    *
-   * @param witnessFinder returns a transaction with a read that starts with the given number of elements of {@code
-   *     order}
+   * @param witnessFinder returns a transaction with a read that starts with the given number of
+   *     elements of {@code order}
    */
   KeyDependencies(
       TransactionCache history,
@@ -143,8 +141,23 @@ final class KeyDependencies {
   private EdgeDraft createWriteWrite(Access from, Access to) {
     int length = (int) (to.lastIndex == UNREAD ? from.firstIndex : to.lastIndex) + 1;
     long witness = witnessFinder.applyAsLong(length);
-    return new EdgeDraft(witness, () -> new Edge.WriteWrite(from.getRank(), to.getRank(), history.formatKey(key), history.formatElement(from.firstValue), history.formatElement(to.lastValue),
-        history.loadTransaction(witness).findRead(key, read -> read.values().size() >= length && showsOrder(read.values(), from.firstValue, to.lastValue)).reference()));
+    return new EdgeDraft(
+        witness,
+        () ->
+            new Edge.WriteWrite(
+                from.getRank(),
+                to.getRank(),
+                history.formatKey(key),
+                history.formatElement(from.firstValue),
+                history.formatElement(to.lastValue),
+                history
+                    .loadTransaction(witness)
+                    .findRead(
+                        key,
+                        read ->
+                            read.values().size() >= length
+                                && showsOrder(read.values(), from.firstValue, to.lastValue))
+                    .reference()));
   }
 
   private static boolean showsOrder(LongList values, long earlier, long later) {

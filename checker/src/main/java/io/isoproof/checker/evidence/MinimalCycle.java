@@ -1,19 +1,24 @@
 package io.isoproof.checker.evidence;
 
-import io.isoproof.proof.Edge;
-import java.util.List;
-import java.util.Comparator;
-import io.isoproof.proof.ReadReference;
-import java.util.Collections;
 import io.isoproof.proof.Claim;
+import io.isoproof.proof.Edge;
+import io.isoproof.proof.ReadReference;
 import java.util.ArrayList;
-/** A cycle of which no proper subset forms one of the same type, before its witnesses are loaded. */
-record MinimalCycle(List<LoadedTransaction> members, List<EdgeDraft> drafts, List<ReadReference> conflictingReads) {
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A cycle of which no proper subset forms one of the same type, before its witnesses are loaded.
+ */
+record MinimalCycle(
+    List<LoadedTransaction> members, List<EdgeDraft> drafts, List<ReadReference> conflictingReads) {
   /** Returns the claim, which begins at the lowest rank. */
   Claim.Cycle createClaim() {
     List<Edge> edges = new ArrayList<>();
     drafts.forEach(draft -> edges.add(draft.factory().get()));
-    Collections.rotate(edges, -edges.indexOf(Collections.min(edges, Comparator.comparingLong(Edge::from))));
+    Collections.rotate(
+        edges, -edges.indexOf(Collections.min(edges, Comparator.comparingLong(Edge::from))));
     preferPlainAntiDependency(edges);
     return new Claim.Cycle(edges, conflictingReads);
   }

@@ -1,8 +1,5 @@
 package io.isoproof.checker.evidence;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.finding.Finding;
@@ -15,9 +12,12 @@ import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofAssembler;
 import io.isoproof.proof.verify.ProofVerifier;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Builds and verifies proofs in parallel. The pipeline's thread owns an instance. */
@@ -27,15 +27,16 @@ public final class ProofFactory {
   private final Timeline timeline;
   private final WorkerPool pool;
   private final boolean permitsDirtyReads;
-private final int segmentLength;
+  private final int segmentLength;
 
   public ProofFactory(
       HistorySource history,
       Inference inference,
       Timeline timeline,
       WorkerPool pool,
-      boolean permitsDirtyReads, int segmentLength) {
-this.segmentLength = segmentLength;
+      boolean permitsDirtyReads,
+      int segmentLength) {
+    this.segmentLength = segmentLength;
     this.permitsDirtyReads = permitsDirtyReads;
     this.history = new TransactionCache(history, inference);
     this.inference = inference;
@@ -58,9 +59,12 @@ this.segmentLength = segmentLength;
   public List<Proof> proveCycles(List<CycleCandidate> candidates) {
     history.borrowDecodeBuffers();
     List<CycleCandidate> shortened = candidates.stream().map(this::shortenCandidate).toList();
-    history.preloadRanks(shortened.stream().flatMapToLong(candidate -> candidate.ranks().longStream()), pool);
+    history.preloadRanks(
+        shortened.stream().flatMapToLong(candidate -> candidate.ranks().longStream()), pool);
     List<MinimalCycle> cycles = pool.mapInputs(shortened, this::minimizeCandidate);
-    history.preloadRanks(pool.mapInputs(cycles, this::listWitnesses).stream().flatMapToLong(LongList::longStream), pool);
+    history.preloadRanks(
+        pool.mapInputs(cycles, this::listWitnesses).stream().flatMapToLong(LongList::longStream),
+        pool);
     return pool.mapInputs(cycles, (worker, cycle) -> proveClaim(worker, cycle.createClaim()));
   }
 
@@ -89,16 +93,25 @@ this.segmentLength = segmentLength;
     }
   }
 
-  /** Shortens the segments of a long walk in parallel, and keeps only the remaining transactions. */
+  /**
+   * Shortens the segments of a long walk in parallel, and keeps only the remaining transactions.
+   */
   private CycleCandidate shortenCandidate(CycleCandidate candidate) {
     LongList ranks = candidate.ranks();
     if (ranks.size() <= segmentLength) {
       return candidate;
     }
-    List<LongList> segments = IntStream.iterate(0, from -> from < ranks.size(), from -> from + segmentLength)
-        .mapToObj(from -> ranks.subList(from, Math.min(ranks.size(), from + segmentLength))).toList();
+    List<LongList> segments =
+        IntStream.iterate(0, from -> from < ranks.size(), from -> from + segmentLength)
+            .mapToObj(from -> ranks.subList(from, Math.min(ranks.size(), from + segmentLength)))
+            .toList();
     LongList remaining = new LongArrayList();
-    for (List<LoadedTransaction> path : pool.mapInputs(segments, (worker, segment) -> createMinimizer(worker).shortenPath(history.loadWithoutCaching(segment), candidate.type()))) {
+    for (List<LoadedTransaction> path :
+        pool.mapInputs(
+            segments,
+            (worker, segment) ->
+                createMinimizer(worker)
+                    .shortenPath(history.loadWithoutCaching(segment), candidate.type()))) {
       path.forEach(history::cacheTransaction);
       path.forEach(transaction -> remaining.add(transaction.getRank()));
     }

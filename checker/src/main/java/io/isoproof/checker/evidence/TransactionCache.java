@@ -1,8 +1,5 @@
 package io.isoproof.checker.evidence;
 
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.function.Consumer;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.history.ClockEvidence;
@@ -10,7 +7,9 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -37,18 +37,29 @@ final class TransactionCache implements HistorySource {
   }
 
   /** Decodes into the buffers of inference. The pipeline's thread calls this between phases. */
-void borrowDecodeBuffers() { idleBuffers.clear(); idleBuffers.addAll(inference.listDecodeBuffers()); }
+  void borrowDecodeBuffers() {
+    idleBuffers.clear();
+    idleBuffers.addAll(inference.listDecodeBuffers());
+  }
 
-List<LoadedTransaction> loadWithoutCaching(LongList ranks) {
-  Map<Long, LoadedTransaction> loaded = new HashMap<>();
-  ranks.longStream().distinct().boxed().collect(Collectors.groupingBy(history::findBlockIndex))
-     .forEach((blockIndex, blockRanks) -> readFromBlock(blockIndex, blockRanks, each -> loaded.put(each.getRank(), each)));
-  return ranks.longStream().mapToObj(loaded::get).toList();
-}
+  List<LoadedTransaction> loadWithoutCaching(LongList ranks) {
+    Map<Long, LoadedTransaction> loaded = new HashMap<>();
+    ranks
+        .longStream()
+        .distinct()
+        .boxed()
+        .collect(Collectors.groupingBy(history::findBlockIndex))
+        .forEach(
+            (blockIndex, blockRanks) ->
+                readFromBlock(blockIndex, blockRanks, each -> loaded.put(each.getRank(), each)));
+    return ranks.longStream().mapToObj(loaded::get).toList();
+  }
 
-void cacheTransaction(LoadedTransaction transaction) { transactions.putIfAbsent(transaction.getRank(), transaction); }
+  void cacheTransaction(LoadedTransaction transaction) {
+    transactions.putIfAbsent(transaction.getRank(), transaction);
+  }
 
-/** Loads {@code ranks} in one phase of {@code pool}, decoding each block once. */
+  /** Loads {@code ranks} in one phase of {@code pool}, decoding each block once. */
   void preloadRanks(LongStream ranks, WorkerPool pool) {
     borrowDecodeBuffers();
     List<WorkerPool.Task> tasks = new ArrayList<>();
@@ -68,9 +79,12 @@ void cacheTransaction(LoadedTransaction transaction) { transactions.putIfAbsent(
     return Objects.requireNonNull(transactions.get(rank));
   }
 
-  private void loadFromBlock(int blockIndex, List<Long> ranks) { readFromBlock(blockIndex, ranks, this::cacheTransaction); }
+  private void loadFromBlock(int blockIndex, List<Long> ranks) {
+    readFromBlock(blockIndex, ranks, this::cacheTransaction);
+  }
 
-private void readFromBlock(int blockIndex, List<Long> ranks, Consumer<LoadedTransaction> consumer) {
+  private void readFromBlock(
+      int blockIndex, List<Long> ranks, Consumer<LoadedTransaction> consumer) {
     long baseRank = history.getBlockBase(blockIndex);
     TransactionBlock buffer =
         Objects.requireNonNullElseGet(idleBuffers.poll(), TransactionBlock::new);
@@ -79,7 +93,7 @@ private void readFromBlock(int blockIndex, List<Long> ranks, Consumer<LoadedTran
             blockIndex, ranks.stream().map(rank -> (int) (rank - baseRank)).toList(), buffer);
     idleBuffers.add(buffer);
     for (int index = 0; index < ranks.size(); index++) {
-      consumer.accept( new LoadedTransaction(ranks.get(index), loaded.get(index)));
+      consumer.accept(new LoadedTransaction(ranks.get(index), loaded.get(index)));
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.Arrays;
 /** Finds a shortest cycle through one node of any graph. One thread owns an instance. */
 public final class BreadthFirstSearch {
   private static final long NONE = -1;
-private static final int EDGES_PER_VISIT = 16;
+  private static final int EDGES_PER_VISIT = 16;
 
   /** The graph to search. */
   public interface PredecessorSource {
@@ -18,7 +18,7 @@ private static final int EDGES_PER_VISIT = 16;
 
   private final LongArrayList queue = new LongArrayList();
   private final LongArrayList predecessors = new LongArrayList();
-private long edgeCount;
+  private long edgeCount;
 
   /**
    * Returns the vertices of a shortest cycle through {@code startNode} in edge order, or an empty
@@ -29,7 +29,7 @@ private long edgeCount;
     Long2LongOpenHashMap successors = new Long2LongOpenHashMap();
     successors.put(startNode, NONE);
     queue.clear();
-edgeCount = 0;
+    edgeCount = 0;
     queue.add(startNode);
     LongList cycle = new LongArrayList();
     for (int head = 0; head < queue.size(); head++) {
@@ -37,7 +37,7 @@ edgeCount = 0;
       predecessors.clear();
       graph.listPredecessors(automaton, node, predecessors);
       edgeCount += predecessors.size();
-Arrays.sort(predecessors.elements(), 0, predecessors.size());
+      Arrays.sort(predecessors.elements(), 0, predecessors.size());
       for (int index = 0; index < predecessors.size(); index++) {
         long predecessor = predecessors.getLong(index);
         if (automaton.closesCycle(startNode, predecessor)) {
@@ -55,6 +55,8 @@ Arrays.sort(predecessors.elements(), 0, predecessors.size());
     return cycle;
   }
 
-/** Returns the cost of the last search in visits. A node with many edges counts as several. */
-long getVisitCount() { return Math.max(queue.size(), edgeCount / EDGES_PER_VISIT); }
+  /** Returns the cost of the last search in visits. A node with many edges counts as several. */
+  long getVisitCount() {
+    return Math.max(queue.size(), edgeCount / EDGES_PER_VISIT);
+  }
 }

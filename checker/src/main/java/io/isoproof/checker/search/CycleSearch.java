@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 public final class CycleSearch {
   private static final int PAGES_PER_GROUP = 256;
 
-/** The budget of a group, in budgets of one page, for a type that cannot change a verdict. */
-private static final int OPTIONAL_PAGE_BUDGETS = 16;
+  /** The budget of a group, in budgets of one page, for a type that cannot change a verdict. */
+  private static final int OPTIONAL_PAGE_BUDGETS = 16;
 
   /** A long cycle is costly to minimize, because its transactions are in many blocks. */
   private static final int MAX_LONG_EXAMPLES = 1;
@@ -158,7 +158,8 @@ private static final int OPTIONAL_PAGE_BUDGETS = 16;
    *
    * @param hasNarrowerCycle whether an included type has an example, which bounds the effort
    */
-  public List<CycleCandidate> findRemainingCycles(AnomalyType type, boolean exact, boolean hasNarrowerCycle) {
+  public List<CycleCandidate> findRemainingCycles(
+      AnomalyType type, boolean exact, boolean hasNarrowerCycle) {
     AnomalyType searchedType = CycleTypes.getSearchedType(type);
     if (type != searchedType) {
       return exact ? findSingleCycles(type, searchedType) : List.of();
@@ -172,7 +173,10 @@ private static final int OPTIONAL_PAGE_BUDGETS = 16;
       groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
     }
     List<GroupResult> groupResults =
-        searchGroups(type, List.copyOf(groups.values()), visitsPerPage * (hasNarrowerCycle ? OPTIONAL_PAGE_BUDGETS : PAGES_PER_GROUP));
+        searchGroups(
+            type,
+            List.copyOf(groups.values()),
+            visitsPerPage * (hasNarrowerCycle ? OPTIONAL_PAGE_BUDGETS : PAGES_PER_GROUP));
     List<CycleCandidate> cycles = selectLongCycles(groupResults);
     IntList undecidedPages = new IntArrayList();
     groupResults.stream()

@@ -53,7 +53,7 @@ final class ExampleFinder {
             1,
             graph.getPageSize());
     remainingVisits = VISITS_PER_PAGE;
-LongSet startNodes = new LongOpenHashSet();
+    LongSet startNodes = new LongOpenHashSet();
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
@@ -74,14 +74,16 @@ LongSet startNodes = new LongOpenHashSet();
    */
   Optional<CycleCandidate> findSingleCycleExhaustively(AnomalyType type, int pageIndex) {
     List<CycleCandidate> cycles = new ArrayList<>();
-LongSet startNodes = new LongOpenHashSet();
+    LongSet startNodes = new LongOpenHashSet();
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
         Long.MAX_VALUE,
         node -> {
-          if (startNodes.add(node)) { findCycleThrough(type, node, Long.MAX_VALUE / 2, Integer.MAX_VALUE)
-              .ifPresent(cycles::add); }
+          if (startNodes.add(node)) {
+            findCycleThrough(type, node, Long.MAX_VALUE / 2, Integer.MAX_VALUE)
+                .ifPresent(cycles::add);
+          }
           return cycles.isEmpty();
         });
     return cycles.stream().findFirst();

@@ -114,7 +114,11 @@ public final class ProofJson {
             "malformed proof: outcome " + transaction.get("outcome") + " is none of " + OUTCOMES);
       }
     }
-    return MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
+    Proof proof = MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
+    if (!proof.type().toString().equals(document.path("type").asText())) {
+      throw new InvalidProofException("malformed proof: unknown type " + document.get("type"));
+    }
+    return proof;
   }
 
   private static void checkSize(long byteCount) {

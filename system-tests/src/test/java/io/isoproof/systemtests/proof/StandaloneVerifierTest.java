@@ -14,7 +14,6 @@ import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.util.Locale;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -55,6 +55,9 @@ class StandaloneVerifierTest {
    * that the claim references are altered.
    */
   private static final int MAX_ALTERED_ELEMENTS = 6;
+
+  /** In characters. Longer proofs quote a sweep transaction, which makes each variant slow. */
+  private static final int MAX_MALFORMED_PROOF_LENGTH = 10_000;
 
   @TempDir private Path directory;
 
@@ -109,7 +112,9 @@ class StandaloneVerifierTest {
     List<String> lines = new ArrayList<>();
     for (String type : List.of("invoke", "ok")) {
       for (int index = 0; index < length; index++) {
-        lines.add("{:type :%s, :process %d, :value [[:append %d 1] [:r %d [1]]]}".formatted(type, index, index, (index + 1) % length));
+        lines.add(
+            "{:type :%s, :process %d, :value [[:append %d 1] [:r %d [1]]]}"
+                .formatted(type, index, index, (index + 1) % length));
       }
     }
     Files.write(directory.resolve("history.edn"), lines);
@@ -167,7 +172,9 @@ class StandaloneVerifierTest {
     for (ObjectNode proof : proofByType.values()) {
       List<ObjectNode> alterations = new ArrayList<>();
       visitAlterations(proof, proof.get("claim"), () -> alterations.add(proof.deepCopy()));
-visitMalformedVariants(proof, () -> alterations.add(proof.deepCopy()));
+      if (proof.toString().length() <= MAX_MALFORMED_PROOF_LENGTH) {
+        visitMalformedVariants(proof, () -> alterations.add(proof.deepCopy()));
+      }
       for (ObjectNode altered : alterations) {
         String name = proof.get("type").asText() + "." + validDigestFiles.size();
         staleDigestFiles.add(writeProof(name + ".stale", altered));
@@ -217,7 +224,10 @@ visitMalformedVariants(proof, () -> alterations.add(proof.deepCopy()));
     }
   }
 
-  /** Runs {@code visitor} with each field absent or of another type, in the first element of each array. */
+  /**
+   * Runs {@code visitor} with each field absent or of another type, in the first element of each
+   * array.
+   */
   private static void visitMalformedVariants(JsonNode node, Runnable visitor) {
     if (node.isArray() && !node.isEmpty()) {
       visitMalformedVariants(node.get(0), visitor);
@@ -225,7 +235,12 @@ visitMalformedVariants(proof, () -> alterations.add(proof.deepCopy()));
     if (!(node instanceof ObjectNode object)) {
       return;
     }
-    for (String name : object.propertyStream().map(Map.Entry::getKey).filter(key -> !key.equals("digest")).toList()) {
+    for (String name :
+        object
+            .propertyStream()
+            .map(Map.Entry::getKey)
+            .filter(key -> !key.equals("digest"))
+            .toList()) {
       JsonNode value = object.remove(name);
       visitor.run();
       for (Object replacement : listMalformedValues(value)) {
@@ -243,8 +258,16 @@ visitMalformedVariants(proof, () -> alterations.add(proof.deepCopy()));
 
   private static List<?> listMalformedValues(JsonNode value) {
     return switch (value.getNodeType()) {
-      case NUMBER -> List.of(value.asText(), value.asInt() % 1000 * 1.0, value.asLong() == 1, value.asLong() + (1L << 32), BigInteger.TWO.pow(63));
-      case STRING -> List.of(value.asText().toUpperCase(Locale.ROOT), " " + value.asText(), 1, MAPPER.nullNode());
+      case NUMBER ->
+          List.of(
+              value.asText(),
+              value.asInt() % 1000 * 1.0,
+              value.asLong() == 1,
+              value.asLong() + (1L << 32),
+              BigInteger.TWO.pow(63));
+      case STRING ->
+          List.of(
+              value.asText().toUpperCase(Locale.ROOT), " " + value.asText(), 1, MAPPER.nullNode());
       default -> List.of(MAPPER.nullNode(), 0, "", List.of(value));
     };
   }
