@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.run;
 
+import java.util.List;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
@@ -56,6 +57,13 @@ final class WorkloadMetrics {
   private Counts sampledTotal = Counts.ZERO;
   private @Nullable String lastError;
 
+  /** The predecessor's last total and all growth since. It includes streams that report no more. */
+  private long minRecordedTotal;
+
+  void inheritRecordedTotal(List<MetricsSample> predecessorSamples) {
+    minRecordedTotal = predecessorSamples.isEmpty() ? 0 : predecessorSamples.getLast().recordedTotal();
+  }
+
   /** Registers a stream whose transactions so far belong to a predecessor's samples. */
   void addInheritedStream(int streamId, long recordedCount) {
     recordedCountByStream.put(streamId, recordedCount);
@@ -72,7 +80,10 @@ final class WorkloadMetrics {
         countsByStream.getOrDefault(
             status.streamId(),
             recordedCountByStream.containsKey(status.streamId()) ? counts : Counts.ZERO);
-    recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max);
+    if (countsByStream.containsKey(status.streamId()) || !recordedCountByStream.containsKey(status.streamId())) {
+      minRecordedTotal += Math.max(0, status.recordedCount() - getRecordedCount(status.streamId()));
+    }
+recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max);
     if (counts.computeTotal() < previous.computeTotal()) {
       return; // The agent resent a report.
     }
@@ -109,7 +120,7 @@ final class WorkloadMetrics {
   }
 
   long computeRecordedTotal() {
-    return recordedCountByStream.values().stream().mapToLong(Long::longValue).sum();
+    return Math.max(minRecordedTotal, recordedCountByStream.values().stream().mapToLong(Long::longValue).sum());
   }
 
   /** Returns the counts since the previous call. */
