@@ -66,7 +66,7 @@ class FaultLifecycleTest {
     killBeforeIntentIsDurable(targetCommand);
     killWithApplyRequestInFlight(targetCommand);
     killWhileApplied(targetCommand);
-    killWithHealRequestInFlight(targetCommand);
+    killWithHealRequestInFlight(targetCommand); run.awaitCoverage();
 
     run.requestStop();
     run.awaitExit(0);

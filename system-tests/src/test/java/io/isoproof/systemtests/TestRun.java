@@ -1,5 +1,15 @@
 package io.isoproof.systemtests;
 
+import io.isoproof.checker.CheckResult;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.history.InMemoryHistory;
+import java.util.Optional;
+import io.isoproof.checker.CheckOptions;
+import java.io.UncheckedIOException;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.Coverage;
+import io.isoproof.checker.Checker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,7 +158,30 @@ public final class TestRun implements AutoCloseable {
                 && status.sample().okCount() > 10);
   }
 
-  public void requestStop() throws Exception {
+  /** Waits until the run has made up for the faults and commits that harness failures prevented. */
+  public void awaitCoverage() throws Exception {
+    IsoproofProcess.waitUntil(
+        "the run covers most of its plan so far",
+        () -> {
+          awaitCommits();
+          // One more fault or window can become due before a stop takes effect.
+          return measureCoverage().filter(coverage -> 2 * coverage.effectiveFaultCount() > coverage.plannedFaultCount() + 1 && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1).isPresent();
+        });
+  }
+
+  /** Returns the coverage that a stop would give now, or empty if a recorder replaced a file meanwhile. */
+  private Optional<Coverage> measureCoverage() {
+    try (RunHistory history = RunHistory.open(getDirectory())) {
+      List<ControlRecord> records = new ArrayList<>(RunLog.readRecords(history));
+      records.add(new ControlRecord.PhaseStarted(0, RunPhase.HEALING, "stop", true));
+      CheckResult result = Checker.checkTransactions(new InMemoryHistory(List.of()), CheckOptions.forModels());
+      return Optional.ofNullable(CheckOutcome.decideOutcome(result, new RunLog(records)).run()).map(CheckOutcome.RunFindings::coverage);
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+public void requestStop() throws Exception {
     assertThat(runCommand("stop").exitCode()).isZero();
   }
 
