@@ -66,7 +66,8 @@ class FaultLifecycleTest {
     killBeforeIntentIsDurable(targetCommand);
     killWithApplyRequestInFlight(targetCommand);
     killWhileApplied(targetCommand);
-    killWithHealRequestInFlight(targetCommand); run.awaitCoverage();
+    killWithHealRequestInFlight(targetCommand);
+    run.awaitCoverage();
 
     run.requestStop();
     run.awaitExit(0);

@@ -35,7 +35,10 @@ class HarnessFailureTest {
           status -> status.elapsedMillis() > 65_000 && status.faults().isEmpty());
       run.awaitCommits();
       run.requestStop();
-      run.awaitExit(0);
+      // The outage prevents the only database fault, and that is the only shortfall.
+      assertThat(run.awaitExit(2).standardOutput())
+          .containsPattern(
+              ": unknown\n  Only 0 of 1 planned database faults .* 'isoproof doctor'.\n");
       run.verifyHistoryIsWhole();
       RunLog log = run.readLog();
       assertThat(log.getSamples())

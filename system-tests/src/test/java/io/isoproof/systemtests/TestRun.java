@@ -1,19 +1,13 @@
 package io.isoproof.systemtests;
 
-import io.isoproof.checker.CheckResult;
-import io.isoproof.run.log.ControlRecord;
-import io.isoproof.history.InMemoryHistory;
-import java.util.Optional;
-import io.isoproof.checker.CheckOptions;
-import java.io.UncheckedIOException;
-import io.isoproof.run.outcome.CheckOutcome;
-import io.isoproof.run.log.RunPhase;
-import io.isoproof.run.outcome.Coverage;
-import io.isoproof.checker.Checker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Checker;
+import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchDecoder;
@@ -22,16 +16,22 @@ import io.isoproof.history.batch.Request;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.RunLayout;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.Coverage;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
@@ -165,23 +165,33 @@ public final class TestRun implements AutoCloseable {
         () -> {
           awaitCommits();
           // One more fault or window can become due before a stop takes effect.
-          return measureCoverage().filter(coverage -> 2 * coverage.effectiveFaultCount() > coverage.plannedFaultCount() + 1 && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1).isPresent();
+          return measureCoverage()
+              .filter(
+                  coverage ->
+                      2 * coverage.effectiveFaultCount() > coverage.plannedFaultCount() + 1
+                          && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1)
+              .isPresent();
         });
   }
 
-  /** Returns the coverage that a stop would give now, or empty if a recorder replaced a file meanwhile. */
+  /**
+   * Returns the coverage that a stop would give now, or empty if a recorder replaced a file
+   * meanwhile.
+   */
   private Optional<Coverage> measureCoverage() {
     try (RunHistory history = RunHistory.open(getDirectory())) {
       List<ControlRecord> records = new ArrayList<>(RunLog.readRecords(history));
       records.add(new ControlRecord.PhaseStarted(0, RunPhase.HEALING, "stop", true));
-      CheckResult result = Checker.checkTransactions(new InMemoryHistory(List.of()), CheckOptions.forModels());
-      return Optional.ofNullable(CheckOutcome.decideOutcome(result, new RunLog(records)).run()).map(CheckOutcome.RunFindings::coverage);
+      CheckResult result =
+          Checker.checkTransactions(new InMemoryHistory(List.of()), CheckOptions.forModels());
+      return Optional.ofNullable(CheckOutcome.decideOutcome(result, new RunLog(records)).run())
+          .map(CheckOutcome.RunFindings::coverage);
     } catch (UncheckedIOException _) {
       return Optional.empty();
     }
   }
 
-public void requestStop() throws Exception {
+  public void requestStop() throws Exception {
     assertThat(runCommand("stop").exitCode()).isZero();
   }
 

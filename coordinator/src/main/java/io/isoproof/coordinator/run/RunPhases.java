@@ -58,7 +58,8 @@ final class RunPhases {
     this.exitMonitor = exitMonitor;
     this.recorders = recorders;
     phase = predecessorLog.getLastPhase();
-    WorkloadMetrics metrics = new WorkloadMetrics(); metrics.inheritRecordedTotal(predecessorLog.getSamples());
+    WorkloadMetrics metrics = new WorkloadMetrics();
+    metrics.inheritRecordedTotal(predecessorLog.getSamples());
     nodes = new NodeSupervisor(context, exitMonitor, phase != RunPhase.STARTING);
     workers =
         new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());

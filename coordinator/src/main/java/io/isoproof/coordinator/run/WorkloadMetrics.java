@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.run;
 
-import java.util.List;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -61,7 +61,8 @@ final class WorkloadMetrics {
   private long minRecordedTotal;
 
   void inheritRecordedTotal(List<MetricsSample> predecessorSamples) {
-    minRecordedTotal = predecessorSamples.isEmpty() ? 0 : predecessorSamples.getLast().recordedTotal();
+    minRecordedTotal =
+        predecessorSamples.isEmpty() ? 0 : predecessorSamples.getLast().recordedTotal();
   }
 
   /** Registers a stream whose transactions so far belong to a predecessor's samples. */
@@ -80,10 +81,11 @@ final class WorkloadMetrics {
         countsByStream.getOrDefault(
             status.streamId(),
             recordedCountByStream.containsKey(status.streamId()) ? counts : Counts.ZERO);
-    if (countsByStream.containsKey(status.streamId()) || !recordedCountByStream.containsKey(status.streamId())) {
+    if (countsByStream.containsKey(status.streamId())
+        || !recordedCountByStream.containsKey(status.streamId())) {
       minRecordedTotal += Math.max(0, status.recordedCount() - getRecordedCount(status.streamId()));
     }
-recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max);
+    recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max);
     if (counts.computeTotal() < previous.computeTotal()) {
       return; // The agent resent a report.
     }
@@ -120,7 +122,8 @@ recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max
   }
 
   long computeRecordedTotal() {
-    return Math.max(minRecordedTotal, recordedCountByStream.values().stream().mapToLong(Long::longValue).sum());
+    return Math.max(
+        minRecordedTotal, recordedCountByStream.values().stream().mapToLong(Long::longValue).sum());
   }
 
   /** Returns the counts since the previous call. */

@@ -1,11 +1,11 @@
 package io.isoproof.coordinator.run;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
@@ -67,14 +67,17 @@ class WorkloadMetricsTest {
   @Test
   void recordedTotalKeepsTheStreamsThatDiedWithThePredecessor() {
     MetricsSample.Latency latency = MetricsSample.Latency.UNMEASURED;
-    metrics.inheritRecordedTotal(List.of(new MetricsSample(0, 0, 0, 0, 0, 0, 5_000, latency, latency, List.of(), List.of(), List.of())));
+    metrics.inheritRecordedTotal(
+        List.of(
+            new MetricsSample(
+                0, 0, 0, 0, 0, 0, 5_000, latency, latency, List.of(), List.of(), List.of())));
     metrics.addInheritedStream(7, 0);
     addStatus(100, 100);
 
     assertThat(metrics.computeRecordedTotal()).isEqualTo(5_100);
   }
 
-@Test
+  @Test
   void inheritedStreamCountsOnlyNewTransactions() {
     metrics.addInheritedStream(0, 0);
     metrics.addInheritedStream(7, 50);

@@ -56,7 +56,9 @@ class PromiseAuditTest {
               Failure.KILL_AGENT,
               Failure.KILL_CHECKER,
               Failure.KILL_COORDINATOR));
-      audit.awaitEachEffectKind(); audit.getRun().awaitCoverage(); audit.getRun().requestStop();
+      audit.awaitEachEffectKind();
+      audit.getRun().awaitCoverage();
+      audit.getRun().requestStop();
 
       verifyPromises(audit.collectEvidence());
       audit.getRun().awaitExit(0);
@@ -73,7 +75,9 @@ class PromiseAuditTest {
       for (int round = 0; round < ROUND_COUNT; round++) {
         injectFailures(audit, random, List.of(Failure.values()));
       }
-      audit.awaitEachEffectKind(); audit.getRun().awaitCoverage(); audit.getRun().requestStop();
+      audit.awaitEachEffectKind();
+      audit.getRun().awaitCoverage();
+      audit.getRun().requestStop();
       for (RunPhase phase : List.of(RunPhase.HEALING, RunPhase.SWEEPING, RunPhase.SEALING)) {
         IsoproofProcess.waitUntil(
             "the run is " + phase, () -> audit.getRun().readProgress().contains(" " + phase));
