@@ -19,9 +19,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run's directory, processes and firewall rules on this machine. Thread-safe. */
 final class LinuxRunHost implements RunHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxRunHost.class);
+
   private final AgentConfiguration configuration;
   private final PluginSettings settings;
   private final Network network;
@@ -30,7 +34,7 @@ final class LinuxRunHost implements RunHost {
   LinuxRunHost(AgentConfiguration configuration, PluginSettings settings) throws IOException {
     this.configuration = configuration;
     this.settings = settings;
-    network = Network.open(configuration, settings.getPublicAssignment(), settings.getPortCount());
+    network = Network.open(configuration, settings::getPublicAssignment, settings.getPortCount());
     processes = new LinuxProcesses(configuration, settings, network);
   }
 
@@ -42,6 +46,18 @@ final class LinuxRunHost implements RunHost {
   @Override
   public void acceptSecrets(RunAssignment assignment) {
     settings.acceptSecrets(assignment);
+  }
+
+  @Override
+  public synchronized void mergeRecorders(List<String> addresses) {
+    try {
+      if (settings.mergeRecorders(addresses)) {
+        new SavedRun(configuration, getAssignment(), settings.usesSecrets(), false).writeFile();
+      }
+    } catch (IOException e) {
+      // After a restart of the agent, the coordinator sends the placement again.
+      LOGGER.warn("Cannot store the recorders' placement: {}", e.toString());
+    }
   }
 
   @Override

@@ -47,8 +47,8 @@ public interface ControlClient extends AutoCloseable {
   CompletableFuture<Map<Integer, Long>> sealRun(Duration timeout);
 
   /**
-   * Sends to the greater locations of {@code placement} from now on, and returns them merged with
-   * those learned from the recorders. Needs no epoch and no answer.
+   * Uses and announces the greater locations of {@code placement} from now on, and returns them
+   * merged with those learned from the recorders. Needs no epoch and no answer.
    */
   CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement);
 

@@ -90,6 +90,7 @@ public final class ResultsJson {
         .addAll(runLog.getFaults().stream().map(ResultsJson::encodeFault).toList());
     root.set("interruptions", MAPPER.valueToTree(runLog.getInterruptions()));
     root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
+    root.set("recorder-replacements", MAPPER.valueToTree(runLog.getRecorderReplacements()));
     root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
     root.set("resource-usage", MAPPER.valueToTree(RoleSummary.summarizeRoles(runLog.getSamples())));
   }

@@ -13,6 +13,7 @@ import io.isoproof.run.outcome.HealthCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the verdict and the shortest anomaly for a terminal. One thread owns an instance. */
@@ -87,6 +88,12 @@ public final class TextReport {
           "  Unplanned interruptions of the database: %d (first: %s)"
               .formatted(
                   runLog.getInterruptions().size(), runLog.getInterruptions().getFirst().reason()));
+    }
+    if (!runLog.getRecorderReplacements().isEmpty()) {
+      lines.add(
+          runLog.getRecorderReplacements().stream()
+              .map(replaced -> replaced.location().name() + " on " + replaced.location().agent())
+              .collect(Collectors.joining(", ", "  Replacement recorders: ", "")));
     }
     if (!runLog.getProcessExits().isEmpty()) {
       lines.add("  Unplanned process exits: " + runLog.getProcessExits().size());

@@ -154,7 +154,8 @@ final class RunFixture {
     long noise = second * 7919L % 1009;
     var latency =
         new MetricsSample.Latency(2000 + noise, 6000 + noise, 12_000 + noise, 90_000 + noise);
-    var recorders = Collections.nCopies(5, new MetricsSample.RecorderHealth("r", true, true, 0, 0));
+    var recorders =
+        Collections.nCopies(5, new MetricsSample.RecorderHealth("r", true, true, 0, 0, null));
     return new MetricsSample(
         toMillis(second),
         second * 1000L,

@@ -7,6 +7,7 @@ import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs on agents that are separate processes with directories of their own, over mutual TLS. */
 class FleetRunTest {
   private static final int PORTS_PER_AGENT = 40;
+  private static final int MAX_AGENT_COUNT = 8;
 
   @TempDir Path directory;
   private final int firstPort = ThreadLocalRandom.current().nextInt(20_000, 32_000);
@@ -45,7 +47,7 @@ class FleetRunTest {
 
   @AfterEach
   void killAgents() throws Exception {
-    for (int number = 1; number <= 4; number++) {
+    for (int number = 1; number <= MAX_AGENT_COUNT; number++) {
       TestRun.killMarkedProcesses(resolveAgent(number));
     }
   }
@@ -161,6 +163,84 @@ class FleetRunTest {
           .startsWith("agent1")
           .hasSize(2)
           .doesNotHaveDuplicates();
+    }
+  }
+
+  /** Waits until all recorders are active, of which {@code expectedCount} are replacements. */
+  private static void awaitReplacements(TestRun run, int expectedCount) throws Exception {
+    run.awaitStatus(
+        expectedCount + " replacement recorders are active",
+        status ->
+            status.sample() != null
+                && status.sample().recorders().stream()
+                    .allMatch(MetricsSample.RecorderHealth::active)
+                && status.sample().recorders().stream()
+                        .filter(recorder -> recorder.replacementAgent() != null)
+                        .count()
+                    == expectedCount);
+  }
+
+  @ExtendedTest
+  @Test
+  void historyOutlivesEveryOriginalRecorderMachineAndTheCoordinator() throws Exception {
+    try (TestRun primary = startRun("primary");
+        TestRun standby = startRun("standby", "--standby=1")) {
+      standby.awaitCommits();
+      for (int number = 1; number <= 3; number++) {
+        startAgent(number + 4);
+        TestRun.killMarkedProcesses(resolveAgent(number));
+        DurableFiles.deleteRecursively(resolveAgent(number));
+        awaitReplacements(primary, number);
+      }
+      Placement placement = new RunFiles(primary.getDirectory()).readManifest().placement();
+      IsoproofProcess.waitUntil(
+          "the standby has stored the placement",
+          () -> placement.equals(new RunFiles(standby.getDirectory()).readManifest().placement()));
+      TestRun.killMarkedProcesses(primary.getDirectory());
+      standby.awaitStatus("the standby is active", status -> status.epoch() > 1);
+      standby.awaitCommits();
+      standby.requestStop();
+
+      assertThat(standby.awaitExit(0).standardOutput())
+          .containsPattern("Replacement recorders: r. on agent5, r. on agent6, r. on agent7");
+      assertThat(standby.runCommand("fetch").exitCode()).isZero();
+      standby.verifyHistoryIsWhole();
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void twoOfFiveRecordersAreReplacedAtOnceAndOneReturns() throws Exception {
+    startAgent(5);
+    startAgent(6);
+    try (TestRun run = startRun("run", "--set=recording.recorders=5", "--set=fleet.agents=6")) {
+      run.awaitCommits();
+      TestRun.sendSignal("STOP", TestRun.listMarkedProcesses(resolveAgent(5)));
+      TestRun.killMarkedProcesses(resolveAgent(6));
+      startAgent(7);
+      startAgent(8);
+      awaitReplacements(run, 2);
+
+      TestRun.sendSignal("CONT", TestRun.listMarkedProcesses(resolveAgent(5)));
+      IsoproofProcess.waitUntil(
+          "the replaced recorder is stopped",
+          () ->
+              TestRun.listMarkedProcesses(resolveAgent(5)).stream()
+                  .noneMatch(
+                      process ->
+                          TestRun.readProcessFile(process, "cmdline").contains("Main recorder")));
+      // The worker on agent 1 now needs both replacements for a majority.
+      for (int number : List.of(5, 2, 3)) {
+        TestRun.killMarkedProcesses(resolveAgent(number));
+      }
+      run.awaitCommits();
+      run.requestStop();
+
+      run.awaitExit(0);
+      assertThat(run.readResults().get("recorder-replacements")).hasSize(2);
+      assertThat(run.runCommand("fetch").exitCode()).isZero();
+      run.verifyHistoryIsWhole();
+      assertThat(run.readLog().getWorkerAssignments()).hasSize(1);
     }
   }
 

@@ -10,11 +10,18 @@ public final class Addresses {
 
   /** Parses and resolves {@code host:port} or {@code [IPv6]:port}. */
   public static InetSocketAddress parse(String hostAndPort) {
+    InetSocketAddress unresolved = parseUnresolved(hostAndPort);
+    return new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+  }
+
+  /** Parses as {@link #parse} does, but resolves nothing. The host has no brackets. */
+  public static InetSocketAddress parseUnresolved(String hostAndPort) {
     URI uri = URI.create("tcp://" + hostAndPort.strip());
     if (uri.getHost() == null || uri.getPort() < 0) {
       throw new IllegalArgumentException("Address '" + hostAndPort + "' is not in host:port form");
     }
-    return new InetSocketAddress(uri.getHost(), uri.getPort());
+    return InetSocketAddress.createUnresolved(
+        uri.getHost().replaceAll("^\\[|]$", ""), uri.getPort());
   }
 
   /** Returns {@code host:port}, with brackets around an IPv6 address. Resolves nothing. */

@@ -7,6 +7,7 @@ import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,13 +47,16 @@ final class FilteredNetwork implements Network {
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
   private final RunAssignment run;
+  private final Supplier<RecorderPlacement> recorderPlacement;
   private final Topology topology;
   private final PacketFilter filter;
   private final Map<Long, Plan> activePlans = new HashMap<>();
   private final Map<Route, ProbeResult> earlyProbes = new ConcurrentHashMap<>();
 
-  FilteredNetwork(RunAssignment run, Topology topology, PacketFilter filter) {
-    this.run = run;
+  FilteredNetwork(Supplier<RunAssignment> currentRun, Topology topology, PacketFilter filter) {
+    run = currentRun.get();
+    recorderPlacement =
+        () -> RecorderPlacement.parseAddresses(currentRun.get().recorderAddresses());
     this.topology = topology;
     this.filter = filter;
   }
@@ -141,7 +145,9 @@ final class FilteredNetwork implements Network {
       throw new IOException("this agent supervises none of the worker processes " + workerNames);
     }
     List<InetSocketAddress> recorders =
-        run.recorderAddresses().stream().map(Addresses::parse).toList();
+        recorderPlacement.get().locations().stream()
+            .map(location -> Addresses.parse(location.address()))
+            .toList();
     Set<DropRule> rules = new LinkedHashSet<>();
     for (String worker : localWorkers) {
       recorders.forEach(recorder -> rules.addAll(topology.createRecorderRules(worker, recorder)));

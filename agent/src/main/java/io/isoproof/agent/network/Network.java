@@ -16,8 +16,10 @@ import java.util.function.Supplier;
 /** Gives a run's processes their network identities, and drops their packets. Thread-safe. */
 public interface Network extends NetworkFaults {
   /** Returns the network that {@code configuration} and this process's namespace allow. */
-  static Network open(AgentConfiguration configuration, RunAssignment run, int portCount)
+  static Network open(
+      AgentConfiguration configuration, Supplier<RunAssignment> currentRun, int portCount)
       throws IOException {
+    RunAssignment run = currentRun.get();
     Path directory =
         configuration.resolveRunDirectory(run.runId()).resolveAgentState(configuration.name());
     NftablesFilter nftables = new NftablesFilter(run.runId(), configuration.name());
@@ -25,11 +27,11 @@ public interface Network extends NetworkFaults {
       Topology topology =
           new SharedAddressTopology(
               run, portCount, configuration.firstGroupId(), directory, nftables);
-      return new FilteredNetwork(run, topology, nftables);
+      return new FilteredNetwork(currentRun, topology, nftables);
     }
     if (usesNodeNamespaces(configuration)) {
       PacketFilter filter = NftablesFilter.findProblem().isEmpty() ? nftables : new RoutingFilter();
-      return new FilteredNetwork(run, new NamespaceTopology(run, directory), filter);
+      return new FilteredNetwork(currentRun, new NamespaceTopology(run, directory), filter);
     }
     return new UnfilteredNetwork();
   }

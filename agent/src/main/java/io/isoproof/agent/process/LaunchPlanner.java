@@ -83,13 +83,17 @@ final class LaunchPlanner {
   }
 
   private RecorderGroup createRecorderGroup() {
-    return new RecorderGroup(run.runId(), run.recorderAddresses(), configuration.credentials());
+    return createRecorderGroup(settings.getPublicAssignment().recorderAddresses());
+  }
+
+  private RecorderGroup createRecorderGroup(List<String> addresses) {
+    return new RecorderGroup(run.runId(), addresses, configuration.credentials());
   }
 
   private LaunchPlan planRecorder(StartRecorder request) {
     RecorderConfiguration recorder =
         new RecorderConfiguration(
-            createRecorderGroup(),
+            createRecorderGroup(request.addresses()),
             request.index(),
             runDirectory.resolveRecorder(request.name()),
             request.maxBytes(),

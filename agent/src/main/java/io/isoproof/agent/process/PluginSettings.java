@@ -22,8 +22,9 @@ import java.util.Set;
  */
 public final class PluginSettings {
   private final DatabasePlugin plugin;
-  private final RunAssignment publicAssignment;
+
   private final Map<String, String> localOptions;
+  private volatile RunAssignment publicAssignment;
   private volatile Map<String, String> secrets = Map.of();
   private volatile boolean awaitingSecrets;
 
@@ -102,6 +103,13 @@ public final class PluginSettings {
       secrets = received;
       awaitingSecrets = false;
     }
+  }
+
+  /** Returns whether {@code addresses} add a replacement to the assignment. */
+  public synchronized boolean mergeRecorders(List<String> addresses) {
+    RunAssignment previous = publicAssignment;
+    publicAssignment = previous.mergeRecorders(addresses);
+    return !publicAssignment.recorderAddresses().equals(previous.recorderAddresses());
   }
 
   public int getPortCount() {

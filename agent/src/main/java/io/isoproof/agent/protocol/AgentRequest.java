@@ -85,8 +85,17 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /** Starts the cluster's node {@code name} in {@code nodes/NAME}, and initializes it once. */
   record StartNode(String name) implements StartProcess {}
 
-  /** Starts a recorder in {@code recorders/NAME}. The agent restarts it whenever it exits. */
-  record StartRecorder(String name, int index, long maxBytes, ClockFault clockFault)
+  /** Announces replaced recorders, for the processes and faults that start from now on. */
+  record PlaceRecorders(List<String> addresses) implements RunRequest<Void> {}
+
+  /**
+   * Starts a recorder in {@code recorders/NAME}. The agent restarts it whenever it exits.
+   *
+   * @param addresses the placement that puts the recorder on this agent. Restarts use the same, so
+   *     a replaced recorder never starts under its replacement's epoch
+   */
+  record StartRecorder(
+      String name, int index, List<String> addresses, long maxBytes, ClockFault clockFault)
       implements StartProcess {}
 
   /** Starts a worker process. */

@@ -2,6 +2,7 @@ package io.isoproof.agent.protocol;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.Optional;
  *
  * @param cluster the run ID, all nodes, and the plugin's options. An agent ignores options of scope
  *     LOCAL, and keeps those of scope SECRET in memory only.
- * @param recorderAddresses {@code host:port} of each recorder, in recorder order
+ * @param recorderAddresses the recorders' placement, as {@link RecorderPlacement#formatAddresses}
+ *     returns it
  * @param clockOffsetsEnabled starts nodes with the library that clock offset faults require
  */
 public record RunAssignment(
@@ -22,6 +24,14 @@ public record RunAssignment(
     boolean clockOffsetsEnabled) {
   public String runId() {
     return cluster.runId();
+  }
+
+  /** Returns this assignment with the replacements that {@code addresses} add to it. */
+  public RunAssignment mergeRecorders(List<String> addresses) {
+    RecorderPlacement merged =
+        RecorderPlacement.parseAddresses(recorderAddresses)
+            .merge(RecorderPlacement.parseAddresses(addresses));
+    return new RunAssignment(pluginName, cluster, merged.formatAddresses(), clockOffsetsEnabled);
   }
 
   public Optional<Node> findNode(String name) {

@@ -100,6 +100,7 @@ final class ActiveRun {
           "Epoch {} is not durable, so it can only heal: {}", request.epoch(), e.toString());
     }
     runHost.acceptSecrets(request.run());
+    runHost.mergeRecorders(request.run().recorderAddresses());
     reportSender.setCoordinator(link, request.reportIntervalSeconds());
     return getStatus();
   }
@@ -130,6 +131,10 @@ final class ActiveRun {
       case AgentRequest.GetStatus _ -> getStatus();
       case AgentRequest.SearchLogs(var name, var patterns) -> runHost.searchLogs(name, patterns);
       case AgentRequest.StartProcess start -> supervisor.startProcess(start);
+      case AgentRequest.PlaceRecorders(var addresses) -> {
+        runHost.mergeRecorders(addresses);
+        yield null;
+      }
       case AgentRequest.PrepareFault(var fault) -> {
         loadFaultCodecs();
         actuator.prepareFault(fault);

@@ -18,6 +18,9 @@ public interface RunHost {
   /** Keeps the secret options of {@code assignment} in memory, if it has any. */
   void acceptSecrets(RunAssignment assignment);
 
+  /** Adds the replacements in {@code addresses} to the assignment, and stores it. */
+  void mergeRecorders(List<String> addresses);
+
   UndoLog getUndoLog();
 
   NetworkFaults getNetworkFaults();

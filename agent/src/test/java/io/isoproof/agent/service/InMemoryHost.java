@@ -113,6 +113,9 @@ final class InMemoryHost implements AgentHost {
     public void acceptSecrets(RunAssignment withSecrets) {}
 
     @Override
+    public void mergeRecorders(List<String> addresses) {}
+
+    @Override
     public UndoLog getUndoLog() {
       return this;
     }

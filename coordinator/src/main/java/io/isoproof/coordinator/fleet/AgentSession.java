@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +45,7 @@ public final class AgentSession {
 
   private long lastContactMillis;
   private int staleEpochCount;
+  private List<String> confirmedRecorderAddresses = List.of();
 
   AgentSession(EventLoop loop, AgentDescription description, AgentConnection connection) {
     this.loop = loop;
@@ -111,6 +113,9 @@ public final class AgentSession {
 
   /** Opens the run on the current connection, unless that is done or in progress. */
   void openRun(AgentRequest.OpenRun request, Consumer<Throwable> onFailure) {
+    if (isReady()) {
+      placeRecorders(request.run().recorderAddresses());
+    }
     if (runState != RunState.CLOSED || !isConnected() || !openThrottle.tryAcquire()) {
       return;
     }
@@ -121,6 +126,7 @@ public final class AgentSession {
         status -> {
           if (generation == requestGeneration) {
             runState = RunState.OPEN;
+            confirmedRecorderAddresses = request.run().recorderAddresses();
             processes.clear();
             updateStatus(status);
           }
@@ -131,6 +137,15 @@ public final class AgentSession {
             onFailure.accept(error);
           }
         });
+  }
+
+  private void placeRecorders(List<String> addresses) {
+    if (!addresses.equals(confirmedRecorderAddresses) && openThrottle.tryAcquire()) {
+      loop.handleCompletion(
+          sendRequest(new AgentRequest.PlaceRecorders(addresses)),
+          _ -> confirmedRecorderAddresses = addresses,
+          _ -> {});
+    }
   }
 
   /** Returns the last known status of each process, even if the agent is now unreachable. */

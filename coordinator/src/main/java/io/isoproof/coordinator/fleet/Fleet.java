@@ -125,10 +125,15 @@ public final class Fleet {
    *     meanwhile, which suffices to start recorders and to heal.
    */
   public void openRun(RunAssignment newRun, int newEpoch) {
-    run = newRun;
+    run = run == null ? newRun : newRun.mergeRecorders(run.recorderAddresses());
     epoch = newEpoch;
     agentsByName.values().forEach(AgentSession::invalidateOpenRun);
     openRunOnAgents();
+  }
+
+  /** Tells all present and future agents where the recorders run. */
+  public void setRecorderAddresses(List<String> addresses) {
+    run = run == null ? null : run.mergeRecorders(addresses);
   }
 
   private void openRunOnAgents() {

@@ -79,8 +79,8 @@ public final class MachineHost implements CoordinatorHost {
 
   @Override
   public void writeManifest(RunManifest newManifest) throws IOException {
-    files.writeManifest(newManifest);
     manifest = newManifest;
+    files.writeManifest(newManifest);
   }
 
   @Override

@@ -103,6 +103,11 @@ final class ActiveCoordinator {
                 manifest.findCredentialsDirectory().orElse(null)))) {
       RunContext context =
           new RunContext(loop, fleet, new ControlLog(loop, client), run, database, host);
+      loop.addPeriodicTask(
+          STATUS_PERIOD,
+          () ->
+              server.publishDescription(
+                  new RunDescription(run.runId(), run.configuration(), context.getPlacement())));
       RunOutcome outcome = runOnAgents(context, client);
       if (manifest.usesFleet() && outcome.kind() != RunOutcome.Kind.BAD_INPUT) {
         messageSink.accept(
@@ -132,6 +137,7 @@ final class ActiveCoordinator {
             "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
       }
       RunLog predecessorLog = fencePredecessors(context, exitMonitor);
+      recorders.startLogging(predecessorLog);
       phases = new RunPhases(context, predecessorLog, exitMonitor, recorders);
       return phases.runPhases(manifest.usesFleet());
     } catch (ConfigurationException e) {

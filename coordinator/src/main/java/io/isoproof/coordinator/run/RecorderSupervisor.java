@@ -4,8 +4,11 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.protocol.CrashVector;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.Keywords;
 import java.time.Duration;
@@ -17,8 +20,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps each recorder started on its agent, and tracks their health. Owned by the event loop. */
+/**
+ * Keeps each recorder started on its current agent, and tracks their health. Owned by the event
+ * loop.
+ */
 final class RecorderSupervisor {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -29,10 +36,12 @@ final class RecorderSupervisor {
   /** Less than the time after which a standby takes over, and more than two status polls. */
   private static final long EPOCH_LEASE_MILLIS = 6_000;
 
+  private record Poll(List<RecorderStatus> statuses, RecorderPlacement placement) {}
+
   private final RunContext context;
   private final ControlClient client;
   private final ExitMonitor exitMonitor;
-  private final List<Placement.Location> locations;
+  private final RecorderReplacer replacer;
   private final List<SpaceShortage> shortages;
   private List<RecorderStatus> statuses;
   private long lastMajorityMillis;
@@ -46,7 +55,8 @@ final class RecorderSupervisor {
     this.client = client;
     lastMajorityMillis = context.getClockMillis();
     this.exitMonitor = exitMonitor;
-    locations = context.getPlacement().recorders();
+    replacer = new RecorderReplacer(context);
+    List<Placement.Location> locations = context.getPlacement().recorders();
     long maxBytes = context.getConfiguration().recording().maxBytes();
     shortages =
         locations.stream().map(_ -> new SpaceShortage(maxBytes, FULL_DISK_TIMEOUT)).toList();
@@ -64,9 +74,22 @@ final class RecorderSupervisor {
     context.loop().addPeriodicTask(POLL_PERIOD, this::pollStatuses);
   }
 
-  /** Also starts the recorder on a replaced, empty machine, where it catches up from its peers. */
+  /** Logs replacements of recorders, except those that {@code predecessorLog} has. */
+  void startLogging(RunLog predecessorLog) {
+    replacer.startLogging(predecessorLog.getRecorderReplacements());
+  }
+
+  private Placement.Location getLocation(int index) {
+    return context.getPlacement().recorders().get(index);
+  }
+
+  private @Nullable String findReplacementAgent(int index) {
+    return getLocation(index).placementEpoch() == 0 ? null : getLocation(index).agent();
+  }
+
+  /** Also starts the recorder on an empty machine, where it catches up from its peers. */
   private void startRecorder(int index, Throttle throttle) {
-    Placement.Location location = locations.get(index);
+    Placement.Location location = getLocation(index);
     TestConfiguration.RecordingSection recording = context.getConfiguration().recording();
     context
         .fleet()
@@ -79,6 +102,7 @@ final class RecorderSupervisor {
                     new AgentRequest.StartRecorder(
                         location.name(),
                         index,
+                        context.getPlacement().listRecorderAddresses(),
                         recording.maxBytes(),
                         recording.getClockFault(location.name()))));
   }
@@ -92,23 +116,37 @@ final class RecorderSupervisor {
     context
         .loop()
         .handleCompletion(
-            client.getStatuses(STATUS_TIMEOUT),
-            newStatuses -> {
-              polling = false;
-              statuses = newStatuses;
-              statuses.forEach(
-                  status ->
-                      shortages.get(status.index()).addStatus(status, context.getClockMillis()));
-              pollCount++;
-              if (holdsForMajority(
-                  status -> isActive(status) && status.epoch() <= context.log().getEpoch())) {
-                epochLeaseEndMillis = startMillis + EPOCH_LEASE_MILLIS;
-              }
-              if (hasMajority()) {
-                lastMajorityMillis = context.getClockMillis();
-              }
-            },
+            client
+                .mergePlacement(context.getPlacement().toRecorderPlacement())
+                .thenCombine(
+                    client.getStatuses(STATUS_TIMEOUT),
+                    (placement, replies) -> new Poll(replies, placement)),
+            poll -> processPoll(poll, startMillis),
             _ -> polling = false);
+  }
+
+  private void processPoll(Poll poll, long startMillis) {
+    polling = false;
+    replacer.learnPlacement(poll.placement());
+    statuses = poll.statuses().stream().map(this::discardIfReplaced).toList();
+    statuses.forEach(
+        status -> shortages.get(status.index()).addStatus(status, context.getClockMillis()));
+    pollCount++;
+    if (holdsForMajority(
+        status -> isActive(status) && status.epoch() <= context.log().getEpoch())) {
+      epochLeaseEndMillis = startMillis + EPOCH_LEASE_MILLIS;
+    }
+    if (hasMajority()) {
+      lastMajorityMillis = context.getClockMillis();
+    }
+    replacer.replaceLostRecorders(statuses);
+  }
+
+  private RecorderStatus discardIfReplaced(RecorderStatus status) {
+    return CrashVector.getPlacementEpoch(status.incarnation())
+            < getLocation(status.index()).placementEpoch()
+        ? RecorderStatus.createUnreachable(status.index())
+        : status;
   }
 
   /** Returns the highest invocation total among a majority's statuses that are read from now on. */
@@ -194,10 +232,7 @@ final class RecorderSupervisor {
 
   /** Returns the recorders whose status satisfies {@code condition}. */
   List<Placement.Location> listRecorders(Predicate<RecorderStatus> condition) {
-    return statuses.stream()
-        .filter(condition)
-        .map(status -> locations.get(status.index()))
-        .toList();
+    return statuses.stream().filter(condition).map(status -> getLocation(status.index())).toList();
   }
 
   List<MetricsSample.RecorderHealth> listHealth() {
@@ -205,11 +240,12 @@ final class RecorderSupervisor {
         .map(
             status ->
                 new MetricsSample.RecorderHealth(
-                    locations.get(status.index()).name(),
+                    getLocation(status.index()).name(),
                     isReachable(status),
                     isActive(status),
                     status.usedBytes(),
-                    status.freeBytes()))
+                    status.freeBytes(),
+                    findReplacementAgent(status.index())))
         .toList();
   }
 
@@ -217,7 +253,7 @@ final class RecorderSupervisor {
     return statuses.stream()
         .map(
             status ->
-                locations.get(status.index()).name() + " " + Keywords.formatKeyword(status.state()))
+                getLocation(status.index()).name() + " " + Keywords.formatKeyword(status.state()))
         .collect(Collectors.joining(", "));
   }
 

@@ -7,6 +7,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunDescription;
 import java.time.Duration;
+import java.util.Objects;
 
 /** What the parts of an active coordinator share. All of it is owned by {@code loop}. */
 record RunContext(
@@ -43,8 +44,9 @@ record RunContext(
     return run.configuration().timeouts();
   }
 
+  /** Returns the current placement, unlike {@code run}, which lacks later replacements. */
   Placement getPlacement() {
-    return run.placement();
+    return Objects.requireNonNull(host.getManifest().placement());
   }
 
   boolean isAgentLost(String name) {

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.run;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.outcome.RunOutcome;
@@ -25,9 +26,11 @@ final class Standby {
   /** Separates the takeovers of several standbys. */
   private static final Duration DELAY_PER_POSITION = Duration.ofSeconds(2);
 
+  private static final Duration PLACEMENT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private final CoordinatorHost host;
+  private final Throttle placementThrottle;
   private final EventLoop loop;
   private final RunManifest manifest;
 
@@ -37,6 +40,7 @@ final class Standby {
   Standby(CoordinatorHost host) {
     this.host = host;
     loop = new EventLoop(host.createScheduler());
+    placementThrottle = loop.createThrottle(PLACEMENT_INTERVAL);
     manifest = host.getManifest();
     runId = manifest.standby() ? null : manifest.runId();
   }
@@ -114,6 +118,9 @@ final class Standby {
         }
         RunStatus status = sendRequest(address, new StatusRequest.GetRunStatus());
         if (status.runId().equals(runId)) {
+          if (placementThrottle.tryAcquire() || status.outcome() != null) {
+            updatePlacement(address);
+          }
           return Optional.of(status);
         }
       } catch (ExecutionException _) {
@@ -121,6 +128,22 @@ final class Standby {
       }
     }
     return Optional.empty();
+  }
+
+  /** Follows the replacements of recorders, for a takeover and for {@code isoproof fetch}. */
+  private void updatePlacement(String address) {
+    try {
+      RunDescription run = sendRequest(address, new StatusRequest.DescribeRun());
+      if (run.runId().equals(runId)) {
+        RunManifest updated =
+            host.getManifest().mergeRecorders(run.placement().toRecorderPlacement());
+        if (!updated.equals(host.getManifest())) {
+          host.writeManifest(updated);
+        }
+      }
+    } catch (ExecutionException | IOException _) {
+      // After a takeover, the agents and the recorders tell the placement.
+    }
   }
 
   private <R> R sendRequest(String address, StatusRequest<R> request) throws ExecutionException {

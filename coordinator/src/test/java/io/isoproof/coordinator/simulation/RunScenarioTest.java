@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.ControlRecord;
@@ -109,6 +110,68 @@ class RunScenarioTest {
     assertThat(awaitOutcome(RunOutcome.Kind.VALID).getFaults())
         .extracting(FaultRecord::effective)
         .containsExactly(true, false);
+  }
+
+  private static List<String> listReplacements(RunLog log) {
+    return log.getRecorderReplacements().stream()
+        .map(ControlRecord.RecorderReplaced::location)
+        .map(location -> location.name() + "@" + location.placementEpoch() + "/" + location.agent())
+        .toList();
+  }
+
+  @Test
+  void eachRecorderInTurnMovesToASpareAndASuccessorFollows() {
+    fleet.addMachines("checker-", 1, Role.CHECKER);
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(RunPhase.RUNNING, 0, () -> fleet.addMachines("spare-", 3, Role.RECORDER));
+    for (int number = 1; number <= 3; number++) {
+      failMachine(11 * (number - 1), "recorder-" + number, FailureKind.CRASH, PERMANENT);
+    }
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_900,
+        () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(log.getCoordinatorStarts()).hasSize(2);
+    assertThat(listReplacements(log))
+        .containsExactly("r1@1/spare-1", "r2@1/spare-2", "r3@1/spare-3");
+  }
+
+  @Test
+  void coordinatorWithoutAnEpochReplacesTheRecorderThatTheOthersWaitFor() {
+    fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
+    startRun(DatabaseDefect.NONE);
+    failMachine(25, "recorder-1", FailureKind.CRASH, PERMANENT);
+    failMachine(25, "recorder-2", FailureKind.CRASH, 1_000);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        25_000,
+        () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+
+    assertThat(listReplacements(awaitOutcome(RunOutcome.Kind.VALID)))
+        .containsExactly("r1@1/spare-1");
+  }
+
+  @Test
+  void replacedMachineThatReturnsBecomesASpare() {
+    fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
+    startRun(DatabaseDefect.NONE);
+    failMachine(1, "recorder-1", FailureKind.PARTITION, 14_000);
+    failMachine(16, "spare-1", FailureKind.CRASH, PERMANENT);
+
+    assertThat(listReplacements(awaitOutcome(RunOutcome.Kind.VALID)))
+        .containsExactly("r1@1/spare-1", "r1@2/recorder-1");
+  }
+
+  @Test
+  void lostMajorityIsAwaitedInsteadOfReplaced() {
+    fleet.addMachines("spare-", 2, Role.RECORDER, Role.CHECKER);
+    startRun(DatabaseDefect.NONE);
+    failMachine(25, "recorder-1", FailureKind.CRASH, 25_000);
+    failMachine(25, "recorder-2", FailureKind.CRASH, 25_000);
+
+    assertThat(listReplacements(awaitOutcome(RunOutcome.Kind.VALID))).isEmpty();
   }
 
   @Test

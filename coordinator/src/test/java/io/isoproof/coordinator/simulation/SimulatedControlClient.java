@@ -133,7 +133,7 @@ final class SimulatedControlClient implements ControlClient {
 
   @Override
   public CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement) {
-    return CompletableFuture.completedFuture(placement);
+    return CompletableFuture.completedFuture(recorders.exchangePlacement(coordinator, placement));
   }
 
   @Override

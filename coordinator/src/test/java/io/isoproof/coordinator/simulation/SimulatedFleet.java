@@ -50,11 +50,11 @@ final class SimulatedFleet implements AutoCloseable {
         addMachines("worker-", 2, Role.WORKER);
       }
     }
-    coordinatorMachines = machines.subList(0, hasStandby ? 2 : 1);
+    coordinatorMachines = List.copyOf(machines.subList(0, hasStandby ? 2 : 1));
     processTick();
   }
 
-  private void addMachines(String prefix, int count, Role... roles) {
+  void addMachines(String prefix, int count, Role... roles) {
     for (int number = 1; number <= count; number++) {
       machines.add(new SimulatedMachine(this, prefix + number, List.of(roles)));
     }

@@ -1,12 +1,18 @@
 package io.isoproof.coordinator.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.protocol.CrashVector;
+import io.isoproof.recorder.protocol.RecorderLocation;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.log.ControlRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -17,11 +23,21 @@ import java.util.stream.Stream;
 final class SimulatedRecorders {
   /** A recorder process. */
   final class RecorderProcess extends SimulatedProcess {
+    private final RecorderPlacement placement;
+    private final RecorderLocation location;
+    private final long incarnation;
+    private boolean complete;
     private boolean active;
     private boolean hasSeal;
 
-    private RecorderProcess(SimulatedMachine machine, String name) {
-      super(machine, name);
+    private RecorderProcess(SimulatedMachine machine, AgentRequest.StartRecorder request) {
+      super(machine, request.name());
+      placement = RecorderPlacement.parseAddresses(request.addresses());
+      location = placement.getLocation(request.index());
+      incarnation =
+          CrashVector.createInitial(1)
+              .withNextIncarnation(0, location.epoch(), new Random(pid))
+              .getIncarnation(0);
     }
 
     /** A recorder becomes active with a majority of active peers, or with all of its peers. */
@@ -31,6 +47,7 @@ final class SimulatedRecorders {
           active
               || isMajority(countReachable(this, peer -> peer.active))
               || countReachable(this, _ -> true) == processes.length;
+      complete |= active;
       hasSeal |= sealed && active && hasMajority(this);
     }
   }
@@ -52,8 +69,25 @@ final class SimulatedRecorders {
   }
 
   SimulatedProcess startRecorder(SimulatedMachine machine, AgentRequest.StartRecorder request) {
-    processes[request.index()] = new RecorderProcess(machine, request.name());
-    return processes[request.index()];
+    RecorderProcess started = new RecorderProcess(machine, request);
+    RecorderProcess previous = processes[request.index()];
+    if (previous == null || started.location.equals(previous.location)) {
+      started.complete = previous != null && previous.complete;
+      processes[request.index()] = started;
+    } else if (started.location.compareTo(previous.location) > 0) {
+      processes[request.index()] = started;
+      assertThat(isMajority((int) Stream.of(processes).filter(peer -> peer.complete).count()))
+          .as("a replacement leaves a majority of complete disks")
+          .isTrue();
+    }
+    return started;
+  }
+
+  RecorderPlacement exchangePlacement(SimulatedProcess client, RecorderPlacement placement) {
+    return Stream.of(processes)
+        .filter(client::canReach)
+        .map(recorder -> recorder.placement)
+        .reduce(placement, RecorderPlacement::merge);
   }
 
   private int countReachable(SimulatedProcess client, Predicate<RecorderProcess> condition) {
@@ -153,7 +187,7 @@ final class SimulatedRecorders {
     return new RecorderStatus(
         index,
         recorder.active ? RecorderStatus.State.ACTIVE : RecorderStatus.State.WAITING_FOR_PEERS,
-        recorder.pid,
+        recorder.incarnation,
         epoch,
         true,
         recorder.hasSeal,

@@ -26,11 +26,12 @@ import java.util.function.Consumer;
 /** One run's directory and firewall rules on one machine. It outlives the agent's incarnations. */
 final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   private final SimulatedMachine machine;
-  private final RunAssignment assignment;
+
   private final SimulatedRun run;
   private final List<UndoLog.Entry> undoEntries = new ArrayList<>();
   private final Map<String, SimulatedProcessControl> controlsByName = new TreeMap<>();
   private final Map<Long, Fault.NetworkFault> rulesByFaultId = new TreeMap<>();
+  private RunAssignment assignment;
   private AgentHost.StoredRun storedRun;
 
   SimulatedRunHost(SimulatedMachine machine, RunAssignment assignment) {
@@ -93,6 +94,11 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
 
   @Override
   public void acceptSecrets(RunAssignment newAssignment) {}
+
+  @Override
+  public void mergeRecorders(List<String> addresses) {
+    assignment = assignment.mergeRecorders(addresses);
+  }
 
   @Override
   public UndoLog getUndoLog() {

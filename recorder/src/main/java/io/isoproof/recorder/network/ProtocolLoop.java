@@ -77,7 +77,7 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
 
   /** Adopts the greater locations of {@code placement}, and returns all. Runs on the event loop. */
   RecorderPlacement mergePlacement(RecorderPlacement placement) {
-    placementTracker.mergePlacement(placement);
+    placementTracker.announcePlacement(placement);
     updateLinks();
     return placementTracker.getPlacement();
   }

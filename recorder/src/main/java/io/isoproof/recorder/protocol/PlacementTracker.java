@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps one process's {@link RecorderPlacement} current. Recorders exchange theirs periodically. A
- * client sends its own only while a recorder is disconnected, which a replaced one is as soon as it
- * learns of its replacement. Owned by one thread.
+ * Keeps one process's {@link RecorderPlacement} current. Recorders and coordinators send theirs
+ * periodically. Another client sends its own only while a recorder is disconnected, which a
+ * replaced one is as soon as it learns of its replacement. Owned by one thread.
  */
 public final class PlacementTracker {
   /** The {@code ownIndex} of a process that is no recorder. */
@@ -26,6 +26,7 @@ public final class PlacementTracker {
   private RecorderPlacement placement;
   private long sendNanos;
   private int recipient;
+  private boolean announcing;
 
   /** Creates a tracker. Each of {@code recorders} must lead to its location in the placement. */
   public PlacementTracker(
@@ -37,6 +38,7 @@ public final class PlacementTracker {
     this.placement = placement;
     this.recorders = recorders;
     this.timer = timer;
+    announcing = ownIndex != CLIENT;
     intervalNanos = ownIndex == CLIENT ? CLIENT_INTERVAL_NANOS : RECORDER_INTERVAL_NANOS;
     sendNanos = timer.getAsLong() - intervalNanos;
   }
@@ -45,12 +47,18 @@ public final class PlacementTracker {
     return placement;
   }
 
+  /** Adopts the greater locations of {@code other}, and sends the placement from now on. */
+  public void announcePlacement(RecorderPlacement other) {
+    mergePlacement(other);
+    announcing = true;
+  }
+
   /**
    * Adopts the greater locations of {@code other}.
    *
    * @throws RecorderReplacedException if one of them replaces this process
    */
-  public void mergePlacement(RecorderPlacement other) {
+  private void mergePlacement(RecorderPlacement other) {
     RecorderPlacement merged = placement.merge(other);
     if (ownIndex != CLIENT
         && !merged.getLocation(ownIndex).equals(placement.getLocation(ownIndex))) {
@@ -71,7 +79,7 @@ public final class PlacementTracker {
   public void onTick(List<Integer> connectedRecorders) {
     if (timer.getAsLong() - sendNanos >= intervalNanos
         && !connectedRecorders.isEmpty()
-        && (ownIndex != CLIENT || connectedRecorders.size() < recorders.size())) {
+        && (announcing || connectedRecorders.size() < recorders.size())) {
       sendNanos = timer.getAsLong();
       recipient = (recipient + 1) % connectedRecorders.size();
       recorders.get(connectedRecorders.get(recipient)).send(new PlacementGossip(placement));

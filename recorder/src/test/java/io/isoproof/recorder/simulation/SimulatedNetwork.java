@@ -8,7 +8,6 @@ import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -91,14 +90,21 @@ final class SimulatedNetwork {
     return endpoints;
   }
 
-  /** Acts as the coordinator does for a process that knows the address of no current recorder. */
+  /** Acts as the coordinator does for a process that knows no current recorder but itself. */
   void updateObsoletePlacements() {
     RecorderPlacement latest = getLatestPlacement();
     for (SimulatedProcess process : processes) {
       if (process.isRunning()
-          && Collections.disjoint(
-              process.getPlacementTracker().getPlacement().locations(), latest.locations())) {
-        process.scheduleWithin(1, () -> process.getPlacementTracker().mergePlacement(latest));
+          && IntStream.range(0, recorderCount)
+              .noneMatch(
+                  index ->
+                      getLink(process, index).destination() != process.id
+                          && process
+                              .getPlacementTracker()
+                              .getPlacement()
+                              .getLocation(index)
+                              .equals(latest.getLocation(index)))) {
+        process.scheduleWithin(1, () -> process.getPlacementTracker().announcePlacement(latest));
       }
     }
   }

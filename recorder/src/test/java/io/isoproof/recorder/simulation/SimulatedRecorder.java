@@ -199,7 +199,7 @@ final class SimulatedRecorder {
               network.getRecorderEndpoints(process, getIndex(), placement),
               defect.wrapStorage(store),
               process.createEnvironment());
-    } catch (SimulatedDisk.InterruptedOperation e) {
+    } catch (SimulatedDisk.InterruptedOperation | RecorderReplacedException e) {
       onFailure(e);
       return;
     }

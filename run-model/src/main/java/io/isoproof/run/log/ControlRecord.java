@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.CoordinatorStarted.class),
   @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
+  @JsonSubTypes.Type(ControlRecord.RecorderReplaced.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
   @JsonSubTypes.Type(ControlRecord.DatabaseInterrupted.class),
@@ -38,6 +39,7 @@ public sealed interface ControlRecord
     permits ControlRecord.CoordinatorStarted,
         ControlRecord.PhaseStarted,
         ControlRecord.AgentLocated,
+        ControlRecord.RecorderReplaced,
         ControlRecord.WorkerAssigned,
         ControlRecord.ProcessExited,
         ControlRecord.DatabaseInterrupted,
@@ -97,6 +99,9 @@ public sealed interface ControlRecord
 
   /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
   record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}
+
+  /** A recorder moved to {@code location}, because its machine was lost. */
+  record RecorderReplaced(long timeMillis, Placement.Location location) implements ControlRecord {}
 
   /**
    * Reserves a stream for a new incarnation of a worker process, before that process starts.

@@ -3,6 +3,7 @@ package io.isoproof.run.log;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measurements of about one second.
@@ -51,9 +52,15 @@ public record MetricsSample(
    * One recorder's state.
    *
    * @param active whether it has caught up and acknowledges batches
+   * @param replacementAgent the agent to which it has moved, or null if it was never replaced
    */
   public record RecorderHealth(
-      String name, boolean reachable, boolean active, long storedBytes, long freeBytes) {}
+      String name,
+      boolean reachable,
+      boolean active,
+      long storedBytes,
+      long freeBytes,
+      @Nullable String replacementAgent) {}
 
   /**
    * The resources that the processes of one role use.

@@ -5,6 +5,7 @@ import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.ControlRecord.DatabaseInterrupted;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
 import io.isoproof.run.log.ControlRecord.ProcessExited;
+import io.isoproof.run.log.ControlRecord.RecorderReplaced;
 import io.isoproof.run.log.ControlRecord.RereadsEnded;
 import io.isoproof.run.log.ControlRecord.SweepEnded;
 import io.isoproof.run.log.ControlRecord.WorkerAssigned;
@@ -28,6 +29,7 @@ public final class RunLog {
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
   private final Map<String, String> directoriesByAgent = new HashMap<>();
+  private final List<RecorderReplaced> recorderReplacements = new ArrayList<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
   private final List<DatabaseInterrupted> interruptions = new ArrayList<>();
@@ -96,6 +98,7 @@ public final class RunLog {
       }
       case ControlRecord.AgentLocated location ->
           directoriesByAgent.put(location.agent(), location.directory());
+      case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case ProcessExited exit -> processExits.add(exit);
       case DatabaseInterrupted interruption -> interruptions.add(interruption);
@@ -140,6 +143,10 @@ public final class RunLog {
 
   public List<DatabaseInterrupted> getInterruptions() {
     return Collections.unmodifiableList(interruptions);
+  }
+
+  public List<RecorderReplaced> getRecorderReplacements() {
+    return List.copyOf(recorderReplacements);
   }
 
   public List<ProcessExited> getProcessExits() {

@@ -1,22 +1,61 @@
 package io.isoproof.run.placement;
 
+import io.isoproof.recorder.protocol.RecorderLocation;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.transport.Addresses;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Where the processes that own data run. It is fixed for the run; workers and the checker move.
+ * Where the processes that own data run. Nodes stay for the whole run, and a recorder moves when
+ * its machine is lost.
  *
  * @param nodes the managed database nodes; empty if the run attaches to a running cluster
  */
 public record Placement(List<Location> recorders, List<Location> nodes) {
-  /** One process, its agent and the address on which it listens. */
-  public record Location(String name, String agent, String host, int port) {
+  /**
+   * One process, its agent and the address on which it listens.
+   *
+   * @param placementEpoch 0, unless the process is a recorder's replacement
+   */
+  public record Location(String name, String agent, String host, int port, int placementEpoch) {
+    public Location(String name, String agent, String host, int port) {
+      this(name, agent, host, port, 0);
+    }
+
+    private RecorderLocation toRecorderLocation() {
+      return new RecorderLocation(formatAddress(), placementEpoch, agent);
+    }
+
+    private Location mergeLocation(RecorderLocation other) {
+      if (other.epoch() == 0 || other.compareTo(toRecorderLocation()) <= 0) {
+        return this;
+      }
+      InetSocketAddress address = Addresses.parseUnresolved(other.address());
+      return new Location(
+          name, other.agent(), address.getHostString(), address.getPort(), other.epoch());
+    }
+
     public String formatAddress() {
       return Addresses.format(host, port);
     }
   }
 
   public List<String> listRecorderAddresses() {
-    return recorders.stream().map(Location::formatAddress).toList();
+    return toRecorderPlacement().formatAddresses();
+  }
+
+  public RecorderPlacement toRecorderPlacement() {
+    return new RecorderPlacement(recorders.stream().map(Location::toRecorderLocation).toList());
+  }
+
+  /** Returns this placement with the replacements that {@code known} adds to it. */
+  public Placement mergeRecorders(RecorderPlacement known) {
+    return new Placement(
+        IntStream.range(0, recorders.size())
+            .mapToObj(index -> recorders.get(index).mergeLocation(known.getLocation(index)))
+            .toList(),
+        nodes);
   }
 }

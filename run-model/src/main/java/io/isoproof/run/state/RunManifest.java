@@ -1,5 +1,6 @@
 package io.isoproof.run.state;
 
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;
@@ -28,6 +29,13 @@ public record RunManifest(
   public RunManifest withRun(RunDescription run) {
     return new RunManifest(
         run.runId(), run.configuration(), localSettings, listenAddress, run.placement(), false);
+  }
+
+  /** Returns this manifest with the replacements that {@code known} adds to its placement. */
+  public RunManifest mergeRecorders(RecorderPlacement known) {
+    return placement == null
+        ? this
+        : withRun(new RunDescription(runId, configuration, placement.mergeRecorders(known)));
   }
 
   public boolean usesFleet() {

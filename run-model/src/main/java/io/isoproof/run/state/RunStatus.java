@@ -56,7 +56,13 @@ public record RunStatus(
             "%s: epoch %d, %d agents\n%s\n".formatted(runId, epoch, agentCount, formatProgress()));
     if (sample != null) {
       for (MetricsSample.RecorderHealth recorder : sample.recorders()) {
-        text.append("%-12s %s\n".formatted(recorder.name(), formatHealth(recorder)));
+        String agent = recorder.replacementAgent();
+        text.append(
+            "%-12s %s%s\n"
+                .formatted(
+                    recorder.name(),
+                    formatHealth(recorder),
+                    agent == null ? "" : ", moved to " + agent));
       }
       for (MetricsSample.RoleUsage usage : sample.roles()) {
         text.append(

@@ -57,9 +57,11 @@ class RunStatusTest {
         createStatus(
             0,
             Latency.UNMEASURED,
-            new RecorderHealth("r1", true, true, 1 << 20, 2 << 20),
-            new RecorderHealth("r2", false, false, 0, 0));
+            new RecorderHealth("r1", true, true, 1 << 20, 2 << 20, null),
+            new RecorderHealth("r2", false, false, 0, 0, "spare"));
     assertThat(status.formatDetails().lines())
-        .endsWith("r1           active, 1.0 MiB stored, 2.0 MiB free", "r2           unreachable");
+        .endsWith(
+            "r1           active, 1.0 MiB stored, 2.0 MiB free",
+            "r2           unreachable, moved to spare");
   }
 }

@@ -177,9 +177,14 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     call(new AgentRequest.OpenRun(run, 1, seconds));
   }
 
+  AgentRequest.StartRecorder createRecorderRequest() {
+    return new AgentRequest.StartRecorder(
+        "r1", 0, run.recorderAddresses(), Long.MAX_VALUE, ClockFault.NONE);
+  }
+
   /** Starts recorder r1, and worker process w1 with one idle worker. */
   void startRecorderAndWorker() throws IOException {
-    call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE));
+    call(createRecorderRequest());
     call(
         new AgentRequest.StartWorker(
             "w1",

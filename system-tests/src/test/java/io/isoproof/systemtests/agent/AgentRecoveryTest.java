@@ -15,7 +15,6 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
-import io.isoproof.recorder.ClockFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,10 +158,7 @@ class AgentRecoveryTest {
   void crashedAgentKeepsItsEpochAndRestartsADeadRecorder(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      long recorderPid =
-          agent
-              .call(new AgentRequest.StartRecorder("r1", 0, Long.MAX_VALUE, ClockFault.NONE))
-              .pid();
+      long recorderPid = agent.call(agent.createRecorderRequest()).pid();
       agent.rejoinRun(5);
       assertThatThrownBy(
               () -> agent.applyFault(1, new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))))
