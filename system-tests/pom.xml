@@ -9,11 +9,6 @@
   </parent>
   <artifactId>isoproof-system-tests</artifactId>
 
-  <properties>
-    <!-- Test classes run concurrently, one for each 8 cores. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
