@@ -21,7 +21,8 @@ Only the chosen ones were built. The others were rejected by working through the
 | A takeover, which has no samples | Count it as empty | Workers continue, so a short run whose standby waits 12 s would fail |
 | | A running total of committed appends | It grows over every gap, because of the second before the crash. So it cannot tell live workers from dead ones |
 | | A bitmap of the last 64 seconds in each worker's report | Exact, but a second mechanism beside the counts |
-| | The growth of the recorded total, at the earlier mean rate | Chosen. It is an estimate, and applies only if appends commit afterwards |
+| | The growth of the recorded total, at the earlier mean rate | Built first, and removed. It counted failed transactions as commits, and a hung agent still made a correct run `unknown`, because its workers' reports never arrived |
+| | Each process records its periods of activity in its own stream | Chosen. It needs neither agent nor coordinator. A record each second would be 7.2 million for 1,000 processes, so each spans 5% of the process's age: under 140 in two hours. The samples cover the unrecorded end of a killed process |
 | Workers ran during a fault | Transactions ended | Wrong for a database that is down: workers that cannot connect complete nothing |
 | | A process reported that it runs and can record, and transactions ended near the fault | Chosen |
 

@@ -25,8 +25,15 @@ public sealed interface WorkerRequest {
    *
    * @param lagMillis how far this process's workers are behind the target rate, because the process
    *     started late or replaces another. They catch up.
+   * @param elapsedMillis how long the run's workload had run when this was sent
+   * @param wallTimeMillis the coordinator's wall clock at that time
    */
-  record Start(long lagMillis) implements WorkerRequest {}
+  record Start(long lagMillis, long elapsedMillis, long wallTimeMillis) implements WorkerRequest {
+    /** Starts a workload outside a run. The process records no {@link WorkerActivity}. */
+    public Start(long lagMillis) {
+      this(lagMillis, 0, 0);
+    }
+  }
 
   /** Stops the workload or the probe. The phase is IDLE once every completion is recorded. */
   record Stop() implements WorkerRequest {}

@@ -221,7 +221,7 @@ final class RunPhases {
   private Optional<String> runWorkload() {
     Duration remaining =
         context.getConfiguration().duration().minusMillis(sampler.getElapsedMillis());
-    workers.startWorkload();
+    workers.startWorkload(sampler.getElapsedMillis());
     context
         .loop()
         .runUntil(

@@ -158,8 +158,13 @@ final class WorkerSlot {
   }
 
   /** Starts the workload, including the transactions that earlier incarnations did not run. */
-  void sendStart() {
-    sendRequest(new WorkerRequest.Start(context.getClockMillis() - (long) scheduleMillis));
+  void sendStart(long workloadStartMillis) {
+    long nowMillis = context.getClockMillis();
+    sendRequest(
+        new WorkerRequest.Start(
+            nowMillis - (long) scheduleMillis,
+            nowMillis - workloadStartMillis,
+            context.getWallTimeMillis()));
   }
 
   /** Returns when the process last committed a transaction or swept a key. */

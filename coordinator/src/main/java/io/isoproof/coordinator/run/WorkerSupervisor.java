@@ -47,6 +47,7 @@ final class WorkerSupervisor {
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
   private final Map<String, Long> cutOffMillisByAgent = new HashMap<>();
   private Mode mode;
+  private long workloadStartMillis;
   private long invocationTotal;
 
   WorkerSupervisor(
@@ -94,10 +95,14 @@ final class WorkerSupervisor {
     return processes.stream().filter(WorkerSlot::isResponsive).allMatch(WorkerSlot::isIdle);
   }
 
-  void startWorkload() {
+  /** Starts or continues a workload that has already run for {@code elapsedMillis}. */
+  void startWorkload(long elapsedMillis) {
+    workloadStartMillis = context.getClockMillis() - elapsedMillis;
     mode = Mode.INVOKING;
     processes.forEach(WorkerSlot::resetLag);
-    processes.stream().filter(WorkerSlot::isIdle).forEach(WorkerSlot::sendStart);
+    processes.stream()
+        .filter(WorkerSlot::isIdle)
+        .forEach(process -> process.sendStart(workloadStartMillis));
   }
 
   void stopWorkload() {
@@ -236,7 +241,7 @@ final class WorkerSupervisor {
 
   private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
     if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
-      process.sendStart();
+      process.sendStart(workloadStartMillis);
     } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {
       process.sendRequest(new WorkerRequest.Stop());
     }

@@ -71,6 +71,7 @@ final class SimulatedChecker extends SimulatedProcess {
     finish.unacknowledgedRecords().stream()
         .filter(record -> !records.contains(record))
         .forEach(records::add);
+    records.addAll(run.history.activities);
     RunLog log = new RunLog(records);
     CheckOutcome outcome = CheckOutcome.decideOutcome(run.history.checkHistory(), log);
     // A history without a single record is empty, which the real checker calls unknown.

@@ -4,6 +4,8 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
 
 /** What a checker can conclude from the recorded reads of the sweep. */
 final class SimulatedHistory {
+  final List<ActivityRecorded> activities = new ArrayList<>();
+
   private final SimulatedDatabase database;
 
   /** By key and then by node, whether the latest read had every acknowledged append. */

@@ -1,10 +1,13 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +23,8 @@ final class SimulatedWorker extends SimulatedProcess {
   private final SimulatedRun run;
   private final int streamId;
   private final Consumer<Object> output;
+  private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
+  private ActivityTracker activityTracker;
   private WorkerRequest task;
   private WorkerRequest completedTask;
   private TaskResult lastResult;
@@ -66,6 +71,13 @@ final class SimulatedWorker extends SimulatedProcess {
         : !request.equals(completedTask)) {
       task = request;
       stopping = false;
+      if (request instanceof WorkerRequest.Start start) {
+        activityTracker =
+            new ActivityTracker(
+                start,
+                simulator.getNowMillis(),
+                SimulatedCoordinator.WALL_CLOCK_ORIGIN_MILLIS + simulator.getNowMillis());
+      }
     }
     hasReceivedRequest = true;
   }
@@ -80,6 +92,8 @@ final class SimulatedWorker extends SimulatedProcess {
       recordingMillis = simulator.getNowMillis();
       if (task != null) {
         run.recorders.addBatch();
+        run.history.activities.addAll(unrecordedActivities);
+        unrecordedActivities.clear();
         continueTask();
       }
     }
@@ -180,7 +194,7 @@ final class SimulatedWorker extends SimulatedProcess {
         };
     boolean stalled = simulator.getNowMillis() - recordingMillis > 1_000;
     long recordedCount = okCount + failCount;
-    output.accept(
+    WorkerStatus status =
         new WorkerStatus(
             streamId,
             phase,
@@ -195,6 +209,13 @@ final class SimulatedWorker extends SimulatedProcess {
             NO_LATENCIES,
             null,
             stalled,
-            workloadOkCount));
+            workloadOkCount);
+    if (activityTracker != null) {
+      activityTracker
+          .addStatus(status, simulator.getNowMillis())
+          .ifPresent(
+              activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
+    }
+    output.accept(status);
   }
 }

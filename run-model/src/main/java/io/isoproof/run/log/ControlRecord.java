@@ -8,6 +8,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.transport.Json;
+import io.isoproof.workload.WorkerActivity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.RecorderReplaced.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
+  @JsonSubTypes.Type(ControlRecord.ActivityRecorded.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
   @JsonSubTypes.Type(ControlRecord.DatabaseInterrupted.class),
   @JsonSubTypes.Type(ControlRecord.LogsSearched.class),
@@ -41,6 +43,7 @@ public sealed interface ControlRecord
         ControlRecord.AgentLocated,
         ControlRecord.RecorderReplaced,
         ControlRecord.WorkerAssigned,
+        ControlRecord.ActivityRecorded,
         ControlRecord.ProcessExited,
         ControlRecord.DatabaseInterrupted,
         ControlRecord.LogsSearched,
@@ -112,6 +115,9 @@ public sealed interface ControlRecord
   record WorkerAssigned(
       long timeMillis, int processIndex, int streamId, String agent, long previousRecordedCount)
       implements ControlRecord {}
+
+  /** A record that the worker process with {@code streamId} wrote to its own stream. */
+  record ActivityRecorded(int streamId, WorkerActivity activity) implements ControlRecord {}
 
   /**
    * A process exited, or its agent became unreachable, and no fault of the schedule caused it.

@@ -1,6 +1,8 @@
 package io.isoproof.run.log;
 
+import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.history.HistorySource;
+import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.ControlRecord.DatabaseInterrupted;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
@@ -9,6 +11,7 @@ import io.isoproof.run.log.ControlRecord.RecorderReplaced;
 import io.isoproof.run.log.ControlRecord.RereadsEnded;
 import io.isoproof.run.log.ControlRecord.SweepEnded;
 import io.isoproof.run.log.ControlRecord.WorkerAssigned;
+import io.isoproof.workload.WorkerActivity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the control streams say about a run. Immutable after construction. */
@@ -31,6 +35,7 @@ public final class RunLog {
   private final Map<String, String> directoriesByAgent = new HashMap<>();
   private final List<RecorderReplaced> recorderReplacements = new ArrayList<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
+  private final List<ActivityRecorded> activities = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
   private final List<DatabaseInterrupted> interruptions = new ArrayList<>();
   private final List<MetricsSample> samples = new ArrayList<>();
@@ -57,16 +62,18 @@ public final class RunLog {
     return new RunLog(readRecords(history));
   }
 
-  /** Returns the records of a history's control streams, ordered as for the constructor. */
+  /** Returns the coordinators' records, ordered as for the constructor, and then the workers'. */
   public static List<ControlRecord> readRecords(HistorySource history) {
     Map<Integer, List<String>> streams = new HashMap<>();
-    history
-        .getControlRecords()
-        .forEach(
-            record ->
-                streams
-                    .computeIfAbsent(record.stream(), _ -> new ArrayList<>())
-                    .add(record.json()));
+    List<ControlRecord> activities = new ArrayList<>();
+    for (var record : history.getControlRecords()) {
+      if (StreamIds.isControl(record.stream())) {
+        streams.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record.json());
+      } else {
+        activities.add(
+            new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json())));
+      }
+    }
     SortedMap<Integer, List<String>> streamsByEpoch = new TreeMap<>();
     for (List<String> stream : streams.values()) {
       if (stream.getFirst().contains(CoordinatorStarted.class.getSimpleName())
@@ -74,8 +81,10 @@ public final class RunLog {
         streamsByEpoch.put(start.epoch(), stream);
       }
     }
-    return streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
-        .map(ControlRecord::decodeJson)
+    return Stream.concat(
+            streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
+                .map(ControlRecord::decodeJson),
+            activities.stream())
         .toList();
   }
 
@@ -100,6 +109,7 @@ public final class RunLog {
           directoriesByAgent.put(location.agent(), location.directory());
       case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
+      case ActivityRecorded activity -> activities.add(activity);
       case ProcessExited exit -> processExits.add(exit);
       case DatabaseInterrupted interruption -> interruptions.add(interruption);
       case MetricsSample sample -> {
@@ -139,6 +149,10 @@ public final class RunLog {
 
   public List<WorkerAssigned> getWorkerAssignments() {
     return Collections.unmodifiableList(workerAssignments);
+  }
+
+  public List<ActivityRecorded> getActivities() {
+    return Collections.unmodifiableList(activities);
   }
 
   public List<DatabaseInterrupted> getInterruptions() {

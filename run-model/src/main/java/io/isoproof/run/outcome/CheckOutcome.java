@@ -86,7 +86,11 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
             duration,
             configuration.generateSchedule(),
             log.getFaults(),
-            new WorkloadTimeline(log.getSamples(), 0, duration.actualMillis()));
+            new WorkloadTimeline(
+                log.getSamples(),
+                log.getActivities().stream().map(ControlRecord.ActivityRecorded::activity).toList(),
+                0,
+                duration.actualMillis()));
     return new RunFindings(
         duration, coverage, HealthChecks.evaluateChecks(configuration.health(), log, coverage));
   }

@@ -5,6 +5,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -69,7 +70,7 @@ public record Coverage(
     return new Coverage(
         windows.size(),
         windows.stream()
-            .filter(window -> timeline.hasPeriod(window, WorkloadTimeline.Period::appendsCommitted))
+            .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
             .count(),
         plannedCount,
         effectiveCount,
@@ -91,13 +92,12 @@ public record Coverage(
         fault.startMillis()
             + Math.max(
                 MIN_OBSERVED_MILLIS, fault.durationMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
-    return timeline.hasPeriod(
-            new Interval(startMillis, endMillis), WorkloadTimeline.Period::workersRan)
-        && timeline.hasPeriod(
+    return timeline.hasActivity(new Interval(startMillis, endMillis), Level.RUNNING)
+        && timeline.hasActivity(
             new Interval(
                 Math.min(startMillis - MIN_OBSERVED_MILLIS, workloadMillis - timeoutMillis),
                 endMillis + timeoutMillis),
-            WorkloadTimeline.Period::transactionsEnded);
+            Level.TRANSACTIONS_ENDED);
   }
 
   static boolean isMajority(long part, long total) {

@@ -55,14 +55,11 @@ final class CoverageWindows {
 
   private static List<Interval> listFaultFreeIntervals(
       List<ScheduledFault> schedule, long durationMillis) {
-    List<Interval> intervals = new ArrayList<>();
-    long healedMillis = 0;
-    for (ScheduledFault fault : schedule) {
-      intervals.add(new Interval(healedMillis, Math.min(durationMillis, fault.startMillis())));
-      healedMillis = Math.max(healedMillis, fault.startMillis() + fault.durationMillis());
-    }
-    intervals.add(new Interval(healedMillis, durationMillis));
-    intervals.removeIf(interval -> interval.getLengthMillis() <= 0);
-    return intervals;
+    IntervalSet faultTimes = new IntervalSet();
+    schedule.forEach(
+        fault ->
+            faultTimes.addInterval(
+                fault.startMillis(), fault.startMillis() + Math.max(1, fault.durationMillis())));
+    return faultTimes.listGaps(durationMillis);
   }
 }

@@ -228,6 +228,30 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void timeWithoutReportsCountsOnlyIfWorkersRecordedCommits() {
+    LoggedRun run = new LoggedRun();
+    run.agentsReport = second -> second < 5;
+    verifyPass(run);
+    run.appendsCommit = run.agentsReport;
+    verifyOutcome(run, 2, "Appends committed in only");
+  }
+
+  @Test
+  void failuresWithoutACoordinatorDoNotCountAsCommits() {
+    LoggedRun run = new LoggedRun("faults=none");
+    run.coordinatorRuns = second -> second < 5 || second >= 52;
+    run.appendsCommit = run.coordinatorRuns;
+    verifyOutcome(run, 2, "Appends committed in only");
+  }
+
+  @Test
+  void samplesSufficeWithoutRecordedActivity() {
+    LoggedRun run = new LoggedRun("health.max-outage=2s");
+    run.activityIsRecorded = _ -> false;
+    verifyPass(run);
+  }
+
+  @Test
   void onlyAbnormalExitsOfNodesAreUnhealthy() {
     verifyPass(
         new LoggedRun()

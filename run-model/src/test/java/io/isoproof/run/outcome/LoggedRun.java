@@ -9,6 +9,8 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.workload.WorkerActivity;
+import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -25,6 +27,8 @@ final class LoggedRun {
   IntPredicate transactionsEnd = _ -> true;
   IntPredicate appendsCommit = _ -> true;
   IntPredicate coordinatorRuns = _ -> true;
+  IntPredicate agentsReport = _ -> true;
+  IntPredicate activityIsRecorded = _ -> true;
 
   Predicate<ScheduledFault> takesEffect = _ -> true;
   String sweepFailure;
@@ -77,6 +81,9 @@ final class LoggedRun {
       if ((second + 1) * 1000L >= end.timeMillis()) {
         records.add(end);
       }
+      if (workersRun.and(activityIsRecorded).test(second)) {
+        records.add(new ControlRecord.ActivityRecorded(0, createActivity(second)));
+      }
       if (coordinatorRuns.test(second)) {
         records.add(createSample(second, recordedTotal));
       }
@@ -100,9 +107,21 @@ final class LoggedRun {
     return workersRun.test(second) && transactionsEnd.test(second) ? RATE : 0;
   }
 
+  private WorkerActivity createActivity(int second) {
+    int appendOkCount = appendsCommit.test(second) ? countTransactions(second) : 0;
+    Level level = transactionsEnd.test(second) ? Level.TRANSACTIONS_ENDED : Level.RUNNING;
+    return new WorkerActivity(
+        List.of(
+            new WorkerActivity.Period(
+                second * 1000L,
+                (second + 1) * 1000L,
+                appendOkCount > 0 ? Level.APPENDS_COMMITTED : level)),
+        appendOkCount);
+  }
+
   private MetricsSample createSample(int second, long recordedTotal) {
     long endMillis = (second + 1) * 1000L + WorkloadTimeline.REPORT_DELAY_MILLIS;
-    int okCount = countTransactions(second);
+    int okCount = agentsReport.test(second) ? countTransactions(second) : 0;
     return new MetricsSample(
         endMillis,
         endMillis,
@@ -117,6 +136,7 @@ final class LoggedRun {
         List.of(),
         List.of(
             new MetricsSample.ClusterProgress(
-                appendsCommit.test(second) ? okCount : 0, workersRun.test(second) ? 1 : 0)));
+                appendsCommit.test(second) ? okCount : 0,
+                workersRun.and(agentsReport).test(second) ? 1 : 0)));
   }
 }

@@ -12,6 +12,7 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.workload.WorkerActivity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,11 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   void addCompletion(Invocation invocation, Completion completion) {
     pendingEvents.add(() -> encodeCompletion(invocation, completion));
+  }
+
+  void addActivity(WorkerActivity activity) {
+    String json = activity.encodeJson();
+    pendingEvents.add(() -> encoder.addControlRecord(json));
   }
 
   void addCancellation(Invocation invocation) {

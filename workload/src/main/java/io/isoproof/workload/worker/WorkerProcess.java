@@ -4,6 +4,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.history.Outcome;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
+import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.TaskResult;
@@ -37,6 +38,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final TaskQueue tasks = new TaskQueue();
   private final Consumer<WorkerStatus> statusListener;
   private final WorkerContext context;
+  private @Nullable ActivityTracker activityTracker;
 
   /** Starts the process's threads. It is idle until the first request. */
   public WorkerProcess(
@@ -136,6 +138,7 @@ public final class WorkerProcess implements AutoCloseable {
         yield TaskResult.of(probe.taskId());
       }
       case WorkerRequest.Start start -> {
+        startTracking(start);
         Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), task::isCancelled);
         yield null;
       }
@@ -143,9 +146,17 @@ public final class WorkerProcess implements AutoCloseable {
     };
   }
 
+  private synchronized void startTracking(WorkerRequest.Start start) {
+    activityTracker = new ActivityTracker(start, readClockMillis(), System.currentTimeMillis());
+  }
+
+  private static long readClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
-    statusListener.accept(
+    WorkerStatus status =
         new WorkerStatus(
             context.parameters.streamId(),
             tasks.getPhase(),
@@ -160,6 +171,10 @@ public final class WorkerProcess implements AutoCloseable {
             Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
             metrics.takeLastError(),
             context.log.pollStall(),
-            metrics.getAppendOkCount()));
+            metrics.getAppendOkCount());
+    if (activityTracker != null) {
+      activityTracker.addStatus(status, readClockMillis()).ifPresent(context.log::addActivity);
+    }
+    statusListener.accept(status);
   }
 }

@@ -1,0 +1,89 @@
+package io.isoproof.workload;
+
+import io.isoproof.workload.WorkerActivity.Level;
+import io.isoproof.workload.WorkerActivity.Period;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns one process's statuses into {@link WorkerActivity} records. Not thread-safe. */
+public final class ActivityTracker {
+  /** After a longer interval between statuses, as in a pause, the commit times are unknown. */
+  private static final long MAX_STATUS_INTERVAL_MILLIS = 4_000;
+
+  private static final long MAX_START_DELAY_MILLIS = 2_000;
+
+  /**
+   * A record spans this fraction of the time so far, which gives under 140 records in two hours.
+   */
+  private static final double RECORD_SPAN_FRACTION = 0.05;
+
+  private final List<Period> periods = new ArrayList<>();
+  private final long originClockMillis;
+  private final long startMillis;
+  private long lastStatusMillis;
+  private long lastRecordMillis;
+  private long lastTransactionCount;
+  private long lastAppendOkCount;
+  private long pendingAppendOkCount;
+  private boolean tracking;
+
+  /**
+   * Starts tracking, unless {@code start} may have been delayed, so that its time is unknown.
+   *
+   * @param clockMillis a monotonic clock's reading
+   */
+  public ActivityTracker(WorkerRequest.Start start, long clockMillis, long wallTimeMillis) {
+    tracking = wallTimeMillis - start.wallTimeMillis() <= MAX_START_DELAY_MILLIS;
+    startMillis = start.elapsedMillis();
+    originClockMillis = clockMillis - startMillis;
+    lastStatusMillis = startMillis;
+    lastRecordMillis = startMillis;
+  }
+
+  /** Returns the record that is due, if any. */
+  public Optional<WorkerActivity> addStatus(WorkerStatus status, long clockMillis) {
+    if (!tracking) {
+      return Optional.empty();
+    }
+    tracking = status.phase() == WorkerStatus.Phase.RUNNING;
+    long nowMillis = clockMillis - originClockMillis;
+    if (nowMillis - lastStatusMillis <= MAX_STATUS_INTERVAL_MILLIS) {
+      findLevel(status).ifPresent(level -> addPeriod(nowMillis, level));
+      pendingAppendOkCount += status.appendOkCount() - lastAppendOkCount;
+    }
+    lastStatusMillis = nowMillis;
+    lastTransactionCount = status.countTransactions();
+    lastAppendOkCount = status.appendOkCount();
+    if (periods.isEmpty()
+        || (tracking
+            && nowMillis - lastRecordMillis < (nowMillis - startMillis) * RECORD_SPAN_FRACTION)) {
+      return Optional.empty();
+    }
+    WorkerActivity activity = new WorkerActivity(List.copyOf(periods), pendingAppendOkCount);
+    periods.clear();
+    pendingAppendOkCount = 0;
+    lastRecordMillis = nowMillis;
+    return Optional.of(activity);
+  }
+
+  private Optional<Level> findLevel(WorkerStatus status) {
+    if (status.appendOkCount() > lastAppendOkCount) {
+      return Optional.of(Level.APPENDS_COMMITTED);
+    }
+    if (status.countTransactions() > lastTransactionCount) {
+      return Optional.of(Level.TRANSACTIONS_ENDED);
+    }
+    return status.recordingStalled() ? Optional.empty() : Optional.of(Level.RUNNING);
+  }
+
+  private void addPeriod(long endMillis, Level level) {
+    boolean extendsLast =
+        !periods.isEmpty()
+            && periods.getLast().level() == level
+            && periods.getLast().endMillis() == lastStatusMillis;
+    periods.add(
+        new Period(
+            extendsLast ? periods.removeLast().startMillis() : lastStatusMillis, endMillis, level));
+  }
+}

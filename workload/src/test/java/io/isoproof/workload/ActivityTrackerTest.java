@@ -1,0 +1,61 @@
+package io.isoproof.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.workload.WorkerActivity.Level;
+import io.isoproof.workload.WorkerActivity.Period;
+import io.isoproof.workload.WorkerStatus.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ActivityTrackerTest {
+  private static final WorkerRequest.Start START = new WorkerRequest.Start(0, 5_000, 70_000);
+
+  private final List<WorkerActivity> records = new ArrayList<>();
+  private ActivityTracker tracker = new ActivityTracker(START, 0, 70_100);
+
+  private void addStatus(int second, Phase phase, int okCount, int appendOkCount, boolean stalled) {
+    WorkerStatus status =
+        new WorkerStatus(
+            0, phase, null, okCount, 0, 0, 0, 0, 0, "", "", null, stalled, appendOkCount);
+    tracker
+        .addStatus(status, second * 1000L)
+        .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));
+  }
+
+  @Test
+  void periodsOmitARecordingStallAndAPause() {
+    addStatus(1, Phase.RUNNING, 0, 0, false);
+    addStatus(2, Phase.RUNNING, 5, 0, false);
+    addStatus(3, Phase.RUNNING, 9, 2, false);
+    addStatus(4, Phase.RUNNING, 9, 2, true);
+    addStatus(20, Phase.RUNNING, 12, 5, false);
+    addStatus(21, Phase.IDLE, 13, 6, false);
+    addStatus(22, Phase.PROBING, 14, 7, false);
+    assertThat(records)
+        .flatMap(WorkerActivity::periods)
+        .containsExactly(
+            new Period(5_000, 6_000, Level.RUNNING),
+            new Period(6_000, 7_000, Level.TRANSACTIONS_ENDED),
+            new Period(7_000, 8_000, Level.APPENDS_COMMITTED),
+            new Period(25_000, 26_000, Level.APPENDS_COMMITTED));
+    assertThat(records.stream().mapToLong(WorkerActivity::appendOkCount).sum()).isEqualTo(3);
+  }
+
+  @Test
+  void twoHoursTakeFewRecords() {
+    for (int second = 1; second <= 7_200; second++) {
+      addStatus(second, second < 7_200 ? Phase.RUNNING : Phase.IDLE, second, second, false);
+    }
+    assertThat(records).flatMap(WorkerActivity::periods).hasSizeLessThanOrEqualTo(140);
+    assertThat(records.stream().mapToLong(WorkerActivity::appendOkCount).sum()).isEqualTo(7_200);
+  }
+
+  @Test
+  void delayedStartGivesNoRecord() {
+    tracker = new ActivityTracker(START, 0, 90_000);
+    addStatus(1, Phase.RUNNING, 5, 5, false);
+    assertThat(records).isEmpty();
+  }
+}
