@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>history</module>
     <module>proof</module>
     <module>checker</module>
@@ -217,6 +218,12 @@
         <groupId>io.isoproof</groupId>
         <artifactId>isoproof-benchmarks</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isoproof</groupId>
+        <artifactId>isoproof-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -56,6 +56,10 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -24,5 +24,9 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

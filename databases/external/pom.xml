@@ -19,5 +19,9 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

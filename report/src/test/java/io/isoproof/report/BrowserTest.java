@@ -4,9 +4,10 @@ import static io.isoproof.report.RunFixture.READ_SKEW;
 import static io.isoproof.report.RunFixture.SERIAL;
 import static io.isoproof.report.RunFixture.WRITE_SKEW;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,10 +29,8 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 
-/**
- * Opens reports in headless Chromium and leaves screenshots in target/screenshots. It is skipped
- * unless {@code chromium} and {@code chromedriver} are on PATH.
- */
+/** Opens reports in headless Chromium and leaves screenshots in target/screenshots. */
+@Requires(Prerequisite.CHROMIUM)
 class BrowserTest {
   private static ChromeDriver browser;
 
@@ -186,6 +185,6 @@ class BrowserTest {
         .map(parent -> new File(parent, name))
         .filter(File::canExecute)
         .findFirst()
-        .orElseGet(() -> abort(name + " is not on PATH"));
+        .orElseThrow(() -> new AssertionError(name + " is not on PATH"));
   }
 }

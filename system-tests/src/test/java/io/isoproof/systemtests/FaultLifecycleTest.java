@@ -8,6 +8,8 @@ import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * unshare --map-root-user}.
  */
 @ExtendedTest
+@Requires({Prerequisite.NAMESPACES, Prerequisite.IPROUTE, Prerequisite.NFTABLES})
 class FaultLifecycleTest {
   private static final String COORDINATOR = "Main coordinator --listen";
   private static final String AGENT = "Main agent ";

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +31,7 @@ class FleetRunTest {
   private static final int MAX_AGENT_COUNT = 8;
 
   @TempDir Path directory;
-  private final int firstPort = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+  private final int firstPort = TestPorts.allocatePorts(8 * PORTS_PER_AGENT);
   private final String coordinators =
       "127.0.0.1:%d,127.0.0.1:%d".formatted(firstPort, firstPort + 1);
 

@@ -2,6 +2,8 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A run on a tmpfs in a private mount namespace, which another writer fills and keeps full. */
 @ExtendedTest
+@Requires(Prerequisite.NAMESPACES)
 class FullFileSystemTest {
   private static final String TEST_FILE =
       """

@@ -18,7 +18,6 @@ import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.Transaction;
-import io.isoproof.conformance.proxy.LoopbackPorts;
 import io.isoproof.databases.common.NodeProbe;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,11 +61,9 @@ final class LoopbackCluster implements AutoCloseable {
         .getOptions()
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
     int portCount = plugin.getPortCount();
-    try (var ports = LoopbackPorts.bindRefusingPorts(nodeCount * portCount)) {
-      int firstPort = ports.relocateNode(new Node(0, "", host, 0)).port();
-      for (int index = 0; index < nodeCount; index++) {
-        nodes.add(new Node(index, "n" + (index + 1), host, firstPort + index * portCount));
-      }
+    int firstPort = TestPorts.allocatePorts(nodeCount * portCount);
+    for (int index = 0; index < nodeCount; index++) {
+      nodes.add(new Node(index, "n" + (index + 1), host, firstPort + index * portCount));
     }
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.InstanceOfAssertFactories.INTEGER;
 
 import io.isoproof.benchmarks.check.CheckBenchmark;
 import io.isoproof.systemtests.IsoproofProcess.Result;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -26,7 +28,7 @@ import picocli.CommandLine;
 class MemoryLimitTest {
   private static final Pattern PEAK_MEMORY = Pattern.compile("peak (\\d+) MiB resident");
 
-  @TempDir private static Path directory;
+  @TempDir private Path directory;
 
   @ParameterizedTest
   @CsvSource({"few-keys, 500k, run", "broken-database, 1m, run", "broken-database, 1m, edn"})
@@ -67,6 +69,7 @@ class MemoryLimitTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"run", "edn"})
+  @Requires(Prerequisite.NAMESPACES)
   void fullScratchDiskIsAnInputError(String format) throws Exception {
     String output = runBenchmark("broken-database", "1m", "--format=" + format, "--repeats=0");
     String history = output.substring(output.lastIndexOf(": ") + 2).strip();
@@ -89,7 +92,7 @@ class MemoryLimitTest {
   }
 
   /** Returns the output of the check benchmark, which fails on a wrong answer. */
-  private static String runBenchmark(String scenario, String transactionCount, String... options) {
+  private String runBenchmark(String scenario, String transactionCount, String... options) {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(
         List.of(

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultKind;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,10 +52,7 @@ class RunCommandTest {
 
   @Test
   void runSurvivesACrashOfEachRoleAndSigtermGivesAVerdict() throws Exception {
-    int metricsPort;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      metricsPort = socket.getLocalPort();
-    }
+    int metricsPort = TestPorts.allocatePorts(1);
     String test =
         """
         duration: 1h
@@ -96,6 +93,7 @@ class RunCommandTest {
   }
 
   @Test
+  @Requires({Prerequisite.NAMESPACES, Prerequisite.IPROUTE})
   void nodeThatIsLeftRunningIsReachableAtItsPrintedAddress() throws Exception {
     try (TestRun run =
         new TestRun(directory.resolve("run"), SINGLE_NODE_RUN, "--leave-db-running")) {

@@ -1,7 +1,7 @@
 package io.isoproof.run.log;
 
-import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.history.HistorySource;
+import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.ControlRecord.DatabaseInterrupted;

@@ -1,11 +1,9 @@
 package io.isoproof.systemtests.agent;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.testsupport.Prerequisite;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,17 +18,16 @@ enum Environment {
   /** A root agent with {@code --firewall}, whose nodes share one address. */
   FLEET;
 
-  List<String> createCommandPrefix() {
-    List<String> prefix = new ArrayList<>();
-    try {
-      prefix.addAll(PrivateNamespace.createCommandPrefix());
-    } catch (IOException e) {
-      abort(e.getMessage());
-    }
+  List<String> createCommandPrefix() throws IOException {
+    Prerequisite.NAMESPACES.assumePresent();
+    Prerequisite.IPROUTE.assumePresent();
+    List<String> prefix = new ArrayList<>(PrivateNamespace.createCommandPrefix());
     Optional<String> nft = Commands.findProgram("nft");
     if (this != LOCAL_WITHOUT_ROOT_OR_NFT) {
-      assumeTrue(nft.isPresent(), "needs nftables");
-      assumeTrue(this == LOCAL || isRoot(), "needs root");
+      Prerequisite.NFTABLES.assumePresent();
+      if (this == FLEET) {
+        Prerequisite.ROOT.assumePresent();
+      }
       return prefix;
     }
     if (isRoot()) {

@@ -12,6 +12,8 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,7 +138,7 @@ class WrappedNodeTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  @EnabledIf("hasCompiler")
+  @Requires(Prerequisite.C_COMPILER)
   void clockOffsetHasAnEffectOnlyIfTheServerReadsTheClockThroughTheLibrary(
       Environment environment, @TempDir Path directory) throws Exception {
     compileServer(directory.resolve("n1"), "time(0)", ".other");
@@ -163,10 +165,6 @@ class WrappedNodeTest {
       assertThat(agent.expectNoEffect(4, new Fault.ClockOffset(List.of("n4"), 5_000)))
           .contains("is not loaded");
     }
-  }
-
-  static boolean hasCompiler() {
-    return Commands.findProgram("cc").isPresent();
   }
 
   static boolean hasWritableControlGroups() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a client that crashes, hangs and prints its password, against a node that prints it too. */
+@Requires(Prerequisite.REDIS)
 class SecretsTest {
   /** The part of the password that no escaping changes. */
   private final String marker = UUID.randomUUID().toString().replace("-", "");

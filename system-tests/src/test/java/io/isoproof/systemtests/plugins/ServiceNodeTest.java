@@ -3,12 +3,15 @@ package io.isoproof.systemtests.plugins;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs Redis as a service that is not the agent's child. */
+@Requires(Prerequisite.REDIS)
 class ServiceNodeTest {
   private static final Path CLIENT = RedisRuns.TUTORIAL.resolve("python/redis_client.py");
 
@@ -45,6 +48,7 @@ class ServiceNodeTest {
   }
 
   @Test
+  @Requires(Prerequisite.SUPERVISOR)
   void appliesFaultsToANodeUnderAServiceManagerOutsideTheRun() throws Exception {
     Files.writeString(
         directory.resolve("supervisord.conf"),

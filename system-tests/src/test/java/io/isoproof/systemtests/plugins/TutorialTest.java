@@ -9,6 +9,8 @@ import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.TestRun;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows docs/tutorial.md against a real Redis server, in a copy outside the repository. */
+@Requires(Prerequisite.REDIS)
 class TutorialTest {
   @TempDir private static Path tutorialCopy;
   @TempDir private Path directory;

@@ -12,6 +12,8 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code tools/verify_proof.py} with {@code isoproof verify} on the checker's proofs. */
+@Requires(Prerequisite.PYTHON)
 class StandaloneVerifierTest {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);

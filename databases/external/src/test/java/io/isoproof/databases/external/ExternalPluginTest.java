@@ -13,6 +13,8 @@ import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.Transaction;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Requires(Prerequisite.PYTHON)
 class ExternalPluginTest {
   private static final long FAULTY_KEY = 1;
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);

@@ -1,0 +1,2 @@
+/** The conditions under which the tests of several modules run. */
+package io.isoproof.testsupport;
