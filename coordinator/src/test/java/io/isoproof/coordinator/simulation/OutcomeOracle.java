@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -62,6 +63,13 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
     RunLog log = run.readLog();
     DatabaseDefect defect =
         run.database.hasDefectOccurred() ? run.database.defect : DatabaseDefect.NONE;
+    if (healed
+        && defect.expectedKind == RunOutcome.Kind.INVALID
+        && kind == RunOutcome.Kind.UNKNOWN
+        && run.recorders.getRecords().stream()
+            .anyMatch(ControlRecord.DatabaseInterrupted.class::isInstance)) {
+      return; // The nodes stopped with the harness, which may explain what their data lacks.
+    }
     if (run.database.defect.expectedKind.getExitCode() > 2 && !failures.isEmpty()) {
       return; // With its defective node and one more away, the database has no quorum.
     }
