@@ -1,5 +1,9 @@
 package io.isoproof.cli;
 
+import java.util.List;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.ExportFilter;
@@ -67,7 +71,7 @@ final class ExportCommand implements Runnable {
       // System.out would hide a full disk or a closed pipe.
       long exportedCount =
           JepsenExporter.exportHistory(
-              history, filter, format, new FileOutputStream(FileDescriptor.out));
+              history, filter, selectControlRecords(history), format, new FileOutputStream(FileDescriptor.out));
       System.err.printf(
           "Exported %,d of %,d transactions.%n", exportedCount, history.getTransactionCount());
       if (!history.getGaps().isEmpty()) {
@@ -81,7 +85,11 @@ final class ExportCommand implements Runnable {
     }
   }
 
-  private static @Nullable Duration parseBound(String optionName, @Nullable String value) {
+  private static List<String> selectControlRecords(HistorySource history) {
+ return CheckOutcome.summarizeDurability(RunLog.readFromHistory(history)).map(ControlRecord::encodeJson).stream().toList();
+}
+
+private static @Nullable Duration parseBound(String optionName, @Nullable String value) {
     return value == null
         ? null
         : OptionValues.parseValue(optionName, value, Quantities::parseDuration);

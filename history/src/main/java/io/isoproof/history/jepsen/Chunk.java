@@ -19,6 +19,9 @@ final class Chunk {
   /** The line offsets of the operations with which an export marks gaps. */
   final LongArrayList gapMarkerLines = new LongArrayList();
 
+  /** The control records that an export carries, as JSON. */
+  final List<String> controlRecords = new ArrayList<>();
+
   private final List<Operation> operations = new ArrayList<>();
 
   /** The number of chunks before this one. */
@@ -53,7 +56,7 @@ final class Chunk {
     words.clear();
     names.clear();
     transactions.clear();
-    gapMarkerLines.clear();
+    gapMarkerLines.clear(); controlRecords.clear();
     operationCount = 0;
     ordinalCount = 0;
     parsedLength = 0;

@@ -38,9 +38,9 @@ final class ExportWriter implements AutoCloseable {
     formatExecutor = Executors.newFixedThreadPool(threadCount);
   }
 
-  void beginHistory(List<Gap> gaps) {
-    submitText(() -> formatter.formatHeader(gaps));
-    operationCount = gaps.size();
+  void beginHistory(List<Gap> gaps, List<String> controlRecords) {
+    submitText(() -> formatter.formatHeader(gaps, controlRecords));
+    operationCount = (long) gaps.size() + controlRecords.size();
   }
 
   void writeOperation(ExportedOperation operation) {

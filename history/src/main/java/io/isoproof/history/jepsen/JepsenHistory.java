@@ -1,5 +1,6 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.ControlRecord;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistoryFormatException;
@@ -26,15 +27,15 @@ public final class JepsenHistory implements HistorySource {
 
   private final BlockStore store;
   private final NameTable names;
-  private final List<Gap> gaps;
+  private final List<Gap> gaps; private final List<ControlRecord> controlRecords;
   private final long[] blockBases;
   private final long skewBound;
   private final ClockEvidence clockEvidence;
 
-  JepsenHistory(BlockStore store, NameTable names, List<Gap> gaps, @Nullable Duration clockSkew) {
+  JepsenHistory(BlockStore store, NameTable names, List<Gap> gaps, List<ControlRecord> controlRecords, @Nullable Duration clockSkew) {
     this.store = store;
     this.names = names;
-    this.gaps = gaps;
+    this.gaps = gaps; this.controlRecords = controlRecords;
     skewBound = clockSkew == null ? 0 : clockSkew.toNanos();
     clockEvidence =
         clockSkew == null ? new ClockEvidence.LineOrder() : new ClockEvidence.SkewBound(skewBound);
@@ -112,6 +113,8 @@ public final class JepsenHistory implements HistorySource {
   public List<Gap> getGaps() {
     return gaps;
   }
+
+@Override public List<ControlRecord> getControlRecords() { return controlRecords; }
 
   @Override
   public String formatKey(long key) {

@@ -28,18 +28,17 @@ final class OperationFormatter {
     this.originMicros = originMicros;
   }
 
-  /** Returns the start of the history, with one operation for each of {@code gaps}. */
-  byte[] formatHeader(List<Gap> gaps) {
+  /** Returns the start of the history, with one operation for each gap and control record. */
+ byte[] formatHeader(List<Gap> gaps, List<String> controlRecords) {
     OperationWriter writer = createWriter();
     writer.beginHistory();
     for (int index = 0; index < gaps.size(); index++) {
-      writer.beginOperation(index, "info", "gap");
-      writer.writeKeyword("process", OperationParser.GAP_MARKER_PROCESS);
-      writer.writeString("value", gaps.get(index).description());
-      writer.endOperation();
-    }
-    return writer.takeText();
-  }
+      writeMarker(writer, index, "gap", gaps.get(index).description()); }
+for (int index = 0; index < controlRecords.size(); index++) { writeMarker(writer, gaps.size() + index, OperationParser.RECORD_FUNCTION, controlRecords.get(index)); }
+return writer.takeText(); }
+
+private static void writeMarker(OperationWriter writer, int index, String function, String value) {
+writer.beginOperation(index, "info", function); writer.writeKeyword("process", OperationParser.MARKER_PROCESS); writer.writeString("value", value); writer.endOperation(); }
 
   byte[] formatOperations(List<ExportedOperation> operations, long firstIndex) {
     OperationWriter writer = writers.get();

@@ -1,5 +1,6 @@
 package io.isoproof.history.jepsen;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.isoproof.history.jepsen.Scanner.packName;
 
 import io.isoproof.history.Outcome;
@@ -9,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses operation maps into a chunk. The thread that owns the chunk owns the parser. */
 final class OperationParser {
-  /** The process of the operations with which an export marks the gaps of its source. */
-  static final String GAP_MARKER_PROCESS = "isoproof";
+  /** The process of the operations in which an export carries gaps and control records. */
+  static final String MARKER_PROCESS = "isoproof";
+
+  /** The function of a marker whose value is a control record. Any other marks a gap. */
+  static final String RECORD_FUNCTION = "record";
 
   private static final long INVOKE = packName("invoke");
   private static final long OK = packName("ok");
@@ -21,7 +25,8 @@ final class OperationParser {
   private static final long ROUTED = packName("routed");
   private static final long PINNED = packName("pinned");
   private static final long NEMESIS = packName("nemesis");
-  private static final long GAP_MARKER = packName(GAP_MARKER_PROCESS);
+  private static final long MARKER = packName(MARKER_PROCESS);
+ private static final long RECORD = packName(RECORD_FUNCTION);
 
   private enum Field {
     TYPE("type"),
@@ -58,7 +63,7 @@ final class OperationParser {
   private final Chunk chunk;
   private final ValueParser valueParser;
   private final EnumSet<Field> seenFields = EnumSet.noneOf(Field.class);
-  private long processName;
+  private long processName; private long functionName; private int valueStart; private int valueEnd;
   private boolean hasUnknownField;
 
   OperationParser(Scanner scanner, Chunk chunk) {
@@ -73,7 +78,7 @@ final class OperationParser {
     operation.reset(chunk.ordinalCount, scanner.lineOffset);
     seenFields.clear();
     hasUnknownField = false;
-    processName = Scanner.OTHER_NAME;
+    processName = Scanner.OTHER_NAME; functionName = TXN; valueStart = 0; valueEnd = 0;
     if (!scanner.enterMap()) {
       throw scanner.createMismatch("an operation map");
     }
@@ -81,7 +86,7 @@ final class OperationParser {
       parseEntry(operation);
     }
     chunk.ordinalCount++;
-    if (processName == GAP_MARKER) {
+    if (processName == MARKER && functionName == RECORD) { chunk.controlRecords.add(decodeStringValue(operation)); } else if (processName == MARKER) {
       chunk.gapMarkerLines.add(operation.line);
     } else if (processName != NEMESIS) {
       validateClientOperation(operation);
@@ -109,9 +114,8 @@ final class OperationParser {
   private void parseField(Field field, Operation operation) {
     switch (field) {
       case TYPE -> operation.outcome = parseOutcome();
-      case FUNCTION ->
-          operation.hasTransactionFunction = scanner.tryReadNull() || scanner.readName() == TXN;
-      case VALUE -> valueParser.parseValue(operation);
+      case FUNCTION -> { functionName = scanner.tryReadNull() ? TXN : scanner.readName(); operation.hasTransactionFunction = functionName == TXN; }
+      case VALUE -> { valueStart = scanner.position; valueParser.parseValue(operation); valueEnd = scanner.position; }
       case PROCESS -> operation.process = parseProcess();
       case TIME -> operation.time = parseOptionalInteger();
       case INDEX -> operation.index = parseOptionalInteger();
@@ -125,6 +129,14 @@ final class OperationParser {
       }
       case PHASE -> operation.sweepKind = parseSweepKind(scanner.readName());
     }
+  }
+
+  private String decodeStringValue(Operation operation) {
+    String literal = new String(scanner.bytes, valueStart, valueEnd - valueStart, UTF_8).strip();
+    if (literal.length() < 2 || !literal.startsWith("\"") || !literal.endsWith("\"")) {
+      throw new SyntaxException(operation.line, "the 'value' of a control record must be a string");
+    }
+    return StringLiterals.unescapeText(literal.substring(1, literal.length() - 1));
   }
 
   private static SweepKind parseSweepKind(long name) {
@@ -159,7 +171,7 @@ final class OperationParser {
       int start = scanner.position;
       int startLine = scanner.lineOffset;
       processName = scanner.readName();
-      if (processName == NEMESIS || processName == GAP_MARKER) {
+      if (processName == NEMESIS || processName == MARKER) {
         return Operation.DEFAULT_PROCESS;
       }
       scanner.rewind(start, startLine);

@@ -1,5 +1,8 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.ControlRecord;
+import java.util.List;
+import java.util.ArrayList;
 import static io.isoproof.history.jepsen.SyntaxException.createFormatError;
 
 /**
@@ -18,7 +21,7 @@ final class Sequencer {
 
   private final NameTable names;
   private final Pairer pairer;
-  private final boolean requiresTime;
+  private final boolean requiresTime; private final List<ControlRecord> controlRecords = new ArrayList<>();
 
   /** Holds an incomplete value, and then that value joined with the following chunk. */
   private final Chunk joinedChunk;
@@ -53,8 +56,7 @@ final class Sequencer {
     }
     matchBrackets(chunk);
     chunk.translateNames(names);
-    assignPositions(chunk);
-    pairer.pairOperations(chunk);
+    assignPositions(chunk); chunk.controlRecords.forEach(json -> controlRecords.add(new ControlRecord(ControlRecord.FIRST_STREAM, controlRecords.size(), json))); pairer.pairOperations(chunk);
     lineNumber += chunk.parsedLineCount;
     ordinalCount += chunk.ordinalCount;
     keepIncompleteValue(chunk);
@@ -65,7 +67,9 @@ final class Sequencer {
     return chunk;
   }
 
-  private Chunk parseJoined(Chunk next) {
+  List<ControlRecord> getControlRecords() { return List.copyOf(controlRecords); }
+
+private Chunk parseJoined(Chunk next) {
     joinedChunk.text.removePrefix(joinedChunk.parsedLength);
     joinedChunk.text.appendSuffix(next.text, 0);
     joinedChunk.sequence = next.sequence;

@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import io.isoproof.history.ControlRecord;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Gap;
 import io.isoproof.history.PendingTasks;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
  * UncheckedIOException}s.
  */
 public final class HistoryWriter implements AutoCloseable {
-  private static final int CONTROL_STREAM = -1;
+  
 
   /** A segment ends when the sum of its batches' {@link Batch#getWeight} exceeds this. */
   private static final int MAX_SEGMENT_WEIGHT = 8 << 20;
@@ -107,7 +108,7 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   public void appendControlRecord(String json) {
-    bufferBatch(streams.encodeControlRecord(CONTROL_STREAM, json));
+    bufferBatch(streams.encodeControlRecord(ControlRecord.FIRST_STREAM, json));
   }
 
   /** Records a gap of the original history, which readers report as their own. */

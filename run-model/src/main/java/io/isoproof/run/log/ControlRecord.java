@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
   @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
+@JsonSubTypes.Type(ControlRecord.DurabilityUndecided.class),
   @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(FaultRecord.class),
   @JsonSubTypes.Type(MetricsSample.class)
@@ -49,8 +50,7 @@ public sealed interface ControlRecord
         ControlRecord.LogsSearched,
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
-        ControlRecord.RereadsEnded,
-        ConvergenceSampled,
+        ControlRecord.RereadsEnded, ControlRecord.DurabilityUndecided, ConvergenceSampled,
         FaultRecord,
         MetricsSample {
 
@@ -178,6 +178,14 @@ public sealed interface ControlRecord
    */
   record RereadsEnded(long timeMillis, long durationMillis, @Nullable String failure)
       implements ControlRecord {}
+
+  /**
+   * What an export carries instead of its run's log, if that log limits the verdict on durability.
+   *
+   * @param sweepFailure a sentence on why the history cannot be valid
+   * @param lossDoubt a sentence on why a lost write would prove no defect
+   */
+  record DurabilityUndecided(@Nullable String sweepFailure, @Nullable String lossDoubt) implements ControlRecord {}
 
   default String encodeJson() {
     try {

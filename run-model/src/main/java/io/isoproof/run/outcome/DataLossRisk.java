@@ -50,9 +50,9 @@ record DataLossRisk(long timeMillis, String reason) {
   CheckResult discardLaterProofs(CheckResult result) {
     return result.filterProofs(
         proof -> proof.transactions().stream().noneMatch(this::isLater),
-        "The database's data changed after an unplanned interruption (%s), which is no proof of a defect."
-            .formatted(reason));
-  }
+        formatDoubt()); }
+
+String formatDoubt() { return "The database's data changed after an unplanned interruption (%s), which is no proof of a defect.".formatted(reason); }
 
   private boolean isLater(ProofTransaction transaction) {
     Timing timing = transaction.timing();
