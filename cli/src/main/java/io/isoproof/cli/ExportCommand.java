@@ -1,21 +1,21 @@
 package io.isoproof.cli;
 
-import java.util.List;
-import io.isoproof.run.log.RunLog;
-import io.isoproof.run.log.ControlRecord;
-import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.JepsenExporter;
 import io.isoproof.history.jepsen.JepsenFormat;
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.CheckOutcome;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,7 +71,11 @@ final class ExportCommand implements Runnable {
       // System.out would hide a full disk or a closed pipe.
       long exportedCount =
           JepsenExporter.exportHistory(
-              history, filter, selectControlRecords(history), format, new FileOutputStream(FileDescriptor.out));
+              history,
+              filter,
+              selectControlRecords(history),
+              format,
+              new FileOutputStream(FileDescriptor.out));
       System.err.printf(
           "Exported %,d of %,d transactions.%n", exportedCount, history.getTransactionCount());
       if (!history.getGaps().isEmpty()) {
@@ -86,10 +90,13 @@ final class ExportCommand implements Runnable {
   }
 
   private static List<String> selectControlRecords(HistorySource history) {
- return CheckOutcome.summarizeDurability(RunLog.readFromHistory(history)).map(ControlRecord::encodeJson).stream().toList();
-}
+    return CheckOutcome.summarizeDurability(RunLog.readFromHistory(history))
+        .map(ControlRecord::encodeJson)
+        .stream()
+        .toList();
+  }
 
-private static @Nullable Duration parseBound(String optionName, @Nullable String value) {
+  private static @Nullable Duration parseBound(String optionName, @Nullable String value) {
     return value == null
         ? null
         : OptionValues.parseValue(optionName, value, Quantities::parseDuration);

@@ -68,7 +68,7 @@ final class FollowCommand implements Callable<Integer> {
 
   private static void printProgress(RunFollower follower) {
     while (true) {
-      printMessage(new CheckerMessage.Progress(follower.getAnalyzedCount()));
+      printMessage(new CheckerMessage.Progress(follower.getAnalyzedCount(), follower.isCutOff()));
       LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());
     }
   }

@@ -89,6 +89,10 @@ final class RunFollower {
     return analyzedCount;
   }
 
+  boolean isCutOff() {
+    return reader.isCutOff();
+  }
+
   /** Replaces any unanswered request. Its batches are read while the current step still runs. */
   void submitRequest(CheckerMessage request) {
     if (request instanceof ListIncompleteKeys list) {

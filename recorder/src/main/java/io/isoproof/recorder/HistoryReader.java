@@ -23,6 +23,9 @@ public interface HistoryReader extends AutoCloseable {
   /** Returns the chunks that have arrived since the last call, without waiting for more. */
   List<HistoryChunk> takeChunks();
 
+  /** Returns whether no majority of the recorders has answered recently. */
+  boolean isCutOff();
+
   /** Reads up to {@code lengths} without waiting for compaction. Replaces the previous call. */
   void requireLengths(Map<Integer, Long> lengths);
 

@@ -91,6 +91,9 @@ public final class ResultsJson {
     root.set("interruptions", MAPPER.valueToTree(runLog.getInterruptions()));
     root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
     root.set("recorder-replacements", MAPPER.valueToTree(runLog.getRecorderReplacements()));
+    runLog
+        .findConvergence()
+        .ifPresent(sample -> root.set("convergence", MAPPER.valueToTree(sample)));
     root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
     root.set("resource-usage", MAPPER.valueToTree(RoleSummary.summarizeRoles(runLog.getSamples())));
   }

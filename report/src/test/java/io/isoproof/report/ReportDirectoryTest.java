@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.proof.verify.ProofVerifier;
+import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -215,5 +216,20 @@ class ReportDirectoryTest {
 
   private JsonNode readJson(String path) throws IOException {
     return new ObjectMapper().readTree(directory.resolve(path).toFile());
+  }
+
+  @Test
+  void resultsHaveTheSizeOfTheConvergenceSample() throws IOException {
+    new RunFixture()
+        .addConvergenceSample(
+            new ConvergenceSampled(
+                0, 900, List.of(new ConvergenceSampled.NodeSample("n1", 350, null)), List.of("n2")))
+        .addTransactions(SERIAL)
+        .writeReport(directory);
+
+    JsonNode sample = readJson("results.json").get("convergence");
+    assertThat(sample.get("key-count").asInt()).isEqualTo(900);
+    assertThat(sample.at("/nodes/0/read-key-count").asInt()).isEqualTo(350);
+    assertThat(sample.get("exempt-nodes")).hasToString("[\"n2\"]");
   }
 }

@@ -10,6 +10,7 @@ import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
@@ -114,6 +115,11 @@ final class RunFixture {
   RunFixture addProcessExit(String reason) {
     records.add(
         new ControlRecord.ProcessExited(toMillis(5), TargetRole.DATABASE, "n3", "a1", reason));
+    return this;
+  }
+
+  RunFixture addConvergenceSample(ConvergenceSampled sample) {
+    records.add(sample);
     return this;
   }
 

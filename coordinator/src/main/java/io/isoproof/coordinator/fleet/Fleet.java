@@ -271,6 +271,11 @@ public final class Fleet {
             <= 1_000L * computeReportIntervalSeconds() + REPORT_DELAY_TOLERANCE_MILLIS;
   }
 
+  /** Returns how much longer than in a small fleet a status can wait for its agent's report. */
+  public long getReportDelayMillis() {
+    return 1_000L * (computeReportIntervalSeconds() - 1);
+  }
+
   /** Returns whether the agent is responsive, and reports that the process runs. */
   public boolean isProcessRunning(String agentName, String processName) {
     return isAgentResponsive(agentName)

@@ -84,6 +84,11 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
+  public void writeTimeToVerdict(Map<String, Long> millisByPhase) throws IOException {
+    files.writeTimeToVerdict(millisByPhase);
+  }
+
+  @Override
   public boolean isStopRequested() {
     return files.isStopRequested();
   }

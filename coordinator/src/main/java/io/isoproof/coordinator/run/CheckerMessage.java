@@ -74,8 +74,13 @@ public sealed interface CheckerMessage {
     }
   }
 
-  /** Output, once a second: the number of transactions that are analyzed. */
-  record Progress(long analyzedCount) implements CheckerMessage {}
+  /**
+   * Output, once a second.
+   *
+   * @param analyzedCount the number of transactions that are analyzed
+   * @param cutOff whether the checker does not hear from a majority of the recorders
+   */
+  record Progress(long analyzedCount, boolean cutOff) implements CheckerMessage {}
 
   /** Output: the first proof of an anomaly type. */
   record AnomalyProven(String anomalyType) implements CheckerMessage {}

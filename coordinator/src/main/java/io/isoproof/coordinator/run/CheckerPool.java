@@ -48,12 +48,21 @@ final class CheckerPool {
   private static final class Checker {
     final AgentSession agent;
     long lastContactMillis;
+
+    /** When the checker last heard from the recorders, or had a known reason not to. */
+    long recorderContactMillis;
+
     long analyzedCount = UNKNOWN_PROGRESS;
     boolean disqualified;
 
     Checker(AgentSession agent, long nowMillis) {
       this.agent = agent;
       lastContactMillis = nowMillis;
+      recorderContactMillis = nowMillis;
+    }
+
+    boolean isCutOffFor(Duration timeout) {
+      return lastContactMillis - recorderContactMillis > timeout.toMillis();
     }
   }
 
@@ -80,9 +89,12 @@ final class CheckerPool {
     remainingStartCount = 0;
   }
 
-  void recordProgress(AgentSession agent, long analyzedCount) {
+  void recordProgress(AgentSession agent, long analyzedCount, boolean cutOff) {
     Checker checker = checkersByAgent.get(agent.getName());
     if (checker != null) {
+      if (!cutOff || checker.analyzedCount == UNKNOWN_PROGRESS || !isResponsive(agent)) {
+        checker.recorderContactMillis = context.getClockMillis();
+      }
       checker.analyzedCount = analyzedCount;
       checker.lastContactMillis = context.getClockMillis();
     }
@@ -121,9 +133,15 @@ final class CheckerPool {
     return context.getClockMillis() - checker.lastContactMillis <= timeout.toMillis();
   }
 
-  /** Returns whether every checker is disqualified or gone, and no other will be started. */
+  /**
+   * Returns whether every checker is disqualified, cut off or gone, and no other will be started.
+   */
   boolean isExhausted() {
-    return checkersByAgent.values().stream().allMatch(checker -> checker.disqualified)
+    return checkersByAgent.values().stream()
+            .allMatch(
+                checker ->
+                    checker.disqualified
+                        || checker.isCutOffFor(context.getTimeouts().recorderMajority()))
         && (checkersByAgent.isEmpty() ? remainingStartCount == 0 : selectNextAgent().isEmpty());
   }
 
@@ -171,7 +189,11 @@ final class CheckerPool {
 
   private List<Checker> listAvailableCheckers() {
     return checkersByAgent.values().stream()
-        .filter(checker -> !checker.disqualified && isResponsive(checker.agent))
+        .filter(
+            checker ->
+                !checker.disqualified
+                    && !checker.isCutOffFor(silenceTimeout)
+                    && isResponsive(checker.agent))
         .toList();
   }
 

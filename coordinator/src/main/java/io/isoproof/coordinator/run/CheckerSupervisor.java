@@ -68,14 +68,20 @@ final class CheckerSupervisor {
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     for (JsonNode line : report.checkerOutput()) {
       CheckerMessage message = Json.MAPPER.convertValue(line, CheckerMessage.class);
-      if (message instanceof CheckerMessage.Progress(long analyzedCount)) {
-        pool.recordProgress(agent, analyzedCount);
+      if (message instanceof CheckerMessage.Progress(long analyzedCount, boolean cutOff)) {
+        pool.recordProgress(
+            agent, analyzedCount, cutOff && recorders.hasMajority() && !context.log().isStalled());
       } else if (message instanceof CheckerMessage.AnomalyProven(String type)
           && anomalyTypes.add(type)) {
         context.printMessage("anomaly proven: " + type);
       } else if (message instanceof CheckerMessage.IncompleteKeys page
           && page.requestId() == keyRequestId) {
-        incompleteKeys = page;
+        if (!hasGaplessKeys()) {
+          incompleteKeys = page;
+        }
+        if (page.hasGaps()) {
+          pool.disqualifyChecker(agent);
+        }
       } else if (message instanceof CheckerMessage.CheckFinished result) {
         resultsByAgent.put(agent, result);
         if (result.gapCount() > 0) {
@@ -87,7 +93,8 @@ final class CheckerSupervisor {
 
   /**
    * Returns a page of the keys that lack a committed append in the history recorded so far, or
-   * empty if recording failed or no checker answered.
+   * empty if recording failed or no checker answered. The page has gaps only if every checker's
+   * has.
    */
   Optional<CheckerMessage.IncompleteKeys> listIncompleteKeys(int cursor) {
     long requestId = context.log().allocateRequestId();
@@ -105,11 +112,15 @@ final class CheckerSupervisor {
     pool.startRequest();
     awaitAnswer(
         () -> recorders.requestWorkerStreamLengths(sendIfPending),
-        () -> incompleteKeys != null || recorders.findRecordingFailure().isPresent(),
+        () -> hasGaplessKeys() || recorders.findRecordingFailure().isPresent(),
         context.getTimeouts().check());
     pool.finishRequest();
     keyRequestId = 0;
     return Optional.ofNullable(incompleteKeys);
+  }
+
+  private boolean hasGaplessKeys() {
+    return incompleteKeys != null && !incompleteKeys.hasGaps();
   }
 
   /**

@@ -11,6 +11,7 @@ import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,6 +41,9 @@ public interface CoordinatorHost {
   RunManifest getManifest();
 
   void writeManifest(RunManifest manifest) throws IOException;
+
+  /** Adds the phases since the end of the workload to the run directory's results.json. */
+  void writeTimeToVerdict(Map<String, Long> millisByPhase) throws IOException;
 
   boolean isStopRequested();
 

@@ -19,6 +19,8 @@ final class FinalSweep {
   /** The live keys, and about this many of those that retired last, are read on every node. */
   private static final int RECENT_RETIRED_KEY_COUNT = 10_000;
 
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+
   private final RunContext context;
   private final WorkerSupervisor workers;
   private final RecorderSupervisor recorders;
@@ -27,6 +29,8 @@ final class FinalSweep {
 
   /** For each share, the nodes that have yet to answer for its recent keys. */
   private final SortedMap<Integer, List<Integer>> unreadNodesByShare = new TreeMap<>();
+
+  private int shareCount;
 
   FinalSweep(
       RunContext context,
@@ -59,7 +63,7 @@ final class FinalSweep {
               + Quantities.formatDuration(settleTime)
               + " for it to settle");
       context.loop().runUntil(() -> false, settleTime);
-      context.loop().runUntil(workers::areAllIdle, WorkerTasks.STALL_TIMEOUT);
+      context.loop().runUntil(workers::areAllIdle, IDLE_TIMEOUT);
     }
     return failure;
   }
@@ -90,7 +94,8 @@ final class FinalSweep {
     long recentTotal =
         context.getConfiguration().sweepAllNodes() ? 0 : Math.max(0, total - (long) recentPeriod);
     sample.beginSweep(keySpace.countKeys(total));
-    for (int share = 0; share < tasks.getParallelism(); share++) {
+    shareCount = tasks.getParallelism();
+    for (int share = 0; share < shareCount; share++) {
       unreadNodesByShare.put(share, sample.defaultToAllNodes(sample.listEligibleNodes()));
     }
     Optional<String> failure = readShares(total, recentTotal, false);
@@ -110,7 +115,7 @@ final class FinalSweep {
   }
 
   private Optional<String> readShares(long invocationTotal, long recentTotal, boolean retry) {
-    int shareCount = tasks.getParallelism();
+
     unreadNodesByShare.forEach(
         (share, nodes) ->
             tasks.addTask(

@@ -44,6 +44,7 @@ final class RunPhases {
   private final MetricsSampler sampler;
   private final SweepSample sweepSample;
   private RunPhase phase;
+  private VerdictTimer timer;
 
   /** Whether the sweep failed for a lack of recorders, workers or a checker, which may return. */
   private boolean sweepPrevented;
@@ -57,6 +58,7 @@ final class RunPhases {
     this.predecessorLog = predecessorLog;
     this.exitMonitor = exitMonitor;
     this.recorders = recorders;
+    timer = new VerdictTimer(context, predecessorLog);
     phase = predecessorLog.getLastPhase();
     WorkloadMetrics metrics = new WorkloadMetrics();
     metrics.inheritRecordedTotal(predecessorLog.getSamples());
@@ -116,6 +118,7 @@ final class RunPhases {
     }
     long sealStartMillis = context.getClockMillis();
     Map<Integer, Long> sealedLengths = hasEpoch ? sealHistory() : null;
+    timer.endPhase("seal");
     phase = RunPhase.CHECKING;
 
     Optional<CheckerMessage.CheckFinished> check =
@@ -128,6 +131,8 @@ final class RunPhases {
       return RunOutcome.createUnknown(
           "No checker finished. Read its log, then run 'isoproof heal " + directory + "'.");
     }
+    timer.endPhase("check");
+    timer.addToResults();
     if (sealedLengths != null && check.get().kind() == RunOutcome.Kind.UNKNOWN) {
       // Without a recorder that is known to have the seal, this outcome would ask for a heal.
       context
@@ -259,11 +264,13 @@ final class RunPhases {
   }
 
   private void healFaults(@Nullable String earlyEnd) {
+    timer = new VerdictTimer(context, predecessorLog);
     enterPhase(RunPhase.HEALING, earlyEnd);
     workers.stopWorkload();
     faults.getFaultLog().healAllFaults();
     awaitHeals(agent -> !context.fleet().isAgentResponsive(agent));
     awaitIdleWorkers();
+    timer.endPhase("heal");
   }
 
   /** Undoing a fault and its nodes' readiness each have {@code timeouts.heal}. */
@@ -297,6 +304,7 @@ final class RunPhases {
         .ifPresent(context::printMessage);
     FinalSweep sweep = new FinalSweep(context, workers, recorders, sweepSample);
     Optional<String> failure = sweep.awaitRecovery();
+    timer.endPhase("settle");
     long startMillis = context.getClockMillis();
     if (failure.isEmpty()) {
       enterPhase(RunPhase.SWEEPING, null);
@@ -307,6 +315,7 @@ final class RunPhases {
         new ControlRecord.SweepEnded(
             context.getWallTimeMillis(), durationMillis, failure.orElse(null));
     context.log().appendRecord(end);
+    timer.endPhase("sweep");
     endSweepStep("the final sweep", durationMillis, failure);
     return end;
   }
@@ -322,6 +331,7 @@ final class RunPhases {
         .appendRecord(
             new ControlRecord.RereadsEnded(
                 context.getWallTimeMillis(), durationMillis, failure.orElse(null)));
+    timer.endPhase("rereads");
     endSweepStep("the search for missing appends", durationMillis, failure);
   }
 

@@ -18,6 +18,12 @@ final class WorkerSlot {
   /** A process prints a status each second. One that is silent for this long gets no task. */
   private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
 
+  /**
+   * Two status periods and a margin. After this long without progress, no phase waits for a
+   * process.
+   */
+  static final long STALL_TIMEOUT_MILLIS = 2_500;
+
   private final RunContext context;
   private final int index;
   private final String name;
@@ -195,6 +201,13 @@ final class WorkerSlot {
 
   boolean canRecord() {
     return status != null && isResponsive() && !status.recordingStalled();
+  }
+
+  /** Returns whether the process can record, and has not been silent for the stall timeout. */
+  boolean isAvailable() {
+    return canRecord()
+        && context.getClockMillis() - statusMillis
+            < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
   }
 
   boolean isIdle() {

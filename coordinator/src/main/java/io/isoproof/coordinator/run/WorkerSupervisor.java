@@ -90,9 +90,9 @@ final class WorkerSupervisor {
     return processes.stream().anyMatch(WorkerSlot::canRecord);
   }
 
-  /** Returns whether every process that responds has recorded all of its completions. */
+  /** Returns whether every available process has recorded all of its completions. */
   boolean areAllIdle() {
-    return processes.stream().filter(WorkerSlot::isResponsive).allMatch(WorkerSlot::isIdle);
+    return processes.stream().filter(WorkerSlot::isAvailable).allMatch(WorkerSlot::isIdle);
   }
 
   /** Starts or continues a workload that has already run for {@code elapsedMillis}. */

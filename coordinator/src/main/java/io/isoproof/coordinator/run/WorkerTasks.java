@@ -16,11 +16,11 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
- * Runs tasks on the worker processes, one at a time on each. A task moves to another process when
- * its holder dies or makes no progress. Owned by the event loop.
+ * Runs tasks on the worker processes, one at a time on each. A task also goes to another process
+ * when its holder dies or makes no progress. Owned by the event loop.
  */
 final class WorkerTasks {
-  static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final int MAX_STALL_TIMEOUT_FACTOR = 6;
 
   /** Bounds the database's load in a run with many worker processes. */
   private static final int MAX_PARALLELISM = 64;
@@ -33,7 +33,7 @@ final class WorkerTasks {
 
   private record Task(WorkerRequest request, Consumer<TaskResult> resultListener) {}
 
-  private record Assignment(long taskId, long startMillis) {}
+  private record Assignment(long taskId, long startMillis, long stallTimeoutMillis) {}
 
   WorkerTasks(RunContext context, WorkerSupervisor workers, RecorderSupervisor recorders) {
     this.context = context;
@@ -43,7 +43,10 @@ final class WorkerTasks {
 
   /** Returns the number of tasks into which bulk reads should be split. */
   int getParallelism() {
-    return Math.min(workers.getProcesses().size(), MAX_PARALLELISM);
+    return Math.clamp(
+        workers.getProcesses().stream().filter(WorkerSlot::isAvailable).count(),
+        1,
+        MAX_PARALLELISM);
   }
 
   int countPendingTasks() {
@@ -91,21 +94,34 @@ final class WorkerTasks {
     assignments.forEach(
         (process, assignment) -> {
           // A holder that was only late keeps its task, and with it its progress.
-          if (process.isResponsive()
+          if (process.isAvailable()
               && context.getClockMillis()
                       - Math.max(assignment.startMillis(), process.getProgressMillis())
-                  < STALL_TIMEOUT.toMillis()) {
+                  < assignment.stallTimeoutMillis()) {
             unattendedTasks.remove(assignment.taskId());
           }
         });
     Iterator<Long> taskIds = unattendedTasks.iterator();
     for (WorkerSlot process : workers.getProcesses()) {
-      if (taskIds.hasNext() && !assignments.containsKey(process) && process.isResponsive()) {
-        assignments.put(process, new Assignment(taskIds.next(), context.getClockMillis()));
+      if (taskIds.hasNext() && !assignments.containsKey(process) && process.isAvailable()) {
+        assignments.put(process, createAssignment(taskIds.next()));
       }
     }
     assignments.forEach(
         (process, assignment) ->
             process.sendRequest(requireNonNull(pendingTasks.get(assignment.taskId())).request()));
+  }
+
+  /** Each further holder gets more time, because a slow database stalls a task on every process. */
+  private Assignment createAssignment(long taskId) {
+    long holderCount =
+        assignments.entrySet().stream()
+            .filter(entry -> entry.getValue().taskId() == taskId && entry.getKey().isAvailable())
+            .count();
+    return new Assignment(
+        taskId,
+        context.getClockMillis(),
+        WorkerSlot.STALL_TIMEOUT_MILLIS * Math.min(holderCount + 1, MAX_STALL_TIMEOUT_FACTOR)
+            + context.fleet().getReportDelayMillis());
   }
 }

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted failures of a fleet run of 30 s, in the simulator. */
 class RunScenarioTest {
@@ -271,5 +273,57 @@ class RunScenarioTest {
 
     assertThat(awaitOutcome(RunOutcome.Kind.STUCK_FAULT).getStuckFaults().getFirst().undoCommand())
         .isEqualTo("isoproof heal /var/lib/node-3  # on node-3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rereadsUseTheCheckerWithoutGaps(int checkerIndex) {
+    startRun(DatabaseDefect.NONE);
+    run.delaysGaplessListings = true;
+    run.scheduleInPhase(
+        RunPhase.HEALING, 0, () -> run.checkerMachines.get(checkerIndex).checkerHasGaps = true);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).findRereads().orElseThrow().failure()).isNull();
+  }
+
+  @Test
+  void checkersThatAreCutOffFromTheRecordersAreReplaced() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.HEALING,
+        0,
+        () -> run.checkerMachines.forEach(machine -> machine.checkerCutOff = true));
+
+    awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(measureMillisToVerdict()).isLessThan(10_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEALING", "SWEEPING"})
+  void noPhaseWaitsForAWorkerThatIsCutOffFromTheRecorders(RunPhase phase) {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(phase, 0, () -> fleet.getMachine("worker-1").workersCutOff = true);
+
+    awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(measureMillisToVerdict()).as(simulator::formatTrace).isLessThan(6_000);
+  }
+
+  @Test
+  void timeToVerdictIncludesATakeover() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.SWEEPING,
+        0,
+        () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+
+    awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(run.millisByVerdictPhase.keySet())
+        .containsExactly("takeover", "heal", "settle", "sweep", "rereads", "seal", "check");
+    assertThat(run.millisByVerdictPhase.values().stream().mapToLong(Long::longValue).sum())
+        .isCloseTo(measureMillisToVerdict(), within(500L));
+  }
+
+  private long measureMillisToVerdict() {
+    return run.getStartMillis(RunPhase.FINISHED) - run.getStartMillis(RunPhase.HEALING);
   }
 }

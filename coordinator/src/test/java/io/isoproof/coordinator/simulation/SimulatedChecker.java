@@ -18,11 +18,13 @@ final class SimulatedChecker extends SimulatedProcess {
   private CheckerMessage request;
   private boolean anomalyReported;
   private long nextProgressMillis;
+  private long requestMillis;
 
   SimulatedChecker(SimulatedMachine machine, SimulatedRun run, Consumer<Object> output) {
     super(machine, TestConfiguration.CHECKER_NAME);
     this.run = run;
     this.output = output;
+    run.checkerMachines.add(machine);
   }
 
   @Override
@@ -31,15 +33,22 @@ final class SimulatedChecker extends SimulatedProcess {
   }
 
   @Override
+  boolean canReach(SimulatedProcess other) {
+    return super.canReach(other)
+        && !(machine.checkerCutOff && other instanceof SimulatedRecorders.RecorderProcess);
+  }
+
+  @Override
   void receiveMessage(Object message) {
     request = Json.MAPPER.convertValue(message, CheckerMessage.class);
+    requestMillis = simulator.getNowMillis();
   }
 
   @Override
   void processTick() {
     if (simulator.getNowMillis() >= nextProgressMillis) {
       nextProgressMillis = simulator.getNowMillis() + 1_000;
-      output.accept(new CheckerMessage.Progress(getCpuMillis()));
+      output.accept(new CheckerMessage.Progress(getCpuMillis(), !run.recorders.hasMajority(this)));
     }
     if (!anomalyReported
         && run.history.findAnomaly().isPresent()
@@ -48,7 +57,10 @@ final class SimulatedChecker extends SimulatedProcess {
       output.accept(new CheckerMessage.AnomalyProven(run.history.findAnomaly().get().toString()));
     }
     if (request instanceof CheckerMessage.ListIncompleteKeys listing
-        && run.recorders.hasMajority(this)) {
+        && run.recorders.hasMajority(this)
+        && (machine.checkerHasGaps
+            || !run.delaysGaplessListings
+            || simulator.getNowMillis() - requestMillis > 500)) {
       request = null;
       List<Long> keys = run.history.listIncompleteKeys();
       output.accept(
@@ -57,7 +69,7 @@ final class SimulatedChecker extends SimulatedProcess {
               keys,
               keys.stream().map(key -> run.database.getAcknowledgedLength(key.intValue())).toList(),
               null,
-              false));
+              machine.checkerHasGaps));
     } else if (request instanceof CheckerMessage.FinishCheck finish
         && run.recorders.canReachAny(this)
         && simulator.drawBoolean(0.5)) {

@@ -131,6 +131,11 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public void writeTimeToVerdict(Map<String, Long> millisByPhase) {
+    run.millisByVerdictPhase = millisByPhase;
+  }
+
+  @Override
   public boolean isStopRequested() {
     return directory.stopRequested || directory.finishRequested;
   }

@@ -21,6 +21,8 @@ final class SimulatedMachine {
   boolean hung;
   boolean isolated;
   boolean workersCutOff;
+  boolean checkerCutOff;
+  boolean checkerHasGaps;
   boolean lowSpace;
   boolean diskFull;
   boolean undoFails;

@@ -60,6 +60,14 @@ final class SimulatedRun {
   /** The second of the plan at which each fault first had an effect. */
   final Map<Long, Integer> effectSecondsByFaultId = new TreeMap<>();
 
+  /** The machine of each checker that was started, in order. */
+  final List<SimulatedMachine> checkerMachines = new ArrayList<>();
+
+  Map<String, Long> millisByVerdictPhase = Map.of();
+
+  /** Whether a checker with gaps is always the first to list keys. */
+  boolean delaysGaplessListings;
+
   private final List<SimulatedRunDirectory> directories = new ArrayList<>();
   private final List<SimulatedSupervisor> supervisors = new ArrayList<>();
   private final NavigableMap<RunPhase, List<Runnable>> actionsByPhase = new TreeMap<>();

@@ -56,7 +56,8 @@ final class Chunk {
     words.clear();
     names.clear();
     transactions.clear();
-    gapMarkerLines.clear(); controlRecords.clear();
+    gapMarkerLines.clear();
+    controlRecords.clear();
     operationCount = 0;
     ordinalCount = 0;
     parsedLength = 0;

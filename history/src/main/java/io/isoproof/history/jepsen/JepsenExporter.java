@@ -42,13 +42,22 @@ public final class JepsenExporter {
   public static long exportHistory(
       HistorySource history, ExportFilter filter, JepsenFormat format, OutputStream output)
       throws IOException {
-    return exportHistory(history, filter, List.of(), format, output); }
+    return exportHistory(history, filter, List.of(), format, output);
+  }
 
-/** As the other overload, with {@code controlRecords} that a {@link JepsenHistory} returns. */
-public static long exportHistory(HistorySource history, ExportFilter filter, List<String> controlRecords, JepsenFormat format, OutputStream output) throws IOException {
-return new JepsenExporter(history, filter).writeHistory(controlRecords, format, output); }
+  /** As the other overload, with {@code controlRecords} that a {@link JepsenHistory} returns. */
+  public static long exportHistory(
+      HistorySource history,
+      ExportFilter filter,
+      List<String> controlRecords,
+      JepsenFormat format,
+      OutputStream output)
+      throws IOException {
+    return new JepsenExporter(history, filter).writeHistory(controlRecords, format, output);
+  }
 
-  private long writeHistory(List<String> controlRecords, JepsenFormat format, OutputStream output) throws IOException {
+  private long writeHistory(List<String> controlRecords, JepsenFormat format, OutputStream output)
+      throws IOException {
     OperationFormatter formatter =
         new OperationFormatter(history, format, selector, plan.getOriginMicros());
     try (ExportWriter writer = new ExportWriter(formatter, output, threadCount)) {

@@ -1,7 +1,7 @@
 package io.isoproof.history.jepsen;
 
-import io.isoproof.history.ControlRecord;
 import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
@@ -27,15 +27,22 @@ public final class JepsenHistory implements HistorySource {
 
   private final BlockStore store;
   private final NameTable names;
-  private final List<Gap> gaps; private final List<ControlRecord> controlRecords;
+  private final List<Gap> gaps;
+  private final List<ControlRecord> controlRecords;
   private final long[] blockBases;
   private final long skewBound;
   private final ClockEvidence clockEvidence;
 
-  JepsenHistory(BlockStore store, NameTable names, List<Gap> gaps, List<ControlRecord> controlRecords, @Nullable Duration clockSkew) {
+  JepsenHistory(
+      BlockStore store,
+      NameTable names,
+      List<Gap> gaps,
+      List<ControlRecord> controlRecords,
+      @Nullable Duration clockSkew) {
     this.store = store;
     this.names = names;
-    this.gaps = gaps; this.controlRecords = controlRecords;
+    this.gaps = gaps;
+    this.controlRecords = controlRecords;
     skewBound = clockSkew == null ? 0 : clockSkew.toNanos();
     clockEvidence =
         clockSkew == null ? new ClockEvidence.LineOrder() : new ClockEvidence.SkewBound(skewBound);
@@ -114,7 +121,10 @@ public final class JepsenHistory implements HistorySource {
     return gaps;
   }
 
-@Override public List<ControlRecord> getControlRecords() { return controlRecords; }
+  @Override
+  public List<ControlRecord> getControlRecords() {
+    return controlRecords;
+  }
 
   @Override
   public String formatKey(long key) {

@@ -25,7 +25,8 @@ public final class JepsenImporter {
             Math.toIntExact(history.getBlockBase(end) - history.getBlockBase(start)),
             () -> streamTransactions(history, start, end));
       }
-      history.getGaps().forEach(writer::addGap); history.getControlRecords().forEach(record -> writer.appendControlRecord(record.json()));
+      history.getGaps().forEach(writer::addGap);
+      history.getControlRecords().forEach(record -> writer.appendControlRecord(record.json()));
       writer.setDisplayNames(NameTable.FIRST_CODE, history.getNameTable().listNames());
       writer.seal();
     }

@@ -29,16 +29,26 @@ final class OperationFormatter {
   }
 
   /** Returns the start of the history, with one operation for each gap and control record. */
- byte[] formatHeader(List<Gap> gaps, List<String> controlRecords) {
+  byte[] formatHeader(List<Gap> gaps, List<String> controlRecords) {
     OperationWriter writer = createWriter();
     writer.beginHistory();
     for (int index = 0; index < gaps.size(); index++) {
-      writeMarker(writer, index, "gap", gaps.get(index).description()); }
-for (int index = 0; index < controlRecords.size(); index++) { writeMarker(writer, gaps.size() + index, OperationParser.RECORD_FUNCTION, controlRecords.get(index)); }
-return writer.takeText(); }
+      writeMarker(writer, index, "gap", gaps.get(index).description());
+    }
+    for (int index = 0; index < controlRecords.size(); index++) {
+      writeMarker(
+          writer, gaps.size() + index, OperationParser.RECORD_FUNCTION, controlRecords.get(index));
+    }
+    return writer.takeText();
+  }
 
-private static void writeMarker(OperationWriter writer, int index, String function, String value) {
-writer.beginOperation(index, "info", function); writer.writeKeyword("process", OperationParser.MARKER_PROCESS); writer.writeString("value", value); writer.endOperation(); }
+  private static void writeMarker(
+      OperationWriter writer, int index, String function, String value) {
+    writer.beginOperation(index, "info", function);
+    writer.writeKeyword("process", OperationParser.MARKER_PROCESS);
+    writer.writeString("value", value);
+    writer.endOperation();
+  }
 
   byte[] formatOperations(List<ExportedOperation> operations, long firstIndex) {
     OperationWriter writer = writers.get();

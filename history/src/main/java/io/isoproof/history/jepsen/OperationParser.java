@@ -1,7 +1,7 @@
 package io.isoproof.history.jepsen;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.isoproof.history.jepsen.Scanner.packName;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
@@ -26,7 +26,7 @@ final class OperationParser {
   private static final long PINNED = packName("pinned");
   private static final long NEMESIS = packName("nemesis");
   private static final long MARKER = packName(MARKER_PROCESS);
- private static final long RECORD = packName(RECORD_FUNCTION);
+  private static final long RECORD = packName(RECORD_FUNCTION);
 
   private enum Field {
     TYPE("type"),
@@ -63,7 +63,10 @@ final class OperationParser {
   private final Chunk chunk;
   private final ValueParser valueParser;
   private final EnumSet<Field> seenFields = EnumSet.noneOf(Field.class);
-  private long processName; private long functionName; private int valueStart; private int valueEnd;
+  private long processName;
+  private long functionName;
+  private int valueStart;
+  private int valueEnd;
   private boolean hasUnknownField;
 
   OperationParser(Scanner scanner, Chunk chunk) {
@@ -78,7 +81,10 @@ final class OperationParser {
     operation.reset(chunk.ordinalCount, scanner.lineOffset);
     seenFields.clear();
     hasUnknownField = false;
-    processName = Scanner.OTHER_NAME; functionName = TXN; valueStart = 0; valueEnd = 0;
+    processName = Scanner.OTHER_NAME;
+    functionName = TXN;
+    valueStart = 0;
+    valueEnd = 0;
     if (!scanner.enterMap()) {
       throw scanner.createMismatch("an operation map");
     }
@@ -86,7 +92,9 @@ final class OperationParser {
       parseEntry(operation);
     }
     chunk.ordinalCount++;
-    if (processName == MARKER && functionName == RECORD) { chunk.controlRecords.add(decodeStringValue(operation)); } else if (processName == MARKER) {
+    if (processName == MARKER && functionName == RECORD) {
+      chunk.controlRecords.add(decodeStringValue(operation));
+    } else if (processName == MARKER) {
       chunk.gapMarkerLines.add(operation.line);
     } else if (processName != NEMESIS) {
       validateClientOperation(operation);
@@ -114,8 +122,15 @@ final class OperationParser {
   private void parseField(Field field, Operation operation) {
     switch (field) {
       case TYPE -> operation.outcome = parseOutcome();
-      case FUNCTION -> { functionName = scanner.tryReadNull() ? TXN : scanner.readName(); operation.hasTransactionFunction = functionName == TXN; }
-      case VALUE -> { valueStart = scanner.position; valueParser.parseValue(operation); valueEnd = scanner.position; }
+      case FUNCTION -> {
+        functionName = scanner.tryReadNull() ? TXN : scanner.readName();
+        operation.hasTransactionFunction = functionName == TXN;
+      }
+      case VALUE -> {
+        valueStart = scanner.position;
+        valueParser.parseValue(operation);
+        valueEnd = scanner.position;
+      }
       case PROCESS -> operation.process = parseProcess();
       case TIME -> operation.time = parseOptionalInteger();
       case INDEX -> operation.index = parseOptionalInteger();

@@ -1,9 +1,10 @@
 package io.isoproof.history.jepsen;
 
-import io.isoproof.history.ControlRecord;
-import java.util.List;
-import java.util.ArrayList;
 import static io.isoproof.history.jepsen.SyntaxException.createFormatError;
+
+import io.isoproof.history.ControlRecord;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The sequential stage of loading: takes parsed chunks in file order, parses again after a wrong
@@ -21,7 +22,8 @@ final class Sequencer {
 
   private final NameTable names;
   private final Pairer pairer;
-  private final boolean requiresTime; private final List<ControlRecord> controlRecords = new ArrayList<>();
+  private final boolean requiresTime;
+  private final List<ControlRecord> controlRecords = new ArrayList<>();
 
   /** Holds an incomplete value, and then that value joined with the following chunk. */
   private final Chunk joinedChunk;
@@ -56,7 +58,12 @@ final class Sequencer {
     }
     matchBrackets(chunk);
     chunk.translateNames(names);
-    assignPositions(chunk); chunk.controlRecords.forEach(json -> controlRecords.add(new ControlRecord(ControlRecord.FIRST_STREAM, controlRecords.size(), json))); pairer.pairOperations(chunk);
+    assignPositions(chunk);
+    chunk.controlRecords.forEach(
+        json ->
+            controlRecords.add(
+                new ControlRecord(ControlRecord.FIRST_STREAM, controlRecords.size(), json)));
+    pairer.pairOperations(chunk);
     lineNumber += chunk.parsedLineCount;
     ordinalCount += chunk.ordinalCount;
     keepIncompleteValue(chunk);
@@ -67,9 +74,11 @@ final class Sequencer {
     return chunk;
   }
 
-  List<ControlRecord> getControlRecords() { return List.copyOf(controlRecords); }
+  List<ControlRecord> getControlRecords() {
+    return List.copyOf(controlRecords);
+  }
 
-private Chunk parseJoined(Chunk next) {
+  private Chunk parseJoined(Chunk next) {
     joinedChunk.text.removePrefix(joinedChunk.parsedLength);
     joinedChunk.text.appendSuffix(next.text, 0);
     joinedChunk.sequence = next.sequence;

@@ -1,7 +1,7 @@
 package io.isoproof.history.run;
 
-import io.isoproof.history.ControlRecord;
 import io.isoproof.history.ClockSample;
+import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
 import io.isoproof.history.PendingTasks;
 import io.isoproof.history.RecordedTransaction;
@@ -33,7 +33,6 @@ import java.util.stream.Stream;
  * UncheckedIOException}s.
  */
 public final class HistoryWriter implements AutoCloseable {
-  
 
   /** A segment ends when the sum of its batches' {@link Batch#getWeight} exceeds this. */
   private static final int MAX_SEGMENT_WEIGHT = 8 << 20;

@@ -60,6 +60,11 @@ public final class NetworkHistoryReader implements HistoryReader, QuorumReader.S
   }
 
   @Override
+  public boolean isCutOff() {
+    return reader.isCutOff();
+  }
+
+  @Override
   public void requireLengths(Map<Integer, Long> lengths) {
     loop.execute(() -> reader.requireLengths(StreamCounts.copyOf(lengths)));
   }

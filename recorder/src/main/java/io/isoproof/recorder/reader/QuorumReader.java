@@ -62,6 +62,7 @@ public final class QuorumReader implements StateMachine {
   private final Set<Integer> salvagedRecorders = new TreeSet<>();
 
   private boolean recordingEnded;
+  private volatile boolean cutOff;
   private StreamCounts requiredLengths = StreamCounts.EMPTY;
 
   /** The limits at {@code dueSinceNanos}. */
@@ -98,6 +99,11 @@ public final class QuorumReader implements StateMachine {
     pollNanos = environment.readTimerNanos() - POLL_INTERVAL_NANOS;
   }
 
+  /** Returns whether no majority has answered recently. Any thread may call this. */
+  public boolean isCutOff() {
+    return cutOff;
+  }
+
   /** Reads up to {@code lengths} as soon as a majority holds them. Replaces the previous call. */
   public void requireLengths(StreamCounts lengths) {
     requiredLengths = lengths;
@@ -129,6 +135,11 @@ public final class QuorumReader implements StateMachine {
 
   @Override
   public void onTick() {
+    cutOff =
+        storedByRecorder.values().stream()
+                .filter(stored -> !hasElapsed(stored.receiveNanos(), SOURCE_TIMEOUT_NANOS))
+                .count()
+            <= recorders.size() / 2;
     if (pendingFetch != null && hasElapsed(fetchNanos, SOURCE_TIMEOUT_NANOS)) {
       abandonSource();
     }

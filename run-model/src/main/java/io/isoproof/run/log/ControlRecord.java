@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
   @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
-@JsonSubTypes.Type(ControlRecord.DurabilityUndecided.class),
+  @JsonSubTypes.Type(ControlRecord.DurabilityUndecided.class),
   @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(FaultRecord.class),
   @JsonSubTypes.Type(MetricsSample.class)
@@ -50,7 +50,9 @@ public sealed interface ControlRecord
         ControlRecord.LogsSearched,
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
-        ControlRecord.RereadsEnded, ControlRecord.DurabilityUndecided, ConvergenceSampled,
+        ControlRecord.RereadsEnded,
+        ControlRecord.DurabilityUndecided,
+        ConvergenceSampled,
         FaultRecord,
         MetricsSample {
 
@@ -185,7 +187,8 @@ public sealed interface ControlRecord
    * @param sweepFailure a sentence on why the history cannot be valid
    * @param lossDoubt a sentence on why a lost write would prove no defect
    */
-  record DurabilityUndecided(@Nullable String sweepFailure, @Nullable String lossDoubt) implements ControlRecord {}
+  record DurabilityUndecided(@Nullable String sweepFailure, @Nullable String lossDoubt)
+      implements ControlRecord {}
 
   default String encodeJson() {
     try {

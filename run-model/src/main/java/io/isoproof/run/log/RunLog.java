@@ -41,7 +41,8 @@ public final class RunLog {
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
-  private @Nullable SweepEnded sweep; private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
+  private @Nullable SweepEnded sweep;
+  private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable RereadsEnded rereads;
   private @Nullable ConvergenceSampled convergence;
   private ControlRecord.@Nullable LogsSearched logSearch;
@@ -79,7 +80,11 @@ public final class RunLog {
       if (stream.getFirst().contains(CoordinatorStarted.class.getSimpleName())
           && ControlRecord.decodeJson(stream.getFirst()) instanceof CoordinatorStarted start) {
         streamsByEpoch.put(start.epoch(), stream);
-      } else if (stream.getFirst().contains(ControlRecord.DurabilityUndecided.class.getSimpleName())) { streamsByEpoch.put(0, stream.subList(0, 1)); }
+      } else if (stream
+          .getFirst()
+          .contains(ControlRecord.DurabilityUndecided.class.getSimpleName())) {
+        streamsByEpoch.put(0, stream.subList(0, 1));
+      }
     }
     return Stream.concat(
             streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
@@ -118,7 +123,8 @@ public final class RunLog {
           workloadMillis = sample.elapsedMillis();
         }
       }
-      case SweepEnded end -> sweep = end; case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
+      case SweepEnded end -> sweep = end;
+      case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
       case ControlRecord.LogsSearched search -> logSearch = search;
       case RereadsEnded end -> rereads = end;
       case ConvergenceSampled sampled -> convergence = sampled;
@@ -190,9 +196,11 @@ public final class RunLog {
     return Optional.ofNullable(convergence);
   }
 
-  public Optional<ControlRecord.DurabilityUndecided> findUndecidedDurability() { return Optional.ofNullable(undecidedDurability); }
+  public Optional<ControlRecord.DurabilityUndecided> findUndecidedDurability() {
+    return Optional.ofNullable(undecidedDurability);
+  }
 
-public Optional<RereadsEnded> findRereads() {
+  public Optional<RereadsEnded> findRereads() {
     return Optional.ofNullable(rereads);
   }
 

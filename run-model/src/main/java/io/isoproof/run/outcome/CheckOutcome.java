@@ -31,8 +31,11 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
    */
   public static CheckOutcome decideOutcome(CheckResult result, RunLog log) {
     if (log.findRunStart().isEmpty()) {
-      CheckResult limited = log.findUndecidedDurability().map(undecided -> limitVerdict(result, undecided)).orElse(result);
-return new CheckOutcome(convertVerdict(limited.verdict()), limited, null);
+      CheckResult limited =
+          log.findUndecidedDurability()
+              .map(undecided -> limitVerdict(result, undecided))
+              .orElse(result);
+      return new CheckOutcome(convertVerdict(limited.verdict()), limited, null);
     }
     TestConfiguration configuration = log.findRunStart().get().configuration();
     return decideRunOutcome(
@@ -43,19 +46,37 @@ return new CheckOutcome(convertVerdict(limited.verdict()), limited, null);
         log);
   }
 
-  /** Returns the record with which an export gets the verdict on durability of the run in {@code log}. */
+  /**
+   * Returns the record with which an export gets the verdict on durability of the run in {@code
+   * log}.
+   */
   public static Optional<ControlRecord.DurabilityUndecided> summarizeDurability(RunLog log) {
-    if (log.findRunStart().isEmpty()) { return log.findUndecidedDurability(); }
+    if (log.findRunStart().isEmpty()) {
+      return log.findUndecidedDurability();
+    }
     TestConfiguration configuration = log.findRunStart().get().configuration();
     String sweepFailure = findSweepFailure(configuration, log).orElse(null);
-    String lossDoubt = DataLossRisk.findRisk(configuration, log).map(DataLossRisk::formatDoubt)
-        .or(() -> findUnconfirmedLossDoubt(configuration, log)).filter(_ -> configuration.durability()).orElse(null);
-    return sweepFailure == null && lossDoubt == null ? Optional.empty() : Optional.of(new ControlRecord.DurabilityUndecided(sweepFailure, lossDoubt));
+    String lossDoubt =
+        DataLossRisk.findRisk(configuration, log)
+            .map(DataLossRisk::formatDoubt)
+            .or(() -> findUnconfirmedLossDoubt(configuration, log))
+            .filter(_ -> configuration.durability())
+            .orElse(null);
+    return sweepFailure == null && lossDoubt == null
+        ? Optional.empty()
+        : Optional.of(new ControlRecord.DurabilityUndecided(sweepFailure, lossDoubt));
   }
 
-  private static CheckResult limitVerdict(CheckResult result, ControlRecord.DurabilityUndecided undecided) {
-    CheckResult filtered = undecided.lossDoubt() == null ? result : result.filterProofs(proof -> proof.type() != AnomalyType.LOST_WRITE, undecided.lossDoubt());
-    return filtered.verdict() == Verdict.VALID && undecided.sweepFailure() != null ? filtered.withUnknownVerdict(undecided.sweepFailure()) : filtered;
+  private static CheckResult limitVerdict(
+      CheckResult result, ControlRecord.DurabilityUndecided undecided) {
+    CheckResult filtered =
+        undecided.lossDoubt() == null
+            ? result
+            : result.filterProofs(
+                proof -> proof.type() != AnomalyType.LOST_WRITE, undecided.lossDoubt());
+    return filtered.verdict() == Verdict.VALID && undecided.sweepFailure() != null
+        ? filtered.withUnknownVerdict(undecided.sweepFailure())
+        : filtered;
   }
 
   private static CheckOutcome decideRunOutcome(
@@ -122,10 +143,12 @@ return new CheckOutcome(convertVerdict(limited.verdict()), limited, null);
   /** Returns why lost writes, if they are the only anomalies, may be delayed ones. */
   private static Optional<String> findUnconfirmedLoss(
       CheckResult result, TestConfiguration configuration, RunLog log) {
-    return findUnconfirmedLossDoubt(configuration, log).filter(_ -> result.proofs().keySet().equals(Set.of(AnomalyType.LOST_WRITE)));
+    return findUnconfirmedLossDoubt(configuration, log)
+        .filter(_ -> result.proofs().keySet().equals(Set.of(AnomalyType.LOST_WRITE)));
   }
 
-  private static Optional<String> findUnconfirmedLossDoubt(TestConfiguration configuration, RunLog log) {
+  private static Optional<String> findUnconfirmedLossDoubt(
+      TestConfiguration configuration, RunLog log) {
     // With a convergence sample, the history itself confirms each loss.
     if (log.findConvergence().isPresent()) {
       return Optional.empty();

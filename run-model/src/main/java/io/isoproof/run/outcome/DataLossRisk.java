@@ -49,10 +49,13 @@ record DataLossRisk(long timeMillis, String reason) {
   /** Returns {@code result} without the proofs that need a later transaction. */
   CheckResult discardLaterProofs(CheckResult result) {
     return result.filterProofs(
-        proof -> proof.transactions().stream().noneMatch(this::isLater),
-        formatDoubt()); }
+        proof -> proof.transactions().stream().noneMatch(this::isLater), formatDoubt());
+  }
 
-String formatDoubt() { return "The database's data changed after an unplanned interruption (%s), which is no proof of a defect.".formatted(reason); }
+  String formatDoubt() {
+    return "The database's data changed after an unplanned interruption (%s), which is no proof of a defect."
+        .formatted(reason);
+  }
 
   private boolean isLater(ProofTransaction transaction) {
     Timing timing = transaction.timing();

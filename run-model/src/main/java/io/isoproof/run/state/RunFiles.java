@@ -1,5 +1,8 @@
 package io.isoproof.run.state;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.RunDirectory;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.ScheduleFormatter;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record RunFiles(Path directory) {
   public static final Path DEFAULT_PARENT = Path.of("runs");
   private static final String MANIFEST_FILE = "run.json";
+  private static final String RESULTS_FILE = "results.json";
   private static final String STATUS_FILE = "status.json";
   private static final String STOP_FILE = "stop-requested";
   private static final String FINISH_FILE = "finish-requested";
@@ -128,6 +133,22 @@ public record RunFiles(Path directory) {
 
   public void writeStatus(RunStatus status) throws IOException {
     replaceFile(STATUS_FILE, status, StandardOpenOption.WRITE);
+  }
+
+  /** Adds {@code time-to-verdict} to the results that the checker wrote. */
+  public void writeTimeToVerdict(Map<String, Long> millisByPhase) throws IOException {
+    ObjectNode results =
+        Json.MAPPER
+            .readerFor(ObjectNode.class)
+            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .readValue(directory.resolve(RESULTS_FILE).toFile());
+    ObjectNode time = results.putObject("time-to-verdict");
+    time.put("total-millis", millisByPhase.values().stream().mapToLong(Long::longValue).sum());
+    millisByPhase.forEach((phase, millis) -> time.put(phase + "-millis", millis));
+    // The proofs can be large, so they stay last.
+    results.set("anomalies", results.remove("anomalies"));
+    replaceFile(RESULTS_FILE, results, StandardOpenOption.WRITE);
   }
 
   public Path resolveLog(String processName) {

@@ -1,30 +1,24 @@
 package io.isoproof.run.outcome;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.isoproof.checker.Checker;
-import io.isoproof.checker.CheckOptions;
-import io.isoproof.proof.ConsistencyModel;
-import io.isoproof.history.run.RunHistory;
-import io.isoproof.history.jepsen.JepsenHistory;
-import io.isoproof.history.jepsen.JepsenOptions;
-import io.isoproof.history.jepsen.JepsenFormat;
-import io.isoproof.history.jepsen.JepsenExporter;
-import io.isoproof.history.jepsen.JepsenImporter;
-import io.isoproof.history.jepsen.ExportFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Checker;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.Timing;
+import io.isoproof.history.jepsen.ExportFilter;
+import io.isoproof.history.jepsen.JepsenExporter;
+import io.isoproof.history.jepsen.JepsenFormat;
+import io.isoproof.history.jepsen.JepsenHistory;
+import io.isoproof.history.jepsen.JepsenImporter;
+import io.isoproof.history.jepsen.JepsenOptions;
+import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.ConfigurationException;
@@ -34,13 +28,19 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckOutcomeTest {
@@ -318,28 +318,44 @@ class CheckOutcomeTest {
         .hasMessageContaining("Unclosed group");
   }
 
-
   @ParameterizedTest
   @EnumSource
-  void exportAndItsImportKeepTheVerdictOnDurability(JepsenFormat format, @TempDir Path directory) throws IOException {
-    String append = "{:type :invoke, :process 0, :value [[:append 1 1]]} {:type :ok, :process 0, :value [[:append 1 1]]}";
-    String loss = append + "{:type :invoke, :process 1, :value [[:r 1 nil]]} {:type :ok, :process 1, :value [[:r 1 []]], :isoproof :sweep}";
+  void exportAndItsImportKeepTheVerdictOnDurability(JepsenFormat format, @TempDir Path directory)
+      throws IOException {
+    String append =
+        "{:type :invoke, :process 0, :value [[:append 1 1]]} {:type :ok, :process 0, :value [[:append 1 1]]}";
+    String loss =
+        append
+            + "{:type :invoke, :process 1, :value [[:r 1 nil]]} {:type :ok, :process 1, :value [[:r 1 []]], :isoproof :sweep}";
     LoggedRun unswept = new LoggedRun();
     unswept.sweepFailure = "a \"quoted\" timeout";
-    LoggedRun exposed = new LoggedRun().addRecord(new ControlRecord.DatabaseInterrupted(0, List.of(), true, "no supervision"));
+    LoggedRun exposed =
+        new LoggedRun()
+            .addRecord(new ControlRecord.DatabaseInterrupted(0, List.of(), true, "no supervision"));
 
-    assertThat(checkExport(append, new LoggedRun(), format, directory.resolve("1")).verdict()).isEqualTo(Verdict.VALID);
-    assertThat(checkExport(loss, new LoggedRun(), format, directory.resolve("2")).verdict()).isEqualTo(Verdict.INVALID);
-    assertThat(checkExport(loss, exposed, format, directory.resolve("3")).verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(checkExport(append, new LoggedRun(), format, directory.resolve("1")).verdict())
+        .isEqualTo(Verdict.VALID);
+    assertThat(checkExport(loss, new LoggedRun(), format, directory.resolve("2")).verdict())
+        .isEqualTo(Verdict.INVALID);
+    assertThat(checkExport(loss, exposed, format, directory.resolve("3")).verdict())
+        .isEqualTo(Verdict.UNKNOWN);
     CheckResult result = checkExport(append, unswept, format, directory.resolve("4"));
     assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
     assertThat(result.reason()).contains("sweep did not finish (a \"quoted\" timeout)");
   }
 
-  private static CheckResult checkExport(String operations, LoggedRun run, JepsenFormat format, Path importDirectory) throws IOException {
+  private static CheckResult checkExport(
+      String operations, LoggedRun run, JepsenFormat format, Path importDirectory)
+      throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JepsenHistory source = readHistory(operations.getBytes(UTF_8))) {
-      JepsenExporter.exportHistory(source, ExportFilter.ALL, CheckOutcome.summarizeDurability(run.createLog()).map(ControlRecord::encodeJson).stream().toList(), format, output);
+      JepsenExporter.exportHistory(
+          source,
+          ExportFilter.ALL,
+          CheckOutcome.summarizeDurability(run.createLog()).map(ControlRecord::encodeJson).stream()
+              .toList(),
+          format,
+          output);
     }
     CheckOptions options = CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION);
     try (JepsenHistory export = readHistory(output.toByteArray())) {
