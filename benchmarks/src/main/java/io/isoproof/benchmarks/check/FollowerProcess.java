@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.check;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.coordinator.run.CheckerMessage;
@@ -54,6 +55,14 @@ final class FollowerProcess implements AutoCloseable {
       previousCpuTime = getCpuTime();
       Thread.sleep(IDLE_PERIOD);
     } while (getCpuTime().minus(previousCpuTime).compareTo(MAX_IDLE_CPU_TIME) > 0);
+  }
+
+  /** Returns the bytes that the checker has read from and written to disks. */
+  long readDiskBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "io")).stream()
+        .filter(line -> line.startsWith("read_bytes:") || line.startsWith("write_bytes:"))
+        .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+        .sum();
   }
 
   Duration getCpuTime() {

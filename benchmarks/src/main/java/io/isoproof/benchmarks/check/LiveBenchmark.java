@@ -121,7 +121,7 @@ public final class LiveBenchmark implements Callable<Integer> {
           .getOut()
           .printf(
               Locale.ROOT,
-              "live: %s %.2f s after the sweep (%.2f s before the seal); %.0f s CPU (%.1f s from the sweep on), or %.3f cores at %,d transactions a second%n",
+              "live: %s %.2f s after the sweep (%.2f s before the seal); %.0f s CPU (%.1f s from the sweep on), or %.3f cores at %,d transactions a second; %.1f GB of disk traffic%n",
               result.kind(),
               (System.nanoTime() - sweepEndNanos) / 1e9,
               (sealNanos - sweepEndNanos) / 1e9,
@@ -129,8 +129,7 @@ public final class LiveBenchmark implements Callable<Integer> {
               cpuSeconds - workloadCpuTime.toMillis() / 1e3,
               cpuSeconds
                   * NIGHTLY_TRANSACTIONS_PER_SECOND
-                  / (double) historyArguments.getTransactionCount(),
-              NIGHTLY_TRANSACTIONS_PER_SECOND);
+                  / (double) historyArguments.getTransactionCount(), NIGHTLY_TRANSACTIONS_PER_SECOND, follower.readDiskBytes() / 1e9);
     }
     return Files.readString(replayDirectory.resolve(ResultsJson.FILE_NAME));
   }

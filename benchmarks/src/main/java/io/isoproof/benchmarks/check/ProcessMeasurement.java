@@ -1,5 +1,8 @@
 package io.isoproof.benchmarks.check;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +25,10 @@ record ProcessMeasurement(
     long peakResidentMib,
     long peakAnonymousMib) {
   private static final long SAMPLE_INTERVAL_MILLIS = 10;
+
+/** Listing the children of a process reads the status of every process. */
+ private static final int SAMPLES_PER_LISTING = 10;
+
   private static final Pattern PEAK_RESIDENT = Pattern.compile("VmHWM:\\s*(\\d+)");
   private static final Pattern ANONYMOUS = Pattern.compile("RssAnon:\\s*(\\d+)");
 
@@ -32,15 +39,22 @@ record ProcessMeasurement(
     long residentMib = 0;
     long anonymousMib = 0;
     Duration cpuTime = Duration.ZERO;
-    try {
-      while (!process.waitFor(SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-        String status = readStatus(process);
-        residentMib = Math.max(residentMib, parseMebibytes(PEAK_RESIDENT, status));
-        anonymousMib = Math.max(anonymousMib, parseMebibytes(ANONYMOUS, status));
-        cpuTime = process.info().totalCpuDuration().orElse(cpuTime);
+    List<ProcessHandle> members = List.of();
+    try { for (int sample = 0; !process.waitFor(SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS); sample++) {
+ if (sample % SAMPLES_PER_LISTING == 0) {
+   members = Stream.concat(Stream.of(process.toHandle()), process.children()).toList();
+ }
+        // The launcher is the JVM's parent, so the largest figures are the JVM's.
+ for (ProcessHandle member : members) {
+ String status = readStatus(member);
+ residentMib = Math.max(residentMib, parseMebibytes(PEAK_RESIDENT, status));
+ anonymousMib = Math.max(anonymousMib, parseMebibytes(ANONYMOUS, status));
+ cpuTime = Collections.max(List.of(cpuTime, member.info().totalCpuDuration().orElse(cpuTime)));
+ }
       }
     } finally {
-      process.destroyForcibly();
+      process.children().forEach(ProcessHandle::destroyForcibly);
+ process.destroyForcibly();
     }
     return new ProcessMeasurement(
         process.exitValue(),
@@ -61,7 +75,7 @@ record ProcessMeasurement(
         peakAnonymousMib);
   }
 
-  private static String readStatus(Process process) {
+  private static String readStatus(ProcessHandle process) {
     try {
       return Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
     } catch (IOException _) {
