@@ -15,11 +15,11 @@ import java.util.Set;
  * the steps. {@link Checker#follow} is the simpler form. One thread owns an instance.
  */
 public final class LiveCheck implements AutoCloseable {
-  /** The next search starts after this many times the duration of the last one. */
+  /**
+   * The next search starts after this many times the duration of the last one. During the final sweep there
+   * is no pause, because it would delay the verdict.
+   */
   private static final int SEARCH_PAUSE_FACTOR = 8;
-
-  /** During the final sweep, a search that is put off can delay the verdict. */
-  private static final int SWEEP_SEARCH_PAUSE_FACTOR = 4;
 
   private final HistorySource history;
   private final CheckOptions options;
@@ -45,18 +45,16 @@ public final class LiveCheck implements AutoCloseable {
    * listener. Returns how long to wait before the next refresh.
    */
   public Duration analyzeNewBlocks() {
-    boolean hadSweepBegun = hasSweepBegun();
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
     long startNanos = System.nanoTime();
     boolean isSearchDue =
         startNanos - nextSearchNanos >= 0
-            || hadSweepBegun != hasSweepBegun()
+            || hasSweepBegun()
             || pollInterval.isZero();
     if (hasUnsearchedBlocks && isSearchDue) {
       hasUnsearchedBlocks = false;
       reportProofs(pipeline.findInterimProofs());
-      int pauseFactor = hasSweepBegun() ? SWEEP_SEARCH_PAUSE_FACTOR : SEARCH_PAUSE_FACTOR;
-      nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * pauseFactor;
+      nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * SEARCH_PAUSE_FACTOR;
     }
     return pollInterval;
   }
