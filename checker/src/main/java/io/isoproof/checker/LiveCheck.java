@@ -16,8 +16,8 @@ import java.util.Set;
  */
 public final class LiveCheck implements AutoCloseable {
   /**
-   * The next search starts after this many times the duration of the last one. During the final sweep there
-   * is no pause, because it would delay the verdict.
+   * The next search starts after this many times the duration of the last one. During the final
+   * sweep there is no pause, because it would delay the verdict.
    */
   private static final int SEARCH_PAUSE_FACTOR = 8;
 
@@ -48,9 +48,7 @@ public final class LiveCheck implements AutoCloseable {
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
     long startNanos = System.nanoTime();
     boolean isSearchDue =
-        startNanos - nextSearchNanos >= 0
-            || hasSweepBegun()
-            || pollInterval.isZero();
+        startNanos - nextSearchNanos >= 0 || hasSweepBegun() || pollInterval.isZero();
     if (hasUnsearchedBlocks && isSearchDue) {
       hasUnsearchedBlocks = false;
       reportProofs(pipeline.findInterimProofs());

@@ -1,6 +1,5 @@
 package io.isoproof.benchmarks.check;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.coordinator.run.CheckerMessage;
@@ -9,6 +8,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -129,7 +129,9 @@ public final class LiveBenchmark implements Callable<Integer> {
               cpuSeconds - workloadCpuTime.toMillis() / 1e3,
               cpuSeconds
                   * NIGHTLY_TRANSACTIONS_PER_SECOND
-                  / (double) historyArguments.getTransactionCount(), NIGHTLY_TRANSACTIONS_PER_SECOND, follower.readDiskBytes() / 1e9);
+                  / (double) historyArguments.getTransactionCount(),
+              NIGHTLY_TRANSACTIONS_PER_SECOND,
+              follower.readDiskBytes() / 1e9);
     }
     return Files.readString(replayDirectory.resolve(ResultsJson.FILE_NAME));
   }

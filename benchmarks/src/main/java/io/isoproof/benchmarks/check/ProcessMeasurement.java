@@ -1,16 +1,16 @@
 package io.isoproof.benchmarks.check;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The resources that one process used, from its start to its exit.
@@ -26,8 +26,8 @@ record ProcessMeasurement(
     long peakAnonymousMib) {
   private static final long SAMPLE_INTERVAL_MILLIS = 10;
 
-/** Listing the children of a process reads the status of every process. */
- private static final int SAMPLES_PER_LISTING = 10;
+  /** Listing the children of a process reads the status of every process. */
+  private static final int SAMPLES_PER_LISTING = 10;
 
   private static final Pattern PEAK_RESIDENT = Pattern.compile("VmHWM:\\s*(\\d+)");
   private static final Pattern ANONYMOUS = Pattern.compile("RssAnon:\\s*(\\d+)");
@@ -40,21 +40,25 @@ record ProcessMeasurement(
     long anonymousMib = 0;
     Duration cpuTime = Duration.ZERO;
     List<ProcessHandle> members = List.of();
-    try { for (int sample = 0; !process.waitFor(SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS); sample++) {
- if (sample % SAMPLES_PER_LISTING == 0) {
-   members = Stream.concat(Stream.of(process.toHandle()), process.children()).toList();
- }
+    try {
+      for (int sample = 0;
+          !process.waitFor(SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          sample++) {
+        if (sample % SAMPLES_PER_LISTING == 0) {
+          members = Stream.concat(Stream.of(process.toHandle()), process.children()).toList();
+        }
         // The launcher is the JVM's parent, so the largest figures are the JVM's.
- for (ProcessHandle member : members) {
- String status = readStatus(member);
- residentMib = Math.max(residentMib, parseMebibytes(PEAK_RESIDENT, status));
- anonymousMib = Math.max(anonymousMib, parseMebibytes(ANONYMOUS, status));
- cpuTime = Collections.max(List.of(cpuTime, member.info().totalCpuDuration().orElse(cpuTime)));
- }
+        for (ProcessHandle member : members) {
+          String status = readStatus(member);
+          residentMib = Math.max(residentMib, parseMebibytes(PEAK_RESIDENT, status));
+          anonymousMib = Math.max(anonymousMib, parseMebibytes(ANONYMOUS, status));
+          cpuTime =
+              Collections.max(List.of(cpuTime, member.info().totalCpuDuration().orElse(cpuTime)));
+        }
       }
     } finally {
       process.children().forEach(ProcessHandle::destroyForcibly);
- process.destroyForcibly();
+      process.destroyForcibly();
     }
     return new ProcessMeasurement(
         process.exitValue(),

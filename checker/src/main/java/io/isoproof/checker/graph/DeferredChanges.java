@@ -23,6 +23,12 @@ record DeferredChanges(
         earlier == null ? 1 : earlier.depth + 1);
   }
 
+  long countChanges() {
+    return (long) additions.size()
+        + removals.size()
+        + (earlier == null ? 0 : earlier.countChanges());
+  }
+
   /** Adds the whole list to {@code target}, and releases its columns. */
   void moveTo(GraphPage.Changes target, PackedColumnWriter writer, ReadAhead readAhead) {
     readAhead.requestColumn(additions);

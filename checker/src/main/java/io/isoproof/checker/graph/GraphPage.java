@@ -141,9 +141,16 @@ public final class GraphPage {
     return changes;
   }
 
+  /** Returns the number of edges that the next build loads besides the queued ones. */
+  long countStoredEdges() {
+    return adjacency.edges().size()
+        + (deferredChanges == null ? 0 : deferredChanges.countChanges());
+  }
+
   /** Passes a drained list on to a later page, if it was sized for a whole page and no larger. */
   void recycleList(LongArrayList list) {
-    if (version == 1 && list.size() >= list.elements().length / 2) {
+    if (list.elements().length <= PageBuilder.MAX_RETAINED_EDGES
+        && list.size() >= list.elements().length / 2) {
       list.clear();
       spareLists.add(list);
     }

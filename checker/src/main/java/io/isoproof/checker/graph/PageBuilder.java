@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class PageBuilder {
   /** Buffers for more edges are not kept. */
-  private static final int MAX_RETAINED_EDGES = 1 << 20;
+  static final int MAX_RETAINED_EDGES = 1 << 20;
 
   private static final int MAX_DEFERRAL_COUNT = 8;
 
@@ -61,8 +61,33 @@ public final class PageBuilder {
     }
   }
 
+  /** Moves the queued changes of a page that has never been built off-heap. */
+  public void deferChanges(GraphPage page) {
+    page.buildLock.lock();
+    try {
+      if (page.countStoredEdges() == 0) {
+        page.recycleList(storeChanges(page).additions());
+      }
+    } finally {
+      page.buildLock.unlock();
+    }
+  }
+
+  private GraphPage.Changes storeChanges(GraphPage page) {
+    GraphPage.Changes changes = page.drainChanges();
+    page.deferredChanges =
+        DeferredChanges.storeChanges(changes, page.deferredChanges, columnWriter);
+    return changes;
+  }
+
   private void applyChanges(GraphPage page) {
     GraphPage.Changes changes = page.drainChanges();
+    long storedCount = page.countStoredEdges();
+    if (storedCount > 0 && storedCount + changes.additions().size() <= MAX_RETAINED_EDGES) {
+      mergedEdges.clear();
+      mergedEdges.addAll(changes.additions());
+      changes = new GraphPage.Changes(mergedEdges, changes.removals());
+    }
     if (page.deferredChanges != null) {
       page.deferredChanges.moveTo(changes, columnWriter, graph.getReadAhead());
       page.deferredChanges = null;
@@ -74,15 +99,9 @@ public final class PageBuilder {
     if (edges.isEmpty() && removalCounts.isEmpty()) {
       return;
     }
-    if (page.getVersion() > 0
-        && edges.size() + page.getAdjacency().edges().size() <= MAX_RETAINED_EDGES) {
-      mergedEdges.clear();
-      mergedEdges.addAll(edges);
-      edges = mergedEdges;
-    }
     List<Adjacency> oldParts = page.getParts();
     page.replaceParts(oldParts.size(), writeParts(page.getBaseVertex(), oldParts, removalCounts));
-    if (changes.additions().elements().length <= MAX_RETAINED_EDGES) {
+    if (storedCount == 0) {
       page.recycleList(changes.additions());
     }
     if (values.length > MAX_RETAINED_EDGES) {
@@ -109,12 +128,11 @@ public final class PageBuilder {
     }
     try {
       DeferredChanges deferred = page.deferredChanges;
-      if (page.getPendingCount() > page.getAdjacency().edges().size() / 2
-          || (deferred != null && deferred.depth() == MAX_DEFERRAL_COUNT)) {
+      if (page.getPendingCount() > page.countStoredEdges() / 2
+          || (deferred != null && deferred.depth() >= MAX_DEFERRAL_COUNT)) {
         applyChanges(page);
       } else {
-        page.deferredChanges =
-            DeferredChanges.storeChanges(page.drainChanges(), deferred, columnWriter);
+        storeChanges(page);
       }
     } finally {
       page.buildLock.unlock();

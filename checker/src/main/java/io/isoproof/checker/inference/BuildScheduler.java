@@ -20,6 +20,7 @@ final class BuildScheduler {
   private final DependencyGraph graph;
   private final AtomicLong firstSweepRank;
   private int builtPageCount;
+  private List<GraphPage> laggingPages = List.of();
   private Map<GraphPage, Observation> observations = Map.of();
 
   /** A built page's number of changes, and the rank at which it is compared again. */
@@ -31,12 +32,22 @@ final class BuildScheduler {
     firstSweepRank = context.firstSweepRank();
   }
 
+  /**
+   * Returns whether each of the last lagging pages has had late edges, so that building the next
+   * ones now would be wasted.
+   */
+  boolean expectsLateEdges() {
+    return !laggingPages.isEmpty()
+        && laggingPages.stream().allMatch(page -> page.getPendingCount() > 0);
+  }
+
   /** Returns the pages to build for the first time. */
   List<GraphPage> selectLaggingPages(long analyzedCount) {
 
     int fromPage = builtPageCount;
     builtPageCount = findFirstDeferredPage(analyzedCount);
-    return graph.listChangedPages(fromPage, builtPageCount);
+    laggingPages = graph.listChangedPages(fromPage, builtPageCount);
+    return laggingPages;
   }
 
   /**

@@ -4,6 +4,7 @@ import io.isoproof.checker.CheckStatistics;
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
+import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.archive.ArchiveAllocators;
@@ -87,7 +88,7 @@ public final class Inference {
     this.graph = graph;
     this.timeline = timeline;
     this.pool = pool;
-    heapLimiter = new HeapLimiter(settings.heapBudgetBytes() * 3 / 2);
+    heapLimiter = new HeapLimiter(settings.heapBudgetBytes() + settings.activeKeyBytes() * 3 / 2);
     context =
         new InferenceContext(
             history,
@@ -131,11 +132,16 @@ public final class Inference {
     while (decodedBlockCount < blockCount || !decoded.isEmpty()) {
       List<WorkerPool.Task> tasks = new ArrayList<>();
       List<GraphPage> settledPages = buildScheduler.selectSettledPages(getAnalyzedCount());
+      boolean expectsLateEdges = buildScheduler.expectsLateEdges();
       List<GraphPage> laggingPages = buildScheduler.selectLaggingPages(getAnalyzedCount());
-      addBuildTasks(buildScheduler.selectSweepPages(getAnalyzedCount()), tasks);
+      addPageTasks(
+          buildScheduler.selectSweepPages(getAnalyzedCount()), PageBuilder::buildPage, tasks);
       List<GroupedBlock> next = addDecodeTasks(blockCount, tasks);
-      addBuildTasks(settledPages, tasks);
-      addBuildTasks(laggingPages, tasks);
+      addPageTasks(settledPages, PageBuilder::buildPage, tasks);
+      addPageTasks(
+          laggingPages,
+          expectsLateEdges ? PageBuilder::deferChanges : PageBuilder::buildPage,
+          tasks);
       addAnalysisTasks(decoded, tasks);
       pool.runTasks(tasks, worker -> workers.get(worker).flushEdges());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
@@ -484,7 +490,11 @@ public final class Inference {
             });
   }
 
-  private void addBuildTasks(List<GraphPage> pages, List<WorkerPool.Task> tasks) {
-    pages.forEach(page -> tasks.add(worker -> workers.get(worker).pageBuilder.buildPage(page)));
+  private void addPageTasks(
+      List<GraphPage> pages,
+      BiConsumer<PageBuilder, GraphPage> action,
+      List<WorkerPool.Task> tasks) {
+    pages.forEach(
+        page -> tasks.add(worker -> action.accept(workers.get(worker).pageBuilder, page)));
   }
 }

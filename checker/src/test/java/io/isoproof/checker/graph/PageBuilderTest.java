@@ -46,6 +46,33 @@ class PageBuilderTest {
   }
 
   @Test
+  void buildsDeferredAndLateEdgesTogether() {
+    edges.addEdge(16, 17, EdgeKind.WRITE_WRITE);
+    edges.flush();
+    builder.deferChanges(graph.getPage(1));
+    assertThat(graph.getPendingEdgeCount()).isZero();
+    assertThat(graph.listChangedPages(0, 2)).containsExactly(graph.getPage(1));
+
+    edges.addEdge(17, 18, EdgeKind.WRITE_WRITE);
+
+    assertThat(buildSecondPage().getVersion()).isEqualTo(1);
+    assertThat(graph.sumOverPages(Adjacency::dependencyCount)).isEqualTo(2);
+  }
+
+  @Test
+  void limitsTheQueuedEdgesWhileOneTaskAddsThem() {
+    EdgeBuffer limited = new EdgeBuffer(graph, () -> builder.limitQueuedChanges(1_000));
+    for (int index = 0; index < 200_000; index++) {
+      limited.addEdge(0, 16 + index % 16, EdgeKind.READ_WRITE);
+    }
+    limited.flush();
+
+    assertThat(graph.getPendingEdgeCount()).isLessThan(40_000);
+    buildSecondPage();
+    assertThat(graph.sumOverPages(Adjacency::dependencyCount)).isEqualTo(200_000);
+  }
+
+  @Test
   void rewritesOnlyTheDistantPartThatLosesAnEdge() {
     addReadsOfFirstPage(20);
     Adjacency firstPart = buildSecondPage().getParts().get(1);

@@ -24,6 +24,7 @@ public final class ActiveKeys {
   private static final int MAX_ARCHIVED_SIZE = 1 << 17;
 
   private static final int MAX_HEAP_ARRAY_LENGTH = 1 << 17;
+  private static final int SCAN_INTERVAL_RANKS_PER_STATE = 256;
 
   private final long budgetBytes;
   private final long minIdleRanks;
@@ -103,7 +104,10 @@ public final class ActiveKeys {
     if (rank < nextScanRank) {
       return List.of();
     }
-    nextScanRank = rank + minIdleRanks;
+    nextScanRank =
+        rank
+            + Math.clamp(
+                (long) states.size() * SCAN_INTERVAL_RANKS_PER_STATE, minIdleRanks, maxIdleRanks);
     allocator.trimSpareArrays(getSpareBytes());
     List<KeyState> retired = new ArrayList<>();
     long[] dueIndexes = prefetcher.getBuffer(states.size());
