@@ -100,6 +100,11 @@ public final class Commands {
   /** Runs a database's command with its output in {@code logFile}, which a daemon may inherit. */
   public static void runWithLog(List<String> command, Path directory, Path logFile)
       throws IOException {
+    runWithLog(command, directory, logFile, DATABASE_COMMAND_TIMEOUT);
+  }
+
+  public static void runWithLog(
+      List<String> command, Path directory, Path logFile, Duration timeout) throws IOException {
     Process process =
         new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
             .directory(directory.toFile())
@@ -108,10 +113,10 @@ public final class Commands {
             .start();
     try {
       process.getOutputStream().close();
-      if (!Polling.waitUntil(DATABASE_COMMAND_TIMEOUT, () -> !process.isAlive())) {
+      if (!Polling.waitUntil(timeout, () -> !process.isAlive())) {
         throw new IOException(
             "A node command did not finish within %d s: see %s"
-                .formatted(DATABASE_COMMAND_TIMEOUT.toSeconds(), logFile));
+                .formatted(timeout.toSeconds(), logFile));
       }
       if (process.exitValue() != 0) {
         throw new IOException(

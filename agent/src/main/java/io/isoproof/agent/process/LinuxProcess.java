@@ -70,6 +70,8 @@ final class LinuxProcess implements ProcessControl {
   /** Null unless the process is a node. */
   private final @Nullable ServerLocator serverLocator;
 
+  private final @Nullable ServerWatcher serverWatcher;
+
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
 
@@ -90,6 +92,7 @@ final class LinuxProcess implements ProcessControl {
     this.logFile = logFile;
     this.lineConsumer = lineConsumer;
     serverLocator = planner.findNode(name).map(node -> new ServerLocator(node.port())).orElse(null);
+    serverWatcher = planner.findNode(name).map(node -> new ServerWatcher(node.port())).orElse(null);
     if (Files.exists(recordFile)) {
       latestIncarnation = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
     }
@@ -210,6 +213,16 @@ final class LinuxProcess implements ProcessControl {
   }
 
   @Override
+  public boolean pollServerExit() {
+    return serverWatcher != null && serverWatcher.pollExit(getTree());
+  }
+
+  @Override
+  public void forgetServerExit() {
+    Objects.requireNonNull(serverWatcher).forgetServers();
+  }
+
+  @Override
   public boolean awaitExit(Duration timeout) throws IOException {
     return Polling.waitUntil(timeout, () -> !isAlive());
   }
@@ -323,23 +336,23 @@ final class LinuxProcess implements ProcessControl {
       throws IOException {
     Incarnation incarnation = getIncarnation();
     ChildProcess current = child;
+    long startNanos = System.nanoTime();
     if (current != null && role == Role.WORKER) {
       current.closeInput();
     } else if (incarnation.stopCommand().isEmpty()) {
-      long startNanos = System.nanoTime();
       onExitRequested.run();
       signalServersThenRoot(servers, startNanos + timeout.toNanos() / 2);
       return startNanos + timeout.toNanos();
     } else {
       try {
         Commands.runWithLog(
-            incarnation.stopCommand(), Path.of(incarnation.workingDirectory()), logFile);
+            incarnation.stopCommand(), Path.of(incarnation.workingDirectory()), logFile, timeout);
       } catch (IOException e) {
         LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
       }
     }
     onExitRequested.run();
-    return System.nanoTime() + timeout.toNanos();
+    return startNanos + timeout.toNanos();
   }
 
   /**
@@ -380,8 +393,7 @@ final class LinuxProcess implements ProcessControl {
   }
 
   @Override
-  public String describeExit() throws IOException {
-    OptionalInt exitCode = awaitExitCode();
+  public String describeExit(OptionalInt exitCode) {
     String summary = exitCode.isPresent() ? "exited with code " + exitCode.getAsInt() : "exited";
     try (InputStream log = Files.newInputStream(logFile)) {
       log.skipNBytes(Math.max(0, Files.size(logFile) - 2 * LOG_TAIL_LENGTH));

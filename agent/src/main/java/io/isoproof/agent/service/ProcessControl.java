@@ -27,6 +27,14 @@ public interface ProcessControl {
 
   boolean isAlive();
 
+  /**
+   * Returns whether a node's server has exited without the wrapper that started it. Call it
+   * periodically. It is true until {@link #forgetServerExit}.
+   */
+  boolean pollServerExit();
+
+  void forgetServerExit();
+
   /** Returns whether the process exits within {@code timeout}. */
   boolean awaitExit(Duration timeout) throws IOException;
 
@@ -63,7 +71,7 @@ public interface ProcessControl {
   OptionalInt awaitExitCode() throws IOException;
 
   /** Describes the exit, with the end of the log. */
-  String describeExit() throws IOException;
+  String describeExit(OptionalInt exitCode);
 
   /** Returns {@link ProcessRecord#createStatus} with the current measurements. */
   ProcessStatus describeProcess(ProcessRecord record);

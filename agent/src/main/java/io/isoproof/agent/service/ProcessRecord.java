@@ -73,8 +73,8 @@ public record ProcessRecord(
   ProcessRecord withUnplannedExit(String description, OptionalInt exitCode) {
     return new ProcessRecord(
         request,
-        State.EXITED,
-        List.of(),
+        state,
+        faultIds,
         unplannedExitCount + 1,
         description,
         exitCode.isPresent() ? exitCode.getAsInt() : null);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,9 @@ final class SupervisedProcess {
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
+
+  /** 128 plus the number of SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE or SIGSEGV. */
+  private static final Set<Integer> PROGRAM_ERROR_EXIT_CODES = Set.of(132, 133, 134, 135, 136, 139);
 
   private final ProcessControl control;
   private final LongSupplier clockMillis;
@@ -101,7 +105,10 @@ final class SupervisedProcess {
    * Returns, without waiting for a transition, whether {@link #superviseProcess} has work to do.
    */
   boolean needsSupervision() {
-    return hasExited(getRecord()) || isOverdueOrphan() || isRestartedByAgent(getRecord());
+    return hasExited(getRecord())
+        || hasServerExited(getRecord())
+        || isOverdueOrphan()
+        || isRestartedByAgent(getRecord());
   }
 
   /** A worker or checker loses its pipes when the agent restarts, and must then exit. */
@@ -114,6 +121,10 @@ final class SupervisedProcess {
 
   private boolean hasExited(ProcessRecord process) {
     return process.expectsProcess() && !control.isAlive();
+  }
+
+  private boolean hasServerExited(ProcessRecord process) {
+    return process.state() == State.RUNNING && control.pollServerExit();
   }
 
   private static boolean isRestartedByAgent(ProcessRecord process) {
@@ -135,6 +146,11 @@ final class SupervisedProcess {
   private void detectExit() throws IOException {
     ProcessRecord process = getRecord();
     if (!hasExited(process)) {
+      // The wrapper is left running, because it may start the server again.
+      if (hasServerExited(process)) {
+        control.forgetServerExit();
+        recordUnplannedExit(process, OptionalInt.empty());
+      }
       return;
     }
     control.killProcess(() -> {});
@@ -142,10 +158,14 @@ final class SupervisedProcess {
     if (process.usesPipes() && exitCode.orElse(-1) == 0) {
       updateRecord(process.withState(State.STOPPED));
     } else {
-      String description = control.describeExit();
-      LOGGER.warn("{} {}", process.request().name(), description);
-      updateRecord(process.withUnplannedExit(description, exitCode));
+      recordUnplannedExit(process.withState(State.EXITED), exitCode);
     }
+  }
+
+  private void recordUnplannedExit(ProcessRecord process, OptionalInt exitCode) {
+    String description = control.describeExit(exitCode);
+    LOGGER.warn("{} {}", process.request().name(), description);
+    updateRecord(process.withUnplannedExit(description, exitCode));
   }
 
   synchronized String applyCrash(long faultId, Runnable onSignalled) throws IOException {
@@ -159,9 +179,15 @@ final class SupervisedProcess {
     if (!enterFaultState(State.DOWN, faultId)) {
       return describeOverlap();
     }
-    return control.stopProcess(getRecord().request().role(), CLEAN_STOP_TIMEOUT, onExitRequested)
-        ? "stopped cleanly"
-        : "killed, because it did not stop within " + CLEAN_STOP_TIMEOUT.toSeconds() + " s";
+    if (!control.stopProcess(getRecord().request().role(), CLEAN_STOP_TIMEOUT, onExitRequested)) {
+      return "killed, because it did not stop within " + CLEAN_STOP_TIMEOUT.toSeconds() + " s";
+    }
+    OptionalInt exitCode = control.awaitExitCode();
+    if (!PROGRAM_ERROR_EXIT_CODES.contains(exitCode.orElse(0))) {
+      return "stopped cleanly";
+    }
+    recordUnplannedExit(getRecord(), exitCode);
+    return "crashed during its shutdown, with code " + exitCode.getAsInt();
   }
 
   synchronized String applyPause(long faultId) throws IOException {
@@ -226,7 +252,8 @@ final class SupervisedProcess {
     }
     launchProcess(process);
     if (control.awaitExit(STARTUP_OBSERVATION)) {
-      throw new IOException("it was restarted but " + control.describeExit());
+      recordUnplannedExit(getRecord(), control.awaitExitCode());
+      throw new IOException("it was restarted but " + getRecord().lastExit());
     }
     updateRecord(getRecord().withState(State.RUNNING));
     return "running as process " + control.describeProcess(getRecord()).pid();

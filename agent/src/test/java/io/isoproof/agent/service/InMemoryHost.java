@@ -276,7 +276,15 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public String describeExit() {
+    public boolean pollServerExit() {
+      return false;
+    }
+
+    @Override
+    public void forgetServerExit() {}
+
+    @Override
+    public String describeExit(OptionalInt exitCode) {
       return "exited";
     }
 

@@ -24,14 +24,19 @@ final class ExitMonitor {
   /** A process that fails this often before the workload starts is misconfigured. */
   private static final int MAX_STARTUP_FAILURE_COUNT = 3;
 
+  /** An agent reports the exit of a wrapper's server within this time. */
+  private static final Duration SERVER_EXIT_DELAY = Duration.ofSeconds(2);
+
   private final RunContext context;
   private final ExitCounts exitCounts;
   private final Map<String, Integer> failureCountByName = new HashMap<>();
   private final Set<String> reportingAgents = new HashSet<>();
   private @Nullable String repeatedFailure;
+  private long startupEndMillis;
 
   ExitMonitor(RunContext context, boolean hasPredecessor) {
     this.context = context;
+    startupEndMillis = hasPredecessor ? Long.MIN_VALUE : Long.MAX_VALUE;
     exitCounts = new ExitCounts(hasPredecessor);
     context.fleet().addReportListener((agent, _) -> logExits(agent));
     context.loop().addPeriodicTask(Duration.ofSeconds(1), this::logLostAgents);
@@ -44,6 +49,11 @@ final class ExitMonitor {
   /** Keeps exits that a predecessor logged from being logged again. */
   void addLoggedExits(List<ProcessExited> exits) {
     exitCounts.setLoggedExits(exits);
+  }
+
+  /** Until this call, a node's wrapper may run a temporary server to initialize its data. */
+  void markStartupEnd() {
+    startupEndMillis = context.getClockMillis() + SERVER_EXIT_DELAY.toMillis();
   }
 
   /** Sends {@code request}, and reports it if the agent refuses. */
@@ -91,12 +101,17 @@ final class ExitMonitor {
 
   /** An agent describes only the latest exit, which stands for any before it in the same report. */
   private boolean hasNormalExit(ProcessStatus process) {
+    boolean isTemporaryServer =
+        process.state() == ProcessStatus.State.RUNNING
+            && process.lastExitCode() == null
+            && context.getClockMillis() < startupEndMillis;
     return process.role() == Role.NODE
-        && context
-            .database()
-            .isNormalExit(
-                requireNonNullElse(process.lastExitCode(), -1),
-                requireNonNullElse(process.lastExit(), ""));
+        && (isTemporaryServer
+            || context
+                .database()
+                .isNormalExit(
+                    requireNonNullElse(process.lastExitCode(), -1),
+                    requireNonNullElse(process.lastExit(), "")));
   }
 
   private void logLostAgents() {

@@ -201,6 +201,7 @@ final class RunPhases {
         nodes
             .awaitReadiness(timeout, _ -> false, aborted)
             .or(() -> nodes.setUpDatabase(timeout, recorders::isEpochCurrent, aborted));
+    exitMonitor.markStartupEnd();
     if (failure.isEmpty()) {
       context
           .loop()

@@ -167,7 +167,15 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
-  public String describeExit() {
+  public boolean pollServerExit() {
+    return false;
+  }
+
+  @Override
+  public void forgetServerExit() {}
+
+  @Override
+  public String describeExit(OptionalInt exitCode) {
     return "exited with code " + process.getExitCode();
   }
 

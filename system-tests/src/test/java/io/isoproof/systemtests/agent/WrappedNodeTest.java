@@ -91,6 +91,35 @@ class WrappedNodeTest {
     verifyFaultsReachServer(environment, directory, "setsid --fork SERVER; exec sleep 600");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void exitOfAServerThatItsWrapperRestartsIsCounted(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "while :; do timeout -s KILL 4 SERVER; done")) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      waitUntil("the exit is counted", () -> agent.getProcess("n1").unplannedExitCount() > 0);
+      assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void crashesDuringTheShutdownAndTheStartOfARestartAreCounted(
+      Environment environment, @TempDir Path directory) throws Exception {
+    String wrapper = "trap : TERM; test -e started && exit 139; touch started; SERVER; exit 134";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail())
+          .contains("crashed during its shutdown");
+      assertThat(agent.getProcess("n1").lastExitCode()).isEqualTo(134);
+      agent.call(new AgentRequest.HealFault(1));
+      waitUntil(
+          "the second exit is counted", () -> agent.getProcess("n1").unplannedExitCount() > 1);
+      assertThat(agent.getProcess("n1").lastExitCode()).isEqualTo(139);
+    }
+  }
+
   private static void verifyFaultsReachServer(
       Environment environment, Path directory, String wrapper) throws Exception {
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
