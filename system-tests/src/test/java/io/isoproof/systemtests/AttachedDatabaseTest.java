@@ -35,7 +35,8 @@ class AttachedDatabaseTest {
       executeOperation(otherData, server.getNode(), new MicroOperation.Append(1, Long.MIN_VALUE));
 
       try (TestRun run = startRun(server, StandaloneDatabase.PASSWORD)) {
-        verifyPasswordIsAbsent(run, run.awaitExit(0));
+        run.stopAfterCoverage();
+verifyPasswordIsAbsent(run, run.awaitExit(0));
       }
 
       var read = new MicroOperation.Read(1);

@@ -88,7 +88,7 @@ class CorruptDataTest {
             EXECUTE FUNCTION add_trigger()
           """);
 
-      try (TestRun run = cluster.startRun("--set=workload.live-keys=8")) {
+      try (TestRun run = cluster.startRun("--set=workload.live-keys=8", "--fail-fast")) {
         run.awaitExit(1);
 
         var verification =

@@ -24,7 +24,8 @@ class Ipv6DatabaseTest {
             new LoopbackCluster(plugin, 2, directory, "::1")
                 .startAndSetUp(LoopbackCluster::startNodes);
         TestRun run = cluster.startRun("--set=workload.live-keys=8")) {
-      run.awaitExit(0);
+      run.stopAfterCoverage();
+run.awaitExit(0);
     }
   }
 }

@@ -209,12 +209,12 @@ final class LoopbackCluster implements AutoCloseable {
     }
   }
 
-  /** Starts a run of 3 seconds that is attached to all nodes. */
+  /** Starts a run that is attached to all nodes, and that the caller stops. */
   TestRun startRun(String... arguments) throws IOException {
     return new TestRun(
         directory.resolve("run"),
         """
-        duration: 3s
+        duration: 1h
         workload: {workers: 4}
         timeouts: {settle: 100ms}
         database: {plugin: %s, attach: %s}

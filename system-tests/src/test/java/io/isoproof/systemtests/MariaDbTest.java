@@ -54,7 +54,8 @@ class MariaDbTest {
       try (TestRun run =
           cluster.startRun(
               "--set=database.options.password={file: password}", "--set=workload.live-keys=8")) {
-        run.awaitExit(0);
+        run.stopAfterCoverage();
+run.awaitExit(0);
       }
 
       cluster.setOption("innodb-snapshot-isolation", "true");

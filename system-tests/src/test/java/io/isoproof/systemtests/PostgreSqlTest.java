@@ -30,7 +30,8 @@ class PostgreSqlTest {
     try (var server = startServer(1);
         var poolers = startPoolers(server, 2, 3);
         TestRun run = poolers.startRun("--workers=16", "--set=workload.live-keys=8")) {
-      run.awaitExit(0);
+      run.stopAfterCoverage();
+run.awaitExit(0);
     }
   }
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredRunTest {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
-  private static final List<String> RESULT_FIELDS = List.of("valid?", "consistency-models", "gaps");
+  private static final List<String> RESULT_FIELDS = List.of("valid?", "consistency-models", "model-verdicts", "gaps");
 
   @TempDir Path directory;
 
@@ -43,7 +43,7 @@ class StoredRunTest {
             parseCompletions(Files.readString(expected.resolve("history.jsonl"))));
     verifyResults(
         Json.MAPPER.readTree(runCommand(exitCode, "check", run, "--all-models", "--output=json")),
-        Json.MAPPER.readTree(expected.resolve("results.json").toFile()));
+        readExpectedResults(name, expected.resolve("results.json")));
     if (exitCode != 0) {
       runCommand(0, "verify", "--history", run, expected.resolve("proofs"));
     }
@@ -54,34 +54,33 @@ class StoredRunTest {
     for (String field : RESULT_FIELDS) {
       assertThat(actual.get(field)).as(field).isEqualTo(expected.required(field));
     }
-    if (listNames(expected, "anomaly-types").contains("incompatible-order")) {
-      // Diverging reads now yield more dependencies, so a more severe type can replace another.
-      assertThat(listNames(actual, "not", "also-not"))
-          .containsAll(listNames(expected, "not", "also-not"));
-      assertThat(listNames(actual, "anomaly-types"))
-          .containsAll(
-              listNames(expected, "anomaly-types").stream()
-                  .filter(type -> !type.endsWith("-process"))
-                  .toList());
-      assertThat(actual.at("/statistics/dependency-count").asLong())
-          .isGreaterThanOrEqualTo(
-              expected.withObjectProperty("statistics").remove("dependency-count").asLong());
-    } else {
-      assertThat(actual.get("anomaly-types")).isEqualTo(expected.required("anomaly-types"));
-      assertThat(actual.get("model-verdicts")).isEqualTo(expected.required("model-verdicts"));
-    }
+assertThat(listAnomalyTypes(actual)).containsExactlyInAnyOrderElementsOf(listAnomalyTypes(expected));
     assertThat(actual.get("statistics").properties())
         .containsAll(expected.get("statistics").properties());
     assertThat(actual.path("faults").findValuesAsText("state"))
         .isEqualTo(expected.path("faults").findValuesAsText("state"));
   }
 
-  private static List<String> listNames(JsonNode results, String... fields) {
-    return Stream.of(fields)
-        .flatMap(field -> results.required(field).valueStream())
-        .map(JsonNode::asText)
-        .toList();
-  }
+/** Returns the release's results, with exactly the findings that later rules add. */
+private static JsonNode readExpectedResults(String name, Path file) throws IOException {
+ObjectNode results = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
+List<String> types = new ArrayList<>(listAnomalyTypes(results));
+if (name.equals("imported")) {
+types.add("missed-own-append");
+results.withObjectProperty("statistics").put("dependency-count", 23);
+} else if (name.equals("lost-write")) {
+// Diverging reads now yield dependencies, so G0 replaces two less severe types.
+types.removeAll(List.of("G0-process", "G-nonadjacent-item-process"));
+types.add("G0");
+results.withObjectProperty("model-verdicts").put("read-uncommitted", false);
+results.withObjectProperty("statistics").put("dependency-count", 1283);
+}
+return results.set("anomaly-types", Json.MAPPER.valueToTree(types));
+}
+
+private static List<String> listAnomalyTypes(JsonNode results) {
+return results.required("anomaly-types").valueStream().map(JsonNode::asText).toList();
+}
 
   private static List<JsonNode> parseCompletions(String export) throws IOException {
     List<JsonNode> completions = new ArrayList<>();

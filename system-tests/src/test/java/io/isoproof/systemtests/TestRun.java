@@ -191,6 +191,12 @@ public final class TestRun implements AutoCloseable {
     }
   }
 
+  /** Stops the run once it has tested enough, which takes longer on a busy machine. */
+  public void stopAfterCoverage() throws Exception {
+    awaitCoverage();
+    requestStop();
+  }
+
   public void requestStop() throws Exception {
     assertThat(runCommand("stop").exitCode()).isZero();
   }

@@ -1,5 +1,6 @@
 package io.isoproof.databases.jdbc;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 
@@ -13,4 +14,8 @@ import java.util.Set;
  * @param abortStates the SQLSTATE codes that, as the reply to COMMIT, prove an abort
  */
 public record ServerProfile(
-    boolean ready, boolean replica, List<String> beginStatements, Set<String> abortStates) {}
+    boolean ready, boolean replica, List<String> beginStatements, Set<String> abortStates) {
+/** Returns whether {@code error}, as the reply to COMMIT, proves an abort. */
+public boolean isCommitRejection(SQLException error) {
+return error.getSQLState() != null && abortStates.contains(error.getSQLState());
+}}

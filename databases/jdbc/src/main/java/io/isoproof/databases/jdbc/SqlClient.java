@@ -23,7 +23,7 @@ record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSes
   public ErrorOutcome classifyError(Exception error, Transaction transaction) {
     return !transaction.isCommitSent()
             || (error instanceof SQLException reply
-                && selectSession(transaction).isCommitRejection(reply))
+                && selectSession(transaction).getServer().isCommitRejection(reply))
         ? ErrorOutcome.FAILED
         : ErrorOutcome.INDETERMINATE;
   }

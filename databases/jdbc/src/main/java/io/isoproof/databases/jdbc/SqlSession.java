@@ -49,10 +49,6 @@ final class SqlSession implements AutoCloseable {
     return server;
   }
 
-  boolean isCommitRejection(SQLException error) {
-    return error.getSQLState() != null && server.abortStates().contains(error.getSQLState());
-  }
-
   void executeTransaction(Transaction transaction) throws SQLException {
     transaction.setNode(node);
     try {

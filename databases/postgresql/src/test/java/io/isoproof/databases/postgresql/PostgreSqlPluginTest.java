@@ -1,5 +1,6 @@
 package io.isoproof.databases.postgresql;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -29,8 +30,10 @@ class PostgreSqlPluginTest {
     var dialect =
         new PostgreSqlDialect(new Cluster("run", List.of(), Map.of("isolation", "serializable")));
 
-    assertThat(dialect.createProfile(version, false, Duration.ofSeconds(1)).abortStates())
+    var profile = dialect.createProfile(version, false, Duration.ofSeconds(1));
+assertThat(profile.abortStates())
         .isEqualTo(recognized ? Set.of("40001", "40P01") : Set.of());
+assertThat(Stream.of("40001", "40P01", "40003", "08006", "57P01", null)).filteredOn(state -> profile.isCommitRejection(new SQLException("could not serialize", state))).containsExactlyInAnyOrderElementsOf(profile.abortStates());
   }
 
   @Test
