@@ -127,9 +127,7 @@ class FaultLifecycleTest {
   @Test
   void healFinishesARunWhoseHarnessDiedDuringFaults() throws Exception {
     startRunWithEndlessFaults();
-    TestRun.sendSignal("KILL", signalProcesses("STOP", "cli.Main"));
-    IsoproofProcess.waitUntil(
-        "the harness has exited", () -> run.findProcesses("cli.Main").isEmpty());
+    run.killHarness();
     assertThat(isFaultPresent()).isTrue();
     verifyHealGivesAVerdict();
     assertThat(run.getDirectory().resolve("logs/agent.log"))

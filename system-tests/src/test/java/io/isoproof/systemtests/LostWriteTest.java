@@ -1,5 +1,7 @@
 package io.isoproof.systemtests;
 
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -78,10 +80,23 @@ class LostWriteTest {
   }
 
   @Test
-  void writesBeforeAnOutageOfAllProcessesAreProvenLost() throws Exception {
-    try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
-      run.awaitCommits();
-      TestRun.killMarkedProcesses(run.getDirectory());
+@ExtendedTest
+void writesBeforeAnOutageOfAllProcessesAreMissedButNotProvenLost() throws Exception {
+try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
+run.awaitCommits();
+TestRun.killMarkedProcesses(run.getDirectory());
+
+assertThat(run.runCommand("heal").standardOutput()).contains("A write is lost or delayed");
+assertThat(run.runCommand("check").exitCode()).isEqualTo(2);
+assertThat(checkExport(run)).isEqualTo(2);
+}}
+
+@Test
+  @Requires(Prerequisite.ROOT)
+  void writesBeforeAnOutageOfTheHarnessAreProvenLost() throws Exception {
+try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
+run.awaitCommits();
+run.killHarness();
       assertThat(run.runCommand("heal").exitCode()).isZero();
 
       verifyLostWrite(run);

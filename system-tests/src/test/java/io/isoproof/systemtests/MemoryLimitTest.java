@@ -49,16 +49,16 @@ class MemoryLimitTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"--memory=0.5GiB", "@options.txt"})
-  void keyThatOutgrowsTheHeapIsAnInputError(String option) throws Exception {
+  void openInvocationsThatOutgrowTheHeapAreAnInputError(String option) throws Exception {
     Files.writeString(directory.resolve("options.txt"), "--memory\r\n512m\r\n");
-    Path history = directory.resolve("one-key.edn");
+    Path history = directory.resolve("open-invocations.edn");
     try (Writer writer = Files.newBufferedWriter(history)) {
       for (int first = 0; first < 5_000_000; first += 1000) {
         String appends =
             IntStream.range(first, first + 1000)
                 .mapToObj(value -> "[:append 0 " + value + "]")
                 .collect(joining());
-        writer.write("{:type :ok, :process 0, :value [" + appends + "]}\n");
+        writer.write("{:type :invoke, :process " + first + ", :value [" + appends + "]}\n");
       }
     }
 

@@ -1,5 +1,6 @@
 package io.isoproof.databases.postgresql;
 
+import java.sql.SQLException;
 import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
