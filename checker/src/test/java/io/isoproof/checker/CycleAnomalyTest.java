@@ -129,9 +129,11 @@ class CycleAnomalyTest {
         Checker.check(
             Histories.parseHistory("ax1 ay1 rw1", "rx1 az1", "rz1 ry1 aw1", "fail ay2", "ry2"),
             Histories.ALL_MODELS);
-    
-assertThat(result.proofs()).containsOnlyKeys(INCOMPATIBLE_ORDER, AnomalyType.G1A, AnomalyType.G1C);
-assertThat(((Claim.Cycle) result.proofs().get(AnomalyType.G1C).getFirst().claim())
+
+    assertThat(result.proofs())
+        .containsOnlyKeys(INCOMPATIBLE_ORDER, AnomalyType.G1A, AnomalyType.G1C);
+    assertThat(
+            ((Claim.Cycle) result.proofs().get(AnomalyType.G1C).getFirst().claim())
                 .conflictingReads())
         .containsExactly(new ReadReference(2, 1), new ReadReference(4, 0));
   }

@@ -36,7 +36,7 @@ class AttachedDatabaseTest {
 
       try (TestRun run = startRun(server, StandaloneDatabase.PASSWORD)) {
         run.stopAfterCoverage();
-verifyPasswordIsAbsent(run, run.awaitExit(0));
+        verifyPasswordIsAbsent(run, run.awaitExit(0));
       }
 
       var read = new MicroOperation.Read(1);

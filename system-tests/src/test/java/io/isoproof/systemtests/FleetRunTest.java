@@ -293,8 +293,14 @@ class FleetRunTest {
     }
     try (TestRun run = startRun("run", "--set=recording.recorders=1")) {
       run.awaitCommits();
-// A third checker runs for as long as the first two are slow to start.
-IsoproofProcess.waitUntil("only the agents with the role have a checker", () -> Stream.of(1, 2, 3, 4).map(number -> findCheckers(number).size()).toList().equals(List.of(1, 1, 0, 0)));
+      // A third checker runs for as long as the first two are slow to start.
+      IsoproofProcess.waitUntil(
+          "only the agents with the role have a checker",
+          () ->
+              Stream.of(1, 2, 3, 4)
+                  .map(number -> findCheckers(number).size())
+                  .toList()
+                  .equals(List.of(1, 1, 0, 0)));
 
       TestRun.killMarkedProcesses(resolveAgent(1));
       TestRun.sendSignal("STOP", findCheckers(2));

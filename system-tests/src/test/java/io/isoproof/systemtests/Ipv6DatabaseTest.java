@@ -25,7 +25,7 @@ class Ipv6DatabaseTest {
                 .startAndSetUp(LoopbackCluster::startNodes);
         TestRun run = cluster.startRun("--set=workload.live-keys=8")) {
       run.stopAfterCoverage();
-run.awaitExit(0);
+      run.awaitExit(0);
     }
   }
 }

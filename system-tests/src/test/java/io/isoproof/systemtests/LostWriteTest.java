@@ -1,7 +1,5 @@
 package io.isoproof.systemtests;
 
-import io.isoproof.testsupport.Prerequisite;
-import io.isoproof.testsupport.Requires;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +7,8 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,23 +80,24 @@ class LostWriteTest {
   }
 
   @Test
-@ExtendedTest
-void writesBeforeAnOutageOfAllProcessesAreMissedButNotProvenLost() throws Exception {
-try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
-run.awaitCommits();
-TestRun.killMarkedProcesses(run.getDirectory());
+  @ExtendedTest
+  void writesBeforeAnOutageOfAllProcessesAreMissedButNotProvenLost() throws Exception {
+    try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
+      run.awaitCommits();
+      TestRun.killMarkedProcesses(run.getDirectory());
 
-assertThat(run.runCommand("heal").standardOutput()).contains("A write is lost or delayed");
-assertThat(run.runCommand("check").exitCode()).isEqualTo(2);
-assertThat(checkExport(run)).isEqualTo(2);
-}}
+      assertThat(run.runCommand("heal").standardOutput()).contains("A write is lost or delayed");
+      assertThat(run.runCommand("check").exitCode()).isEqualTo(2);
+      assertThat(checkExport(run)).isEqualTo(2);
+    }
+  }
 
-@Test
+  @Test
   @Requires(Prerequisite.ROOT)
   void writesBeforeAnOutageOfTheHarnessAreProvenLost() throws Exception {
-try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
-run.awaitCommits();
-run.killHarness();
+    try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
+      run.awaitCommits();
+      run.killHarness();
       assertThat(run.runCommand("heal").exitCode()).isZero();
 
       verifyLostWrite(run);

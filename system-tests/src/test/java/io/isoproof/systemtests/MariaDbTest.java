@@ -55,7 +55,7 @@ class MariaDbTest {
           cluster.startRun(
               "--set=database.options.password={file: password}", "--set=workload.live-keys=8")) {
         run.stopAfterCoverage();
-run.awaitExit(0);
+        run.awaitExit(0);
       }
 
       cluster.setOption("innodb-snapshot-isolation", "true");

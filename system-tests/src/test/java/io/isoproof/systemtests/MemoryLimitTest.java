@@ -37,7 +37,7 @@ class MemoryLimitTest {
 
     assertThat(PEAK_MEMORY.matcher(output).results().map(peak -> Integer.parseInt(peak.group(1))))
         .singleElement(INTEGER)
-        .isBetween(1, 512);
+        .isBetween(64, 512);
   }
 
   @Test

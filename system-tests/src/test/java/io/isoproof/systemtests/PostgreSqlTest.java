@@ -31,7 +31,7 @@ class PostgreSqlTest {
         var poolers = startPoolers(server, 2, 3);
         TestRun run = poolers.startRun("--workers=16", "--set=workload.live-keys=8")) {
       run.stopAfterCoverage();
-run.awaitExit(0);
+      run.awaitExit(0);
     }
   }
 

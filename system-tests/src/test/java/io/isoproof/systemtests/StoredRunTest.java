@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredRunTest {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
-  private static final List<String> RESULT_FIELDS = List.of("valid?", "consistency-models", "model-verdicts", "gaps");
+  private static final List<String> RESULT_FIELDS =
+      List.of("valid?", "consistency-models", "model-verdicts", "gaps");
 
   @TempDir Path directory;
 
@@ -54,33 +55,34 @@ class StoredRunTest {
     for (String field : RESULT_FIELDS) {
       assertThat(actual.get(field)).as(field).isEqualTo(expected.required(field));
     }
-assertThat(listAnomalyTypes(actual)).containsExactlyInAnyOrderElementsOf(listAnomalyTypes(expected));
+    assertThat(listAnomalyTypes(actual))
+        .containsExactlyInAnyOrderElementsOf(listAnomalyTypes(expected));
     assertThat(actual.get("statistics").properties())
         .containsAll(expected.get("statistics").properties());
     assertThat(actual.path("faults").findValuesAsText("state"))
         .isEqualTo(expected.path("faults").findValuesAsText("state"));
   }
 
-/** Returns the release's results, with exactly the findings that later rules add. */
-private static JsonNode readExpectedResults(String name, Path file) throws IOException {
-ObjectNode results = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
-List<String> types = new ArrayList<>(listAnomalyTypes(results));
-if (name.equals("imported")) {
-types.add("missed-own-append");
-results.withObjectProperty("statistics").put("dependency-count", 23);
-} else if (name.equals("lost-write")) {
-// Diverging reads now yield dependencies, so G0 replaces two less severe types.
-types.removeAll(List.of("G0-process", "G-nonadjacent-item-process"));
-types.add("G0");
-results.withObjectProperty("model-verdicts").put("read-uncommitted", false);
-results.withObjectProperty("statistics").put("dependency-count", 1283);
-}
-return results.set("anomaly-types", Json.MAPPER.valueToTree(types));
-}
+  /** Returns the release's results, with exactly the findings that later rules add. */
+  private static JsonNode readExpectedResults(String name, Path file) throws IOException {
+    ObjectNode results = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
+    List<String> types = new ArrayList<>(listAnomalyTypes(results));
+    if (name.equals("imported")) {
+      types.add("missed-own-append");
+      results.withObjectProperty("statistics").put("dependency-count", 23);
+    } else if (name.equals("lost-write")) {
+      // Diverging reads now yield dependencies, so G0 replaces two less severe types.
+      types.removeAll(List.of("G0-process", "G-nonadjacent-item-process"));
+      types.add("G0");
+      results.withObjectProperty("model-verdicts").put("read-uncommitted", false);
+      results.withObjectProperty("statistics").put("dependency-count", 1283);
+    }
+    return results.set("anomaly-types", Json.MAPPER.valueToTree(types));
+  }
 
-private static List<String> listAnomalyTypes(JsonNode results) {
-return results.required("anomaly-types").valueStream().map(JsonNode::asText).toList();
-}
+  private static List<String> listAnomalyTypes(JsonNode results) {
+    return results.required("anomaly-types").valueStream().map(JsonNode::asText).toList();
+  }
 
   private static List<JsonNode> parseCompletions(String export) throws IOException {
     List<JsonNode> completions = new ArrayList<>();

@@ -131,15 +131,15 @@ public final class TestRun implements AutoCloseable {
   }
 
   /** Kills every process but the database's nodes, so that none reacts to another's exit. */
-public void killHarness() throws Exception {
-List<ProcessHandle> processes = findProcesses("cli.Main");
-assertThat(processes).isNotEmpty();
-sendSignal("STOP", processes);
-sendSignal("KILL", processes);
-IsoproofProcess.waitUntil("the harness has exited", () -> findProcesses("cli.Main").isEmpty());
-}
+  public void killHarness() throws Exception {
+    List<ProcessHandle> processes = findProcesses("cli.Main");
+    assertThat(processes).isNotEmpty();
+    sendSignal("STOP", processes);
+    sendSignal("KILL", processes);
+    IsoproofProcess.waitUntil("the harness has exited", () -> findProcesses("cli.Main").isEmpty());
+  }
 
-public RunStatus awaitStatus(String description, Predicate<RunStatus> condition)
+  public RunStatus awaitStatus(String description, Predicate<RunStatus> condition)
       throws Exception {
     AtomicReference<RunStatus> match = new AtomicReference<>();
     IsoproofProcess.waitUntil(

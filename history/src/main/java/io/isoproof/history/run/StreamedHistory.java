@@ -127,8 +127,12 @@ public final class StreamedHistory extends BlockHistory {
                 json -> records.add(new ControlRecord(batch.stream(), batch.sequence(), json)));
       }
     }
-    return new EncodedChunk(
-        workerBatches.isEmpty() ? new byte[0] : Segments.encode(workerBatches), records);
+    if (workerBatches.isEmpty()) {
+      return new EncodedChunk(new byte[0], records);
+    }
+    byte[] segment = Segments.encode(workerBatches);
+    records.addAll(Segment.ofArray(segment).readControlRecords());
+    return new EncodedChunk(segment, records);
   }
 
   /** The recorders still have the batches, so damage to this copy must not become a gap. */

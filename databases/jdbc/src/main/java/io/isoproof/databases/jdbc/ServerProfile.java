@@ -15,7 +15,8 @@ import java.util.Set;
  */
 public record ServerProfile(
     boolean ready, boolean replica, List<String> beginStatements, Set<String> abortStates) {
-/** Returns whether {@code error}, as the reply to COMMIT, proves an abort. */
-public boolean isCommitRejection(SQLException error) {
-return error.getSQLState() != null && abortStates.contains(error.getSQLState());
-}}
+  /** Returns whether {@code error}, as the reply to COMMIT, proves an abort. */
+  public boolean isCommitRejection(SQLException error) {
+    return error.getSQLState() != null && abortStates.contains(error.getSQLState());
+  }
+}

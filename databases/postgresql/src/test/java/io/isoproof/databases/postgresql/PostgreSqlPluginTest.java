@@ -1,15 +1,15 @@
 package io.isoproof.databases.postgresql;
 
-import java.sql.SQLException;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.isoproof.api.Cluster;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,9 +32,11 @@ class PostgreSqlPluginTest {
         new PostgreSqlDialect(new Cluster("run", List.of(), Map.of("isolation", "serializable")));
 
     var profile = dialect.createProfile(version, false, Duration.ofSeconds(1));
-assertThat(profile.abortStates())
-        .isEqualTo(recognized ? Set.of("40001", "40P01") : Set.of());
-assertThat(Stream.of("40001", "40P01", "40003", "08006", "57P01", null)).filteredOn(state -> profile.isCommitRejection(new SQLException("could not serialize", state))).containsExactlyInAnyOrderElementsOf(profile.abortStates());
+    assertThat(profile.abortStates()).isEqualTo(recognized ? Set.of("40001", "40P01") : Set.of());
+    assertThat(Stream.of("40001", "40P01", "40003", "08006", "57P01", null))
+        .filteredOn(
+            state -> profile.isCommitRejection(new SQLException("could not serialize", state)))
+        .containsExactlyInAnyOrderElementsOf(profile.abortStates());
   }
 
   @Test
