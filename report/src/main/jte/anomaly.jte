@@ -1,8 +1,12 @@
 @import io.isoproof.report.html.AnomalyView
 @import io.isoproof.report.html.CycleDiagram
+@import io.isoproof.run.schedule.ClusterNames
 @param AnomalyView view
 !{var explanation = view.explanation();}
 <div class="anomaly">
+  @if(!view.clusterIndexes().isEmpty())
+    <p>In <strong>${ClusterNames.describeClusters(view.clusterIndexes())}</strong></p>
+  @endif
   <div class="argument">
     @if(explanation.type().isCycle())
       @template.cycleDiagram(diagram = new CycleDiagram(explanation))

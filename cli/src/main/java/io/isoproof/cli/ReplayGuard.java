@@ -44,6 +44,10 @@ final class ReplayGuard {
     Map<String, Object> settings = new LinkedHashMap<>();
     settings.put("database.plugin", database.plugin());
     settings.put("database.nodes", database.nodeCount());
+    settings.put("database.clusters", database.countClusters());
+    if (database.clusterOptions().stream().anyMatch(options -> !options.isEmpty())) {
+      settings.put("database.cluster-options", database.clusterOptions());
+    }
     settings.put("database.attach", database.attachedAddresses());
     database.options().forEach((name, value) -> settings.put("database.options." + name, value));
     settings.put("consistency-models", configuration.consistencyModels());

@@ -2,9 +2,13 @@ package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.outcome.ProofClusters;
+import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.Keywords;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -74,6 +78,20 @@ public record CheckReport(
       facts.put("Clock-skew bound", skewBound == null ? "not measured" : skewBound.formatSummary());
     }
     return facts;
+  }
+
+  /** Returns the clusters of {@code proof}, or none unless the run has several. */
+  public List<Integer> listClusterIndexes(Proof proof) {
+    return ProofClusters.listClusterIndexes(runLog, Stream.of(proof));
+  }
+
+  /** Returns the explanation of {@code proof} in plain text, after a line with its cluster. */
+  String explainProof(Proof proof) {
+    List<Integer> clusterIndexes = listClusterIndexes(proof);
+    return (clusterIndexes.isEmpty()
+            ? ""
+            : "In " + ClusterNames.describeClusters(clusterIndexes) + ":\n")
+        + ProofExplainer.explainProof(proof).toPlainText();
   }
 
   public boolean isRun() {

@@ -2,7 +2,6 @@ package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.Proof;
-import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.HealthCheck;
 import java.io.IOException;
@@ -40,7 +39,7 @@ final class JunitXml {
   private JunitXml() {}
 
   static String formatReport(CheckReport report) {
-    List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report.result())));
+    List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report)));
     if (report.isRun()) {
       testCases.add(createFaultCase(report.runLog().getStuckFaults()));
     }
@@ -85,11 +84,12 @@ final class JunitXml {
     return Formats.replaceUnprintable(output + "\n");
   }
 
-  private static TestCase createVerdictCase(CheckResult result) {
+  private static TestCase createVerdictCase(CheckReport report) {
+    CheckResult result = report.result();
     StringBuilder detail = new StringBuilder();
     result.gaps().forEach(gap -> detail.append(gap.description()).append('\n'));
     for (List<Proof> proofs : result.proofs().values()) {
-      detail.append(ProofExplainer.explainProof(proofs.getFirst()).toPlainText());
+      detail.append(report.explainProof(proofs.getFirst()));
     }
     Status status =
         switch (result.verdict()) {

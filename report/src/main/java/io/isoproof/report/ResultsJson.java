@@ -71,6 +71,9 @@ public final class ResultsJson {
     report.listAllProofFiles().forEach(file -> digests.put(file.path(), file.computeDigest()));
     ObjectNode anomalies = root.putObject("anomalies");
     for (ProofFile file : report.listProofFiles()) {
+      for (int clusterIndex : report.listClusterIndexes(file.proof())) {
+        root.withArray("/clusters/" + clusterIndex + "/proofs").add(file.path());
+      }
       anomalies
           .withArrayProperty(file.proof().type().toString())
           .add(ProofJson.toJsonTree(file.proof()));

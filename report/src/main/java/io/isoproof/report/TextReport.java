@@ -6,7 +6,6 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.CheckStatistics;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.Gap;
-import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.HealthCheck;
@@ -102,7 +101,7 @@ public final class TextReport {
 
   private void addAnomaly(CheckReport report, ProofFile file, @Nullable Path outputDirectory) {
     lines.add("");
-    lines.add(ProofExplainer.explainProof(file.proof()).toPlainText());
+    lines.add(report.explainProof(file.proof()));
     if (outputDirectory != null) {
       lines.add("Verify: " + file.formatVerifyCommand(outputDirectory, report.historyPath()));
     }

@@ -57,7 +57,8 @@ final class RunFixture {
             true,
             false,
             false,
-            new TestConfiguration.DatabaseSection("reference", 3, List.of(), 0, Map.of(), false),
+            new TestConfiguration.DatabaseSection(
+                "reference", 3, List.of(), 0, Map.of(), false, List.of(Map.of())),
             new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
             new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),
             ScheduleOptions.NONE,

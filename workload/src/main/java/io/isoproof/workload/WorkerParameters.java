@@ -22,4 +22,27 @@ public record WorkerParameters(
     double totalRate,
     long seed,
     WorkloadOptions workload,
-    ClockFault clockFault) {}
+    ClockFault clockFault,
+    ClusterShare clusterShare) {
+  /** Creates the parameters for a run with one cluster. */
+  public WorkerParameters(
+      int streamId,
+      int firstWorkerIndex,
+      int workerCount,
+      int totalWorkerCount,
+      double totalRate,
+      long seed,
+      WorkloadOptions workload,
+      ClockFault clockFault) {
+    this(
+        streamId,
+        firstWorkerIndex,
+        workerCount,
+        totalWorkerCount,
+        totalRate,
+        seed,
+        workload,
+        clockFault,
+        ClusterShare.divideWorkers(totalWorkerCount, 0, 1));
+  }
+}

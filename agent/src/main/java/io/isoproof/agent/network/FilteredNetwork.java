@@ -188,7 +188,10 @@ final class FilteredNetwork implements Network {
   private synchronized Optional<Route> findUncutRoute(Plan newPlan) throws IOException {
     Set<Link> affectedLinks = new HashSet<>(newPlan.links());
     activePlans.values().forEach(plan -> affectedLinks.addAll(plan.links()));
-    List<String> nodeNames = listNodeNames();
+    // Another cluster's faults could interrupt a route to its nodes between two probes.
+    int clusterIndex =
+        run.findNode(newPlan.route().targetName()).map(run::computeClusterIndex).orElse(0);
+    List<String> nodeNames = run.listNodes(clusterIndex).stream().map(Node::name).toList();
     Optional<Link> uncutLink =
         Stream.concat(nodeNames.stream().filter(topology::hasSender), Stream.of(Link.CLIENTS))
             .flatMap(

@@ -106,7 +106,7 @@ final class LaunchPlanner {
         new WorkerConfiguration(
             run.pluginName(),
             configuration.pluginJars(),
-            settings.createCluster(),
+            settings.createCluster(request.parameters().clusterShare().clusterIndex()),
             createRecorderGroup(),
             request.parameters());
     return planJvm(

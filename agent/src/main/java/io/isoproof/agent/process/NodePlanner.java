@@ -44,19 +44,20 @@ final class NodePlanner {
   /** Prepares the node's directory, initializing it if {@code firstStart}, and returns the plan. */
   LaunchPlan planNode(String name, boolean firstStart) throws IOException {
     Node node = settings.getPublicAssignment().getNode(name);
-    NodeLauncher launcher = settings.createLauncher();
+    NodeLauncher launcher = settings.createLauncher(name);
     Path directory = runDirectory.resolveNode(name);
     List<String> prefix = createCommandPrefix(node, launcher);
     if (firstStart) {
       DurableFiles.deleteRecursively(directory); // Left by an initialization that was interrupted.
       Files.createDirectories(directory);
-      for (List<String> command : launcher.getInitializationCommands(node, directory)) {
+      for (List<String> command :
+          launcher.getInitializationCommands(toClusterNode(node), directory)) {
         assignOwner(directory, launcher);
         runInNodeDirectory(name, Commands.concatenate(prefix, command));
       }
     }
     NodeCommand command =
-        launcher.prepareStart(node, Files.createDirectories(directory), firstStart);
+        launcher.prepareStart(toClusterNode(node), Files.createDirectories(directory), firstStart);
     assignOwner(directory, launcher);
     if (firstStart
         && command instanceof NodeCommand.Service service
@@ -138,7 +139,7 @@ final class NodePlanner {
     LogSearcher searcher = new LogSearcher(patterns, settings.createRedactor()::redactSecrets);
     List<String> matches = new ArrayList<>();
     searcher.findFirstMatch(runDirectory.resolveLog(name)).ifPresent(matches::add);
-    for (Path logFile : settings.createLauncher().getLogFiles(node, directory)) {
+    for (Path logFile : settings.createLauncher(name).getLogFiles(toClusterNode(node), directory)) {
       searcher.findFirstMatch(directory.resolve(logFile)).ifPresent(matches::add);
     }
     return matches;
@@ -153,7 +154,7 @@ final class NodePlanner {
     Node node = settings.getPublicAssignment().getNode(name);
     SecretRedactor redactor = settings.createRedactor();
     redactor.redactFile(runDirectory.resolveLog(name));
-    for (Path logFile : settings.createLauncher().getLogFiles(node, directory)) {
+    for (Path logFile : settings.createLauncher(name).getLogFiles(toClusterNode(node), directory)) {
       Path source = directory.resolve(logFile);
       if (Files.isRegularFile(source)) {
         Path target =
@@ -165,5 +166,9 @@ final class NodePlanner {
         }
       }
     }
+  }
+
+  private Node toClusterNode(Node node) {
+    return settings.getPublicAssignment().toClusterNode(node);
   }
 }

@@ -4,6 +4,7 @@ import io.isoproof.agent.AgentConfiguration;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.PluginOption.Scope;
@@ -46,7 +47,8 @@ public final class PluginSettings {
             run.pluginName(),
             new Cluster(run.runId(), run.cluster().nodes(), testOptions),
             run.recorderAddresses(),
-            run.clockOffsetsEnabled());
+            run.clockOffsetsEnabled(),
+            run.clusterOptions().stream().map(this::selectOverrides).toList());
     this.awaitingSecrets = awaitingSecrets;
     acceptSecrets(run);
   }
@@ -83,6 +85,12 @@ public final class PluginSettings {
                 .formatted(plugin.getName(), name, allowedNames));
       }
     }
+  }
+
+  private Map<String, String> selectOverrides(Map<String, String> values) {
+    Map<String, String> selected = selectOptions(Scope.TEST, values);
+    selected.keySet().retainAll(values.keySet());
+    return selected;
   }
 
   private Map<String, String> selectOptions(Scope scope, Map<String, String> values) {
@@ -132,7 +140,7 @@ public final class PluginSettings {
   }
 
   /** Returns the cluster with the options of all scopes. */
-  Cluster createCluster() throws IOException {
+  Cluster createCluster(int clusterIndex) throws IOException {
     if (awaitingSecrets) {
       throw new IOException("No coordinator has sent the secret options since the agent restarted");
     }
@@ -140,12 +148,13 @@ public final class PluginSettings {
     Map<String, String> options = new HashMap<>(cluster.options());
     options.putAll(localOptions);
     options.putAll(secrets);
-    return new Cluster(cluster.runId(), cluster.nodes(), options);
+    return publicAssignment.createCluster(clusterIndex, options);
   }
 
-  NodeLauncher createLauncher() throws IOException {
+  NodeLauncher createLauncher(String nodeName) throws IOException {
+    Node node = publicAssignment.getNode(nodeName);
     return plugin
-        .createLauncher(createCluster())
+        .createLauncher(createCluster(publicAssignment.computeClusterIndex(node)))
         .orElseThrow(
             () ->
                 new IOException(

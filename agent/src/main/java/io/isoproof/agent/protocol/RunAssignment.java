@@ -5,7 +5,10 @@ import io.isoproof.api.Node;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -16,12 +19,62 @@ import java.util.Optional;
  * @param recorderAddresses the recorders' placement, as {@link RecorderPlacement#formatAddresses}
  *     returns it
  * @param clockOffsetsEnabled starts nodes with the library that clock offset faults require
+ * @param clusterOptions for each cluster under test, the options that override the common ones. The
+ *     clusters have equal, consecutive parts of the nodes.
  */
 public record RunAssignment(
     String pluginName,
     Cluster cluster,
     List<String> recorderAddresses,
-    boolean clockOffsetsEnabled) {
+    boolean clockOffsetsEnabled,
+    List<Map<String, String>> clusterOptions) {
+  private static final int MAX_RUN_ID_LENGTH = 32;
+
+  public RunAssignment {
+    clusterOptions = Objects.requireNonNullElse(clusterOptions, List.of(Map.of()));
+  }
+
+  /** Creates the assignment of a run with one cluster. */
+  public RunAssignment(
+      String pluginName,
+      Cluster cluster,
+      List<String> recorderAddresses,
+      boolean clockOffsetsEnabled) {
+    this(pluginName, cluster, recorderAddresses, clockOffsetsEnabled, List.of(Map.of()));
+  }
+
+  /** Returns one cluster as its plugin sees it: with its own run ID, and node indexes from 0. */
+  public Cluster createCluster(int clusterIndex, Map<String, String> commonOptions) {
+    String id = clusterOptions.size() == 1 ? runId() : runId() + "_c" + (clusterIndex + 1);
+    Map<String, String> options = new HashMap<>(commonOptions);
+    options.putAll(clusterOptions.get(clusterIndex));
+    return new Cluster(
+        id.substring(Math.max(0, id.length() - MAX_RUN_ID_LENGTH)),
+        listNodes(clusterIndex).stream().map(this::toClusterNode).toList(),
+        options);
+  }
+
+  /** Returns the nodes of one cluster, with their run-wide indexes. */
+  public List<Node> listNodes(int clusterIndex) {
+    return cluster
+        .nodes()
+        .subList(
+            clusterIndex * countNodesPerCluster(), (clusterIndex + 1) * countNodesPerCluster());
+  }
+
+  /** Returns {@code node} with its index in its cluster instead of its run-wide one. */
+  public Node toClusterNode(Node node) {
+    return new Node(node.index() % countNodesPerCluster(), node.name(), node.host(), node.port());
+  }
+
+  public int computeClusterIndex(Node node) {
+    return node.index() / countNodesPerCluster();
+  }
+
+  private int countNodesPerCluster() {
+    return cluster.nodes().size() / clusterOptions.size();
+  }
+
   public String runId() {
     return cluster.runId();
   }
@@ -31,7 +84,8 @@ public record RunAssignment(
     RecorderPlacement merged =
         RecorderPlacement.parseAddresses(recorderAddresses)
             .merge(RecorderPlacement.parseAddresses(addresses));
-    return new RunAssignment(pluginName, cluster, merged.formatAddresses(), clockOffsetsEnabled);
+    return new RunAssignment(
+        pluginName, cluster, merged.formatAddresses(), clockOffsetsEnabled, clusterOptions);
   }
 
   public Optional<Node> findNode(String name) {

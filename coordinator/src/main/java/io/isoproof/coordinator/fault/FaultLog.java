@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,18 +102,24 @@ public final class FaultLog {
         Math.min(MAX_TIMER_INTERVAL_MILLIS, effects.getClockMillis() - lastTimerMillis);
     lastTimerMillis = effects.getClockMillis();
     // Readiness can need a quorum, which another fault may prevent.
-    boolean clusterHasFault =
+    Set<Integer> clustersWithFault =
         openFaults.stream()
-            .anyMatch(
-                fault ->
-                    fault.isActive()
-                        && fault.getRecord().specification().role() == TargetRole.DATABASE);
+            .filter(OpenFault::isActive)
+            .map(fault -> fault.getRecord().specification())
+            .filter(fault -> fault.role() == TargetRole.DATABASE)
+            .map(FaultSpecification::cluster)
+            .collect(Collectors.toSet());
     Set<String> stoppedTargets =
         openFaults.stream()
             .flatMap(fault -> fault.listStoppedTargets().stream())
             .collect(Collectors.toSet());
     openFaults.forEach(
-        fault -> fault.processTimers(clusterHasFault ? 0 : intervalMillis, stoppedTargets));
+        fault ->
+            fault.processTimers(
+                clustersWithFault.contains(fault.getRecord().specification().cluster())
+                    ? 0
+                    : intervalMillis,
+                stoppedTargets));
     openFaults.removeIf(fault -> fault.getRecord().state() == FaultState.HEALED);
   }
 

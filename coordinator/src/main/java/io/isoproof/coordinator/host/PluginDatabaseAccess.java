@@ -1,7 +1,6 @@
 package io.isoproof.coordinator.host;
 
 import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
@@ -11,17 +10,22 @@ import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
 final class PluginDatabaseAccess implements DatabaseAccess {
   private final DatabasePlugin plugin;
   private final Map<String, String> testOptions;
   private final RunAssignment assignment;
-  private final Database database;
+  private final List<Database> databases = new ArrayList<>();
+  private final Set<Integer> setUpClusters = ConcurrentHashMap.newKeySet();
   private final SecretRedactor redactor;
 
   PluginDatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
@@ -39,9 +43,10 @@ final class PluginDatabaseAccess implements DatabaseAccess {
         .getOptions()
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
     try {
-      database =
-          DatabaseHandles.openDatabase(
-              plugin, new Cluster(run.runId(), assignment.cluster().nodes(), options));
+      for (int index = 0; index < run.configuration().database().countClusters(); index++) {
+        databases.add(
+            DatabaseHandles.openDatabase(plugin, assignment.createCluster(index, options)));
+      }
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
     }
@@ -64,39 +69,55 @@ final class PluginDatabaseAccess implements DatabaseAccess {
 
   @Override
   public CompletableFuture<Boolean> checkReadiness(Node node) {
-    return SystemScheduler.startBlockingCall(() -> database.isReady(node));
+    return SystemScheduler.startBlockingCall(
+        () ->
+            databases
+                .get(assignment.computeClusterIndex(node))
+                .isReady(assignment.toClusterNode(node)));
   }
 
   @Override
   public CompletableFuture<Boolean> setUpDatabase() {
-    return SystemScheduler.startBlockingCall(
-        () -> {
-          database.setUp();
-          return true;
+    return callEachCluster(
+        index -> {
+          if (!setUpClusters.contains(index)) {
+            databases.get(index).setUp();
+            setUpClusters.add(index);
+          }
         });
   }
 
   @Override
   public CompletableFuture<Boolean> tearDownDatabase() {
-    return SystemScheduler.startBlockingCall(
-        () -> {
-          database.tearDown();
-          return true;
-        });
+    return callEachCluster(index -> databases.get(index).tearDown());
   }
 
   @Override
-  public CompletableFuture<List<String>> findPrimaries() {
+  public CompletableFuture<List<String>> findPrimaries(int clusterIndex) {
     return SystemScheduler.startBlockingCall(
-        () -> database.findPrimaries().stream().map(Node::name).toList());
+        () -> databases.get(clusterIndex).findPrimaries().stream().map(Node::name).toList());
   }
 
   @Override
   public CompletableFuture<Boolean> closeDatabase() {
-    return SystemScheduler.startBlockingCall(
-        () -> {
-          database.close();
-          return true;
-        });
+    return callEachCluster(index -> databases.get(index).close());
+  }
+
+  private interface ClusterCall {
+    void callCluster(int clusterIndex) throws Exception;
+  }
+
+  private CompletableFuture<Boolean> callEachCluster(ClusterCall call) {
+    return CompletableFuture.allOf(
+            IntStream.range(0, databases.size())
+                .mapToObj(
+                    index ->
+                        SystemScheduler.startBlockingCall(
+                            () -> {
+                              call.callCluster(index);
+                              return true;
+                            }))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> true);
   }
 }

@@ -88,14 +88,14 @@ public final class RunSupervisor {
 
   private String describeRun() {
     TestConfiguration test = manifest.configuration();
-    return "%s %s for %s (nodes: %d, workers: %d, duration: %s, seed: %d) in %s"
+    return "%s %s for %s (nodes: %s, workers: %d, duration: %s, seed: %d) in %s"
         .formatted(
             manifest.placement() == null ? "testing" : "resuming the test of",
             test.database().plugin(),
             test.consistencyModels().stream()
                 .map(Object::toString)
                 .collect(Collectors.joining(", ")),
-            test.database().nodeCount(),
+            test.database().formatNodeCount(),
             test.workload().workerCount(),
             Quantities.formatDuration(test.duration()),
             test.seed(),

@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -91,7 +93,8 @@ public final class PlacementPlanner {
 
   public void addLoad(String agentName, Role role) {
     int processCount =
-        configuration.database().nodeCount() + configuration.workload().processCount();
+        configuration.database().nodeCount() * configuration.database().countClusters()
+            + configuration.workload().processCount();
     int load =
         role == Role.RECORDER
             ? Math.max(MIN_RECORDER_LOAD, processCount / PROCESSES_PER_RECORDER_LOAD)
@@ -189,30 +192,38 @@ public final class PlacementPlanner {
     }
   }
 
+  /**
+   * Places one node of each cluster in turn, so that machines with adjacent names, which often fail
+   * together, have nodes of different clusters.
+   */
   private List<Location> placeNodes(int portsPerNode) {
-    int firstPort = configuration.database().firstPort();
-    int minorityCount = Math.max(1, (configuration.database().nodeCount() - 1) / 2);
-    Map<String, Integer> nodeCountByAgent = new HashMap<>();
+    TestConfiguration.DatabaseSection database = configuration.database();
+    List<String> names = configuration.listProcessNames(TargetRole.DATABASE);
+    Map<Integer, ClusterSpread> spreadByCluster = new HashMap<>();
     Map<String, Integer> nodeCountByHost = new HashMap<>();
-    List<Location> nodes = new ArrayList<>();
-    for (String name : configuration.listProcessNames(TargetRole.DATABASE)) {
-      // If there are enough agents, the loss of one takes at most a minority of the nodes.
+    SortedMap<Integer, Location> nodes = new TreeMap<>();
+    for (int turn = 0; turn < names.size(); turn++) {
+      int clusterIndex = turn % database.countClusters();
+      int index = clusterIndex * database.nodeCount() + turn / database.countClusters();
+      ClusterSpread spread =
+          spreadByCluster.computeIfAbsent(clusterIndex, _ -> new ClusterSpread(database));
       AgentDescription agent =
-          placeProcess(
-                  Role.NODE,
-                  candidate -> nodeCountByAgent.getOrDefault(candidate.name(), 0) / minorityCount)
+          placeProcess(Role.NODE, spread::rankAgent)
               .orElseThrow(
                   () -> new ConfigurationException("no connected agent allows the role 'node'."));
-      nodeCountByAgent.merge(agent.name(), 1, Integer::sum);
-      Node node = agent.createNode(nodes.size(), name, portsPerNode);
+      spread.addNode(agent);
+      Node node = agent.createNode(index, names.get(index), portsPerNode);
       int indexOnHost = nodeCountByHost.merge(node.host(), 1, Integer::sum) - 1;
-      nodes.add(
+      nodes.put(
+          index,
           new Location(
-              name,
+              node.name(),
               agent.name(),
               node.host(),
-              firstPort == 0 ? node.port() : firstPort + indexOnHost * portsPerNode));
+              database.firstPort() == 0
+                  ? node.port()
+                  : database.firstPort() + indexOnHost * portsPerNode));
     }
-    return nodes;
+    return List.copyOf(nodes.values());
   }
 }

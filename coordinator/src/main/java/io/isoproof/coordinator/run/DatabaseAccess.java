@@ -17,11 +17,12 @@ public interface DatabaseAccess {
 
   CompletableFuture<Boolean> checkReadiness(Node node);
 
+  /** Sets up each cluster for which no earlier call has succeeded. */
   CompletableFuture<Boolean> setUpDatabase();
 
   CompletableFuture<Boolean> tearDownDatabase();
 
-  CompletableFuture<List<String>> findPrimaries();
+  CompletableFuture<List<String>> findPrimaries(int clusterIndex);
 
   CompletableFuture<Boolean> closeDatabase();
 }

@@ -10,10 +10,12 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,7 +52,9 @@ final class FaultScheduler {
   private final Map<TargetRole, List<String>> processNames;
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
   private final Throttle planningThrottle;
-  private int nextIndex;
+
+  /** The faults that were started or skipped. A fault waits only for those of its own cluster. */
+  private final BitSet handledIndexes = new BitSet();
 
   /**
    * Creates a scheduler that starts by healing the open faults of {@code predecessorLog}.
@@ -72,7 +76,7 @@ final class FaultScheduler {
     faultLog = new FaultLog(effects, context.getTimeouts().heal(), loggedFaults);
     schedule = context.getConfiguration().generateSchedule();
     processNames = context.getConfiguration().listProcessNames();
-    nextIndex = loggedFaults.isEmpty() ? 0 : loggedFaults.getLast().id();
+    handledIndexes.set(0, loggedFaults.isEmpty() ? 0 : loggedFaults.getLast().id());
     context.loop().addPeriodicTask(Duration.ZERO, faultLog::processTimers);
   }
 
@@ -91,23 +95,31 @@ final class FaultScheduler {
   /** Starts the faults that are due. One that ended while no coordinator was active is skipped. */
   void startDueFaults(long elapsedMillis) {
     long nowMillis = context.getClockMillis();
-    for (; nextIndex < schedule.size(); nextIndex++) {
-      ScheduledFault fault = schedule.get(nextIndex);
+    BitSet waitingClusters = new BitSet();
+    for (int index = handledIndexes.nextClearBit(0);
+        index < schedule.size();
+        index = handledIndexes.nextClearBit(index + 1)) {
+      ScheduledFault fault = schedule.get(index);
       long latenessMillis = elapsedMillis - fault.startMillis();
       if (latenessMillis < 0) {
         break;
       }
+      if (waitingClusters.get(fault.specification().cluster())) {
+        continue;
+      }
       if (latenessMillis < fault.durationMillis() + 2 * PRIMARY_TIMEOUT_MILLIS) {
-        Optional<List<String>> primaries = pollPrimaries(nextIndex);
+        Optional<List<String>> primaries = pollPrimaries(index);
         if (primaries.isEmpty() && latenessMillis < PRIMARY_TIMEOUT_MILLIS) {
-          break;
+          waitingClusters.set(fault.specification().cluster());
+          continue;
         }
         startFault(
-            resolveFault(nextIndex, primaries.orElse(List.of())),
+            resolveFault(index, primaries.orElse(List.of())),
             nowMillis - latenessMillis,
             fault.durationMillis());
       }
-      primarySearchByIndex.remove(nextIndex);
+      primarySearchByIndex.remove(index);
+      handledIndexes.set(index);
     }
     if (planningThrottle.tryAcquire()) {
       planFaults(elapsedMillis + PLANNING_LEAD_MILLIS);
@@ -130,29 +142,33 @@ final class FaultScheduler {
     int minorityCount = (context.getPlacement().recorders().size() - 1) / 2;
     return fault.role() == TargetRole.RECORDER
         && fault.targets().size() <= minorityCount
-        && Stream.concat(listDownProcesses(fault.role()).stream(), fault.targets().stream())
+        && Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
                 .distinct()
                 .count()
             > minorityCount;
   }
 
   /** Returns the nodes or recorders that do not run, or that a fault suspends. */
-  private Set<String> listDownProcesses(TargetRole role) {
+  private Set<String> listDownProcesses(FaultSpecification fault) {
+    TargetRole role = fault.role();
     Set<String> names = new LinkedHashSet<>();
-    List<Placement.Location> locations =
-        role == TargetRole.DATABASE ? context.getPlacement().nodes() : List.of();
+
     if (role == TargetRole.RECORDER) {
-      locations = context.getPlacement().recorders();
+
       recorders
           .listRecorders(status -> !RecorderSupervisor.isActive(status))
           .forEach(recorder -> names.add(recorder.name()));
     }
-    locations.stream()
+    listLocations(fault).stream()
         .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
         .forEach(location -> names.add(location.name()));
     faultLog.listOpenFaults().stream()
         .map(FaultRecord::specification)
-        .filter(open -> open.role() == role && open.kind().suspendsProcess())
+        .filter(
+            open ->
+                open.role() == role
+                    && open.cluster() == fault.cluster()
+                    && open.kind().suspendsProcess())
         .forEach(open -> names.addAll(open.targets()));
     return names;
   }
@@ -162,15 +178,24 @@ final class FaultScheduler {
    * because a successor heals every logged intent and never starts it.
    */
   private void planFaults(long endMillis) {
-    for (int index = nextIndex; index < schedule.size(); index++) {
+    BitSet waitingClusters = new BitSet();
+    for (int index = handledIndexes.nextClearBit(0);
+        index < schedule.size();
+        index = handledIndexes.nextClearBit(index + 1)) {
       ScheduledFault fault = schedule.get(index);
       if (fault.startMillis() > endMillis
           || fault.specification().role() == TargetRole.COORDINATOR) {
         return;
       }
+      if (waitingClusters.get(fault.specification().cluster())) {
+        continue;
+      }
       Optional<List<String>> primaries = pollPrimaries(index);
       if (primaries.isEmpty()) {
-        return; // Intents are logged in schedule order, which a successor relies on.
+        // A successor skips every fault before the last logged one, so a cluster's intents are
+        // logged in order.
+        waitingClusters.set(fault.specification().cluster());
+        continue;
       }
       ResolvedFault resolved = resolveFault(index, primaries.get());
       if (faultLog.planFault(resolved.intent())) {
@@ -187,7 +212,11 @@ final class FaultScheduler {
                 index,
                 _ ->
                     new PrimarySearch(
-                        context.database()::findPrimaries,
+                        () ->
+                            context
+                                .database()
+                                .findPrimaries(
+                                    schedule.get(index).specification().computeClusterIndex()),
                         context.createThrottle(PRIMARY_SEARCH_INTERVAL)))
             .pollPrimaries()
         : Optional.of(List.of());
@@ -219,7 +248,7 @@ final class FaultScheduler {
     if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
       return fault.withTargets(
           selector,
-          Stream.concat(listDownProcesses(fault.role()).stream(), fault.targets().stream())
+          Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
               .distinct()
               .limit(fault.targets().size())
               .toList());
@@ -231,13 +260,33 @@ final class FaultScheduler {
       selector = TargetSelector.ONE;
     }
     return fault.withTargets(
-        selector, selector.selectTargets(listCandidates(fault.role()), random));
+        selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
   }
 
-  private List<String> listCandidates(TargetRole role) {
-    return role == TargetRole.AGENT
-        ? context.fleet().listReadyAgents().stream().map(AgentSession::getName).sorted().toList()
-        : processNames.getOrDefault(role, List.of());
+  /** Returns the processes of {@code role}. A database fault concerns only those of its cluster. */
+  private List<String> listCandidates(TargetRole role, FaultSpecification fault) {
+    if (role == TargetRole.AGENT) {
+      return context.fleet().listReadyAgents().stream()
+          .map(AgentSession::getName)
+          .sorted()
+          .toList();
+    }
+    List<String> names = processNames.getOrDefault(role, List.of());
+    return fault.role() == TargetRole.DATABASE ? selectClusterPart(names, fault) : names;
+  }
+
+  /** Returns the nodes of a database fault's cluster, or else the recorders. */
+  private List<Placement.Location> listLocations(FaultSpecification fault) {
+    return fault.role() == TargetRole.DATABASE
+        ? selectClusterPart(context.getPlacement().nodes(), fault)
+        : context.getPlacement().recorders();
+  }
+
+  private <T> List<T> selectClusterPart(List<T> elements, FaultSpecification fault) {
+    return context
+        .getConfiguration()
+        .database()
+        .selectClusterPart(elements, fault.computeClusterIndex());
   }
 
   private Map<String, Fault> splitFault(FaultSpecification fault) {
@@ -250,13 +299,16 @@ final class FaultScheduler {
               Collectors.toMap(
                   name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
     }
-    Map<String, String> agentByProcess = new HashMap<>(movableProcessAgents.get());
-    Stream.concat(
-            context.getPlacement().nodes().stream(), context.getPlacement().recorders().stream())
-        .forEach(location -> agentByProcess.put(location.name(), location.agent()));
+    Map<String, String> agentByProcess = new HashMap<>();
+    if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {
+      agentByProcess.putAll(movableProcessAgents.get());
+    }
+    listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
     agentByProcess.values().removeIf(isReachable.negate());
     return new FaultTranslator(
-            listCandidates(TargetRole.DATABASE), listCandidates(TargetRole.WORKER), agentByProcess)
+            listCandidates(TargetRole.DATABASE, fault),
+            listCandidates(TargetRole.WORKER, fault),
+            agentByProcess)
         .translateFault(fault);
   }
 }

@@ -6,11 +6,12 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Reads every key after the last heal, once the database commits again. Owned by the event loop.
@@ -19,25 +20,29 @@ final class FinalSweep {
   /** The live keys, and about this many of those that retired last, are read on every node. */
   private static final int RECENT_RETIRED_KEY_COUNT = 10_000;
 
+  /** Several clusters share that count, but each gets at least this fraction of it. */
+  private static final int MAX_RECENT_KEY_DIVISOR = 10;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
 
   private final RunContext context;
   private final WorkerSupervisor workers;
   private final RecorderSupervisor recorders;
   private final WorkerTasks tasks;
-  private final SweepSample sample;
+  private final SweptClusters clusters;
 
   /** For each share, the nodes that have yet to answer for its recent keys. */
-  private final SortedMap<Integer, List<Integer>> unreadNodesByShare = new TreeMap<>();
+  private final Map<Share, List<Integer>> unreadNodesByShare = new LinkedHashMap<>();
 
-  private int shareCount;
+  /** One of {@code count} parts of a cluster's keys. */
+  private record Share(int clusterIndex, int index, int count) {}
 
   FinalSweep(
       RunContext context,
       WorkerSupervisor workers,
       RecorderSupervisor recorders,
-      SweepSample sample) {
-    this.sample = sample;
+      SweptClusters clusters) {
+    this.clusters = clusters;
     this.context = context;
     this.workers = workers;
     this.recorders = recorders;
@@ -47,9 +52,11 @@ final class FinalSweep {
   /** Waits until an append commits, and then lets the database settle. Returns any failure. */
   Optional<String> awaitRecovery() {
     Duration timeout = context.getTimeouts().recovery();
-    tasks.addTask(WorkerRequest.Probe::new, _ -> {});
+    clusters
+        .listIncludedIndexes()
+        .forEach(index -> tasks.addTask(index, WorkerRequest.Probe::new, _ -> {}));
     Optional<String> failure =
-        tasks.runTasks(
+        runTasks(
             timeout,
             () ->
                 "no append committed within "
@@ -87,16 +94,26 @@ final class FinalSweep {
       return Optional.of("no majority of the recorders answered");
     }
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
-    KeySpace keySpace = new KeySpace(workload.options(), workload.workerCount());
+    int clusterCount = context.getConfiguration().database().countClusters();
+    KeySpace keySpace = new KeySpace(workload.options(), workload.workerCount(), 0, clusterCount);
     long total = invocationTotal.getAsLong();
     double recentPeriod =
-        (double) RECENT_RETIRED_KEY_COUNT * keySpace.getRotationPeriod() / keySpace.getSlotCount();
+        (double) RECENT_RETIRED_KEY_COUNT
+            * keySpace.getRotationPeriod()
+            / keySpace.getSlotCount()
+            / Math.min(clusterCount, MAX_RECENT_KEY_DIVISOR);
     long recentTotal =
         context.getConfiguration().sweepAllNodes() ? 0 : Math.max(0, total - (long) recentPeriod);
-    sample.beginSweep(keySpace.countKeys(total));
-    shareCount = tasks.getParallelism();
-    for (int share = 0; share < shareCount; share++) {
-      unreadNodesByShare.put(share, sample.defaultToAllNodes(sample.listEligibleNodes()));
+    long keyCount = keySpace.countKeys(total);
+    for (int clusterIndex : clusters.listIncludedIndexes()) {
+      SweepSample sample = clusters.getSample(clusterIndex);
+      sample.beginSweep(keyCount);
+      int shareCount = tasks.getParallelism(clusterIndex);
+      for (int index = 0; index < shareCount; index++) {
+        unreadNodesByShare.put(
+            new Share(clusterIndex, index, shareCount),
+            sample.defaultToAllNodes(sample.listEligibleNodes()));
+      }
     }
     Optional<String> failure = readShares(total, recentTotal, false);
     long deadlineMillis = context.getClockMillis() + context.getTimeouts().recovery().toMillis();
@@ -106,11 +123,12 @@ final class FinalSweep {
       failure = readShares(total, recentTotal, true);
     }
     if (failure.isEmpty()) {
-      unreadNodesByShare.values().stream()
-          .flatMap(List::stream)
-          .forEach(node -> sample.addFailure(node, "does not answer the sweep's reads"));
+      unreadNodesByShare.forEach(
+          (share, nodes) ->
+              nodes.forEach(
+                  node -> getSample(share).addFailure(node, "does not answer the sweep's reads")));
     }
-    sample.appendToLog();
+    clusters.appendToLog();
     return failure;
   }
 
@@ -119,24 +137,33 @@ final class FinalSweep {
     unreadNodesByShare.forEach(
         (share, nodes) ->
             tasks.addTask(
+                share.clusterIndex(),
                 taskId ->
                     new WorkerRequest.Sweep(
-                        taskId, share, shareCount, invocationTotal, recentTotal, nodes, retry),
+                        taskId,
+                        share.index(),
+                        share.count(),
+                        invocationTotal,
+                        recentTotal,
+                        nodes,
+                        retry),
                 result -> {
-                  sample.addReads(result.keyCountsByNode());
+                  getSample(share).addReads(result.keyCountsByNode());
                   unreadNodesByShare.put(share, result.unreadNodes());
                 }));
     Duration timeout = context.getTimeouts().sweep();
+    int shareCount = tasks.countPendingTasks();
     Optional<String> failure =
-        tasks.runTasks(
+        runTasks(
             timeout,
             () ->
                 "%d of %d shares were unread after %s"
                     .formatted(
                         tasks.countPendingTasks(), shareCount, Quantities.formatDuration(timeout)));
     unreadNodesByShare.replaceAll(
-        (_, nodes) -> nodes.stream().filter(node -> !sample.isExempt(node)).toList());
+        (share, nodes) -> nodes.stream().filter(node -> !getSample(share).isExempt(node)).toList());
     unreadNodesByShare.values().removeIf(List::isEmpty);
+    unreadNodesByShare.keySet().removeIf(share -> !clusters.isIncluded(share.clusterIndex()));
     return failure;
   }
 
@@ -147,5 +174,20 @@ final class FinalSweep {
     return recorders.awaitInvocationTotal().stream()
         .map(total -> Math.max(total, workers.getInvocationTotal()))
         .findFirst();
+  }
+
+  private SweepSample getSample(Share share) {
+    return clusters.getSample(share.clusterIndex());
+  }
+
+  /** Runs the added tasks. Returns a failure only if the sweep cannot continue in any cluster. */
+  private Optional<String> runTasks(Duration timeout, Supplier<String> timeoutReason) {
+    return tasks
+        .runTasks(timeout, timeoutReason)
+        .flatMap(
+            failure ->
+                recorders
+                    .findRecordingFailure()
+                    .or(() -> clusters.excludeClusters(tasks.cancelPendingTasks(), failure)));
   }
 }

@@ -67,6 +67,11 @@ final class FleetFaultEffects implements FaultEffects {
     context.log().appendRecord(fault, onDurable);
     if (fault.state() != FaultState.INTENDED) {
       partsByFaultId.remove(fault.id());
+      if (fault.specification().cluster() > 0
+          && (fault.state() == FaultState.HEALED
+              || (fault.state() == FaultState.APPLIED && fault.effective()))) {
+        return; // Many clusters have dozens of these steps a second.
+      }
       String state =
           fault.state() == FaultState.APPLIED && !fault.effective()
               ? "had no confirmed effect"

@@ -3,7 +3,6 @@ package io.isoproof.coordinator.run;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.log.MetricsSample;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Logs one {@link MetricsSample} a second. Owned by the event loop. */
@@ -78,9 +77,7 @@ final class MetricsSampler {
             workload.takeRecordingLatency(),
             recorders.listHealth(),
             resourceUsage.summarizeRoles(),
-            List.of(
-                new MetricsSample.ClusterProgress(
-                    counts.appendOkCount(), workload.takeRunningProcessCount())));
+            workload.takeClusterProgress(context.getConfiguration().database().countClusters()));
     lastSample = sample;
     lastSampleMillis = endMillis;
     context.log().appendRecord(sample);

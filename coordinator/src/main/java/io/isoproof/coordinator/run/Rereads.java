@@ -5,15 +5,21 @@ import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.generator.KeySpace;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Follows up on the keys that some read of the sweep found incomplete: rereads them on every node
@@ -31,7 +37,7 @@ final class Rereads {
   private final RunContext context;
   private final WorkerTasks tasks;
   private final CheckerSupervisor checker;
-  private final SweepSample sample;
+  private final SweptClusters clusters;
   private final Throttle messageThrottle;
   private final Set<Long> resolvedPageHashes = new HashSet<>();
   private boolean appendsAllowed;
@@ -44,11 +50,12 @@ final class Rereads {
     }
   }
 
-  Rereads(RunContext context, WorkerTasks tasks, CheckerSupervisor checker, SweepSample sample) {
+  Rereads(
+      RunContext context, WorkerTasks tasks, CheckerSupervisor checker, SweptClusters clusters) {
     this.context = context;
     this.tasks = tasks;
     this.checker = checker;
-    this.sample = sample;
+    this.clusters = clusters;
     messageThrottle = context.createThrottle(Duration.ofSeconds(10));
   }
 
@@ -101,9 +108,8 @@ final class Rereads {
     long recoveryDeadlineMillis = firstPassMillis.getAsLong() + timeouts.recovery().toMillis();
     Duration overallTimeout =
         timeouts.recovery().plus(timeouts.resolveReread()).plus(timeouts.sweep());
-    var convergence =
-        new Convergence(
-            page.keys(), page.expectedLengths(), timeouts.resolveReread(), recoveryDeadlineMillis);
+    Map<Integer, Convergence> pending = splitPage(page, recoveryDeadlineMillis);
+    boolean complete = true;
     while (context.getClockMillis() - firstPassMillis.getAsLong() <= overallTimeout.toMillis()) {
       if (messageThrottle.tryAcquire()) {
         context.printMessage(
@@ -111,41 +117,83 @@ final class Rereads {
                 .formatted(page.keys().size()));
       }
       long startMillis = context.getClockMillis();
-      runPass(convergence);
-      switch (convergence.finishPass(
-          sample.listConvergingNodes(), startMillis, context.getClockMillis())) {
-        case REREAD -> context.loop().runUntil(() -> false, convergence.getDelay());
-        case FINISH -> {
-          reportLaggingNodes(convergence);
-          return true;
-        }
-        case CONFIRM -> {
-          reportLaggingNodes(convergence);
-          if (confirmLoss(convergence)) {
-            return false;
+      pending.forEach(this::addRereads);
+      runTasks(timeouts.sweep(), "the incomplete keys were not reread");
+      long endMillis = context.getClockMillis();
+      List<Duration> delays = new ArrayList<>();
+      for (var entry : new TreeMap<>(pending).entrySet()) {
+        int clusterIndex = entry.getKey();
+        Convergence convergence = entry.getValue();
+        switch (convergence.finishPass(
+            clusters.getSample(clusterIndex).listConvergingNodes(), startMillis, endMillis)) {
+          case REREAD -> delays.add(convergence.getDelay());
+          case FINISH -> {
+            reportLaggingNodes(clusterIndex, convergence);
+            pending.remove(clusterIndex);
           }
-          if (startMillis >= recoveryDeadlineMillis) {
-            reportLaggingNodes(convergence);
-            return convergence.selectExamples().isEmpty();
+          case CONFIRM -> {
+            reportLaggingNodes(clusterIndex, convergence);
+            if (confirmLoss(clusterIndex, convergence)) {
+              return false;
+            }
+            if (startMillis >= recoveryDeadlineMillis) {
+              reportLaggingNodes(clusterIndex, convergence);
+              complete &= convergence.selectExamples().isEmpty();
+              pending.remove(clusterIndex);
+            }
           }
+          case FAIL ->
+              throw new RereadException(
+                  "no node answered a reread within "
+                      + Quantities.formatDuration(timeouts.recovery()));
         }
-        case FAIL ->
-            throw new RereadException(
-                "no node answered a reread within "
-                    + Quantities.formatDuration(timeouts.recovery()));
       }
+      if (pending.isEmpty()) {
+        return complete;
+      }
+      context
+          .loop()
+          .runUntil(
+              () -> false, delays.stream().min(Comparator.naturalOrder()).orElse(Duration.ZERO));
     }
     throw new RereadException(
         "missing appends were still appearing after " + Quantities.formatDuration(overallTimeout));
   }
 
-  private void runPass(Convergence convergence) throws RereadException {
+  /**
+   * Returns the state of the page's keys by the index of their cluster, unless that is excluded.
+   */
+  private Map<Integer, Convergence> splitPage(
+      CheckerMessage.IncompleteKeys page, long recoveryDeadlineMillis) {
+    Map<Integer, Convergence> convergenceByCluster = new TreeMap<>();
+    IntStream.range(0, page.keys().size())
+        .boxed()
+        .collect(
+            Collectors.groupingBy(index -> KeySpace.computeClusterIndex(page.keys().get(index))))
+        .forEach(
+            (clusterIndex, indexes) -> {
+              if (clusters.isIncluded(clusterIndex)) {
+                convergenceByCluster.put(
+                    clusterIndex,
+                    new Convergence(
+                        indexes.stream().map(page.keys()::get).toList(),
+                        indexes.stream().map(page.expectedLengths()::get).toList(),
+                        context.getTimeouts().resolveReread(),
+                        recoveryDeadlineMillis));
+              }
+            });
+    return convergenceByCluster;
+  }
+
+  private void addRereads(int clusterIndex, Convergence convergence) {
+    SweepSample sample = clusters.getSample(clusterIndex);
     for (int node : sample.defaultToAllNodes(sample.listConvergingNodes())) {
       for (List<Long> keys :
           convergence.listKeysToReread(node).stream()
               .gather(Gatherers.windowFixed(MAX_TASK_KEY_COUNT))
               .toList()) {
         tasks.addTask(
+            clusterIndex,
             taskId -> new WorkerRequest.Reread(taskId, node, keys),
             result -> {
               for (int index = 0; index < keys.size(); index++) {
@@ -154,17 +202,17 @@ final class Rereads {
             });
       }
     }
-    runTasks(context.getTimeouts().sweep(), "the incomplete keys were not reread");
   }
 
   /** Returns whether one of the examples is lost, and not only delayed. */
-  private boolean confirmLoss(Convergence convergence) throws RereadException {
+  private boolean confirmLoss(int clusterIndex, Convergence convergence) throws RereadException {
     if (!appendsAllowed) {
       throw new RereadException("appends are missing, but the data may no longer be this run's");
     }
     List<Long> keys = convergence.selectExamples();
     List<Long> lostKeys = new ArrayList<>();
     tasks.addTask(
+        clusterIndex,
         taskId -> new WorkerRequest.Confirm(taskId, keys),
         result -> {
           for (int index = 0; index < keys.size(); index++) {
@@ -181,7 +229,8 @@ final class Rereads {
     return !lostKeys.isEmpty();
   }
 
-  private void reportLaggingNodes(Convergence convergence) {
+  private void reportLaggingNodes(int clusterIndex, Convergence convergence) {
+    SweepSample sample = clusters.getSample(clusterIndex);
     for (int node : sample.listConvergingNodes()) {
       List<Long> keys = convergence.listLaggingKeys(node);
       if (!keys.isEmpty()) {
@@ -190,7 +239,7 @@ final class Rereads {
             "lacks committed appends of at least %d keys, such as key %d,"
                 .formatted(keys.size(), keys.getFirst()));
         // Logged at once: after a confirmation, a successor might find the node repaired.
-        sample.appendToLog();
+        clusters.appendToLog();
       }
     }
   }

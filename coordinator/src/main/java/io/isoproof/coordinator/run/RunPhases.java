@@ -42,7 +42,7 @@ final class RunPhases {
   private final CheckerSupervisor checker;
   private final FaultScheduler faults;
   private final MetricsSampler sampler;
-  private final SweepSample sweepSample;
+  private final SweptClusters sweptClusters;
   private RunPhase phase;
   private VerdictTimer timer;
 
@@ -69,7 +69,7 @@ final class RunPhases {
     faults =
         new FaultScheduler(context, predecessorLog, nodes, recorders, this::locateMovableProcesses);
     sampler = new MetricsSampler(context, metrics, recorders);
-    sweepSample = new SweepSample(context, this::isNodeExempt, predecessorLog);
+    sweptClusters = new SweptClusters(context, this::isNodeExempt, predecessorLog);
     context
         .loop()
         .addPeriodicTask(
@@ -182,7 +182,7 @@ final class RunPhases {
     if (phase == RunPhase.SEALING) {
       phase = RunPhase.HEALING;
     }
-    if (swept || sweepKeys().failure() == null) {
+    if (swept || sweepKeys()) {
       enterPhase(RunPhase.SWEEPING, null);
       rereadKeys();
     }
@@ -297,13 +297,14 @@ final class RunPhases {
             GRACE_PERIOD.plusMillis(2 * workload.timeoutMillis()));
   }
 
-  private ControlRecord.SweepEnded sweepKeys() {
+  /** Returns whether the sweep finished in at least one cluster. */
+  private boolean sweepKeys() {
     BooleanSupplier recordingFailed = () -> recorders.findRecordingFailure().isPresent();
     nodes
         .awaitReadiness(GRACE_PERIOD, this::isNodeExempt, recordingFailed)
         .filter(_ -> !recordingFailed.getAsBoolean())
         .ifPresent(context::printMessage);
-    FinalSweep sweep = new FinalSweep(context, workers, recorders, sweepSample);
+    FinalSweep sweep = new FinalSweep(context, workers, recorders, sweptClusters);
     Optional<String> failure = sweep.awaitRecovery();
     timer.endPhase("settle");
     long startMillis = context.getClockMillis();
@@ -312,19 +313,21 @@ final class RunPhases {
       failure = sweep.sweepKeys();
     }
     long durationMillis = context.getClockMillis() - startMillis;
+    boolean anySwept = failure.isEmpty();
+    failure = failure.or(sweptClusters::findExclusion);
     var end =
         new ControlRecord.SweepEnded(
             context.getWallTimeMillis(), durationMillis, failure.orElse(null));
     context.log().appendRecord(end);
     timer.endPhase("sweep");
     endSweepStep("the final sweep", durationMillis, failure);
-    return end;
+    return anySwept;
   }
 
   private void rereadKeys() {
     long startMillis = context.getClockMillis();
     Optional<String> failure =
-        new Rereads(context, new WorkerTasks(context, workers, recorders), checker, sweepSample)
+        new Rereads(context, new WorkerTasks(context, workers, recorders), checker, sweptClusters)
             .rereadIncompleteKeys(!nodes.isDataExposed());
     long durationMillis = context.getClockMillis() - startMillis;
     context
@@ -337,11 +340,11 @@ final class RunPhases {
   }
 
   private void endSweepStep(String step, long durationMillis, Optional<String> failure) {
-    sweepPrevented =
+    sweepPrevented |=
         failure.isPresent()
             && !recorders.isAtSizeLimit()
             && (!recorders.acceptsWorkers()
-                || !workers.canAnyRecord()
+                || !workers.canEachClusterRecord()
                 || checker.findReadyAgent().isEmpty());
     context.printMessage(
         step

@@ -1,10 +1,10 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.api.Node;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.ConvergenceSampled.NodeSample;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.TargetRole;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,10 +12,11 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * What the final sweep has read on each node, and which nodes did not converge. Nodes are given by
- * their indexes. Owned by the event loop.
+ * What the final sweep has read on each node of one cluster, and which nodes did not converge.
+ * Nodes are given by their indexes. Owned by the event loop.
  */
 final class SweepSample {
   private final RunContext context;
@@ -30,17 +31,22 @@ final class SweepSample {
    *
    * @param isExempt whether the node of a name is stuck or lost now
    */
-  SweepSample(RunContext context, Predicate<String> isExempt, RunLog predecessorLog) {
+  SweepSample(
+      RunContext context, int clusterIndex, Predicate<String> isExempt, RunLog predecessorLog) {
     this.context = context;
     this.isExempt = isExempt;
-    nodeNames = context.getConfiguration().listProcessNames(TargetRole.DATABASE);
+    nodeNames =
+        context.database().getAssignment().listNodes(clusterIndex).stream()
+            .map(Node::name)
+            .toList();
     readKeyCounts = new long[nodeNames.size()];
-    predecessorLog.findConvergence().ifPresent(this::restoreSample);
+    predecessorLog.findConvergence().ifPresent(logged -> restoreSample(logged, clusterIndex));
   }
 
-  private void restoreSample(ConvergenceSampled logged) {
+  private void restoreSample(ConvergenceSampled logged, int clusterIndex) {
     keyCount = logged.keyCount();
-    for (NodeSample sample : logged.nodes()) {
+    for (NodeSample sample :
+        context.getConfiguration().database().selectClusterPart(logged.nodes(), clusterIndex)) {
       int node = nodeNames.indexOf(sample.node());
       readKeyCounts[node] = sample.readKeyCount();
       if (sample.failure() != null) {
@@ -91,20 +97,18 @@ final class SweepSample {
     }
   }
 
-  void appendToLog() {
-    context
-        .log()
-        .appendRecord(
-            new ConvergenceSampled(
-                context.getWallTimeMillis(),
-                keyCount,
-                IntStream.range(0, nodeNames.size())
-                    .mapToObj(
-                        node ->
-                            new NodeSample(
-                                nodeNames.get(node), readKeyCounts[node], failures.get(node)))
-                    .toList(),
-                nodeNames.stream().filter(isExempt).toList()));
+  long getKeyCount() {
+    return keyCount;
+  }
+
+  Stream<NodeSample> streamNodeSamples() {
+    return IntStream.range(0, nodeNames.size())
+        .mapToObj(
+            node -> new NodeSample(nodeNames.get(node), readKeyCounts[node], failures.get(node)));
+  }
+
+  Stream<String> streamExemptNames() {
+    return nodeNames.stream().filter(isExempt);
   }
 
   private List<Integer> listNodes(IntPredicate filter) {

@@ -5,6 +5,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.workload.ClusterShare;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -30,6 +31,7 @@ final class WorkerSlot {
   private final int firstWorkerIndex;
   private final int workerCount;
   private final double targetRate;
+  private final ClusterShare clusterShare;
   private final Throttle restartThrottle;
   private final Throttle resendThrottle;
   private @Nullable String agentName;
@@ -53,6 +55,7 @@ final class WorkerSlot {
     resendThrottle = context.createThrottle(Duration.ofSeconds(2));
     this.index = index;
     this.name = name;
+    clusterShare = context.getConfiguration().computeClusterShare(index);
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
     firstWorkerIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
     int endWorkerIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
@@ -62,6 +65,10 @@ final class WorkerSlot {
 
   int getIndex() {
     return index;
+  }
+
+  int getClusterIndex() {
+    return clusterShare.clusterIndex();
   }
 
   String getName() {
@@ -123,7 +130,8 @@ final class WorkerSlot {
             workload.rate(),
             context.getConfiguration().seed(),
             workload.options(),
-            context.getConfiguration().recording().getClockFault(name)));
+            context.getConfiguration().recording().getClockFault(name),
+            clusterShare));
   }
 
   void updateStatus(WorkerStatus newStatus) {

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps every worker process running: restarts one that exits, and moves one whose agent is lost or
@@ -68,6 +70,7 @@ final class WorkerSupervisor {
       metrics.addInheritedStream(assignment.streamId(), 0);
       process.applyAssignment(assignment);
       processesByStream.put(assignment.streamId(), process);
+      metrics.assignCluster(assignment.streamId(), process.getClusterIndex());
     }
     context.fleet().addReportListener(this::processReport);
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::startMissingProcesses);
@@ -86,8 +89,17 @@ final class WorkerSupervisor {
     return processes.stream().filter(WorkerSlot::isResponsive).count() / (double) processes.size();
   }
 
-  boolean canAnyRecord() {
-    return processes.stream().anyMatch(WorkerSlot::canRecord);
+  List<WorkerSlot> listClusterProcesses(int clusterIndex) {
+    return context.getConfiguration().database().selectClusterPart(processes, clusterIndex);
+  }
+
+  private Stream<List<WorkerSlot>> streamClusters() {
+    return IntStream.range(0, context.getConfiguration().database().countClusters())
+        .mapToObj(this::listClusterProcesses);
+  }
+
+  boolean canEachClusterRecord() {
+    return streamClusters().allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::canRecord));
   }
 
   /** Returns whether every available process has recorded all of its completions. */
@@ -169,14 +181,22 @@ final class WorkerSupervisor {
     return process.findAgentName().filter(context.fleet()::isAgentResponsive).isEmpty();
   }
 
-  private void startMissingProcesses() {
-    // Any process can do the sweep's tasks, so processes are replaced early only if none responds.
-    if (mode == Mode.STOPPED
-        && processes.stream().allMatch(this::isOnUnresponsiveAgent)
+  /**
+   * Any process of a cluster can do its sweep's tasks, so they are replaced early only if none
+   * responds.
+   */
+  private void replaceUnresponsiveProcesses(List<WorkerSlot> clusterProcesses) {
+    if (clusterProcesses.stream().allMatch(this::isOnUnresponsiveAgent)
         && !listEligibleAgents().isEmpty()) {
-      processes.forEach(WorkerSlot::abandonAgent);
-    } else if (mode == Mode.STOPPED && processes.stream().allMatch(WorkerSlot::isSilent)) {
-      processes.forEach(process -> process.stopProcess(Duration.ZERO));
+      clusterProcesses.forEach(WorkerSlot::abandonAgent);
+    } else if (clusterProcesses.stream().allMatch(WorkerSlot::isSilent)) {
+      clusterProcesses.forEach(process -> process.stopProcess(Duration.ZERO));
+    }
+  }
+
+  private void startMissingProcesses() {
+    if (mode == Mode.STOPPED) {
+      streamClusters().forEach(this::replaceUnresponsiveProcesses);
     }
     List<WorkerSlot> missing =
         processes.stream()
@@ -208,6 +228,7 @@ final class WorkerSupervisor {
   private void startProcess(WorkerSlot process, String agent) {
     int streamId = processesByStream.isEmpty() ? 0 : processesByStream.lastKey() + 1;
     processesByStream.put(streamId, process);
+    metrics.assignCluster(streamId, process.getClusterIndex());
     if (process.getStreamId() >= 0) {
       context.printMessage("restarting " + process.getName() + " on " + agent);
     }

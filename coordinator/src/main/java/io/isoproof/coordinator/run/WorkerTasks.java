@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -31,7 +35,8 @@ final class WorkerTasks {
   private final Map<Long, Task> pendingTasks = new LinkedHashMap<>();
   private final Map<WorkerSlot, Assignment> assignments = new LinkedHashMap<>();
 
-  private record Task(WorkerRequest request, Consumer<TaskResult> resultListener) {}
+  private record Task(
+      int clusterIndex, WorkerRequest request, Consumer<TaskResult> resultListener) {}
 
   private record Assignment(long taskId, long startMillis, long stallTimeoutMillis) {}
 
@@ -41,10 +46,10 @@ final class WorkerTasks {
     this.recorders = recorders;
   }
 
-  /** Returns the number of tasks into which bulk reads should be split. */
-  int getParallelism() {
+  /** Returns the number of tasks into which a cluster's bulk reads should be split. */
+  int getParallelism(int clusterIndex) {
     return Math.clamp(
-        workers.getProcesses().stream().filter(WorkerSlot::isAvailable).count(),
+        workers.listClusterProcesses(clusterIndex).stream().filter(WorkerSlot::isAvailable).count(),
         1,
         MAX_PARALLELISM);
   }
@@ -54,9 +59,12 @@ final class WorkerTasks {
   }
 
   /** Adds the request that {@code requestFactory} creates for a new task ID. */
-  void addTask(LongFunction<WorkerRequest> requestFactory, Consumer<TaskResult> resultListener) {
+  void addTask(
+      int clusterIndex,
+      LongFunction<WorkerRequest> requestFactory,
+      Consumer<TaskResult> resultListener) {
     long taskId = context.log().allocateRequestId();
-    pendingTasks.put(taskId, new Task(requestFactory.apply(taskId), resultListener));
+    pendingTasks.put(taskId, new Task(clusterIndex, requestFactory.apply(taskId), resultListener));
   }
 
   /** Runs the added tasks. Returns why they did not all complete, if they did not. */
@@ -73,6 +81,14 @@ final class WorkerTasks {
     return pendingTasks.isEmpty()
         ? Optional.empty()
         : Optional.of(recorders.findRecordingFailure().orElseGet(timeoutReason));
+  }
+
+  /** Drops the tasks that have not completed, and returns the indexes of their clusters. */
+  SortedSet<Integer> cancelPendingTasks() {
+    SortedSet<Integer> clusterIndexes = new TreeSet<>();
+    pendingTasks.values().forEach(task -> clusterIndexes.add(task.clusterIndex()));
+    pendingTasks.clear();
+    return clusterIndexes;
   }
 
   private void releaseAssignments() {
@@ -101,10 +117,20 @@ final class WorkerTasks {
             unattendedTasks.remove(assignment.taskId());
           }
         });
-    Iterator<Long> taskIds = unattendedTasks.iterator();
+    Map<Integer, Deque<Long>> taskIdsByCluster = new HashMap<>();
+    for (long taskId : unattendedTasks) {
+      taskIdsByCluster
+          .computeIfAbsent(
+              requireNonNull(pendingTasks.get(taskId)).clusterIndex(), _ -> new ArrayDeque<>())
+          .add(taskId);
+    }
     for (WorkerSlot process : workers.getProcesses()) {
-      if (taskIds.hasNext() && !assignments.containsKey(process) && process.isAvailable()) {
-        assignments.put(process, createAssignment(taskIds.next()));
+      Deque<Long> taskIds = taskIdsByCluster.get(process.getClusterIndex());
+      if (taskIds != null
+          && !taskIds.isEmpty()
+          && !assignments.containsKey(process)
+          && process.isAvailable()) {
+        assignments.put(process, createAssignment(taskIds.remove()));
       }
     }
     assignments.forEach(

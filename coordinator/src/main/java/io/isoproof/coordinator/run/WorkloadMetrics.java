@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -45,16 +46,41 @@ final class WorkloadMetrics {
 
   private record Increment(long arrivalMillis, Counts counts) {}
 
+  /** The counts of one cluster. */
+  private static final class ClusterCounts {
+    final Deque<Increment> recentIncrements = new ArrayDeque<>();
+    final Set<Integer> runningStreams = new HashSet<>();
+    Counts lastDifference = Counts.ZERO;
+    private Counts expiredTotal = Counts.ZERO;
+    private Counts sampledTotal = Counts.ZERO;
+
+    Counts takeCounts(long nowMillis) {
+      while (!recentIncrements.isEmpty()
+          && recentIncrements.getFirst().arrivalMillis() <= nowMillis - STATUS_PERIOD_MILLIS) {
+        expiredTotal = expiredTotal.addScaled(recentIncrements.removeFirst().counts(), 1);
+      }
+      Counts total = expiredTotal;
+      for (Increment increment : recentIncrements) {
+        total =
+            total.addScaled(
+                increment.counts(),
+                (nowMillis - increment.arrivalMillis()) / (double) STATUS_PERIOD_MILLIS);
+      }
+      lastDifference = total.addScaled(sampledTotal, -1);
+      sampledTotal = total;
+      return lastDifference;
+    }
+  }
+
+  private final Map<Integer, ClusterCounts> countsByCluster = new HashMap<>();
+  private final Map<Integer, Integer> clusterIndexByStream = new HashMap<>();
+
   private final Map<Integer, Counts> countsByStream = new HashMap<>();
   private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
-  private final Set<Integer> runningStreams = new HashSet<>();
   private final Map<Integer, Long> arrivalMillisByStream = new HashMap<>();
   private final Map<Integer, Long> backlogEndMillisByStream = new HashMap<>();
-  private final Deque<Increment> recentIncrements = new ArrayDeque<>();
   private final Latencies transactionLatencies = new Latencies();
   private final Latencies recordingLatencies = new Latencies();
-  private Counts expiredTotal = Counts.ZERO;
-  private Counts sampledTotal = Counts.ZERO;
   private @Nullable String lastError;
 
   /** The predecessor's last total and all growth since. It includes streams that report no more. */
@@ -90,9 +116,10 @@ final class WorkloadMetrics {
       return; // The agent resent a report.
     }
     countsByStream.put(status.streamId(), counts);
+    ClusterCounts cluster = getCluster(clusterIndexByStream.getOrDefault(status.streamId(), 0));
     if ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
         || counts.computeTotal() > previous.computeTotal()) {
-      runningStreams.add(status.streamId());
+      cluster.runningStreams.add(status.streamId());
     }
     Counts increment = counts.addScaled(previous, -1);
     if (recordArrival(status.streamId(), nowMillis)) {
@@ -100,7 +127,7 @@ final class WorkloadMetrics {
       increment =
           new Counts(increment.okCount(), increment.failCount(), increment.indeterminateCount(), 0);
     }
-    recentIncrements.add(new Increment(nowMillis, increment));
+    cluster.recentIncrements.add(new Increment(nowMillis, increment));
     transactionLatencies.addHistogram(status.transactionLatencies());
     recordingLatencies.addHistogram(status.recordingLatencies());
     if (status.lastError() != null) {
@@ -128,27 +155,36 @@ final class WorkloadMetrics {
 
   /** Returns the counts since the previous call. */
   Counts takeCounts(long nowMillis) {
-    while (!recentIncrements.isEmpty()
-        && recentIncrements.getFirst().arrivalMillis() <= nowMillis - STATUS_PERIOD_MILLIS) {
-      expiredTotal = expiredTotal.addScaled(recentIncrements.removeFirst().counts(), 1);
+    Counts total = Counts.ZERO;
+    for (ClusterCounts cluster : countsByCluster.values()) {
+      total = total.addScaled(cluster.takeCounts(nowMillis), 1);
     }
-    Counts total = expiredTotal;
-    for (Increment increment : recentIncrements) {
-      total =
-          total.addScaled(
-              increment.counts(),
-              (nowMillis - increment.arrivalMillis()) / (double) STATUS_PERIOD_MILLIS);
-    }
-    Counts difference = total.addScaled(sampledTotal, -1);
-    sampledTotal = total;
-    return difference;
+    return total;
   }
 
-  /** Returns how many processes have reported work since the previous call. */
-  int takeRunningProcessCount() {
-    int count = runningStreams.size();
-    runningStreams.clear();
-    return count;
+  void assignCluster(int streamId, int clusterIndex) {
+    clusterIndexByStream.put(streamId, clusterIndex);
+  }
+
+  private ClusterCounts getCluster(int clusterIndex) {
+    return countsByCluster.computeIfAbsent(clusterIndex, _ -> new ClusterCounts());
+  }
+
+  /**
+   * Returns each cluster's part of the last {@link #takeCounts}, and how many of its processes have
+   * reported work since the previous call.
+   */
+  List<MetricsSample.ClusterProgress> takeClusterProgress(int clusterCount) {
+    List<MetricsSample.ClusterProgress> progress =
+        IntStream.range(0, clusterCount)
+            .mapToObj(this::getCluster)
+            .map(
+                cluster ->
+                    new MetricsSample.ClusterProgress(
+                        cluster.lastDifference.appendOkCount(), cluster.runningStreams.size()))
+            .toList();
+    countsByCluster.values().forEach(cluster -> cluster.runningStreams.clear());
+    return progress;
   }
 
   MetricsSample.Latency takeTransactionLatency() {

@@ -28,7 +28,14 @@ class FaultTranslatorTest {
   private static FaultSpecification createFault(
       FaultKind kind, PartitionShape shape, String targets) {
     return new FaultSpecification(
-        kind, TargetRole.DATABASE, TargetSelector.NAMED, List.of(targets.split(" ")), shape, 30, 0);
+        kind,
+        TargetRole.DATABASE,
+        TargetSelector.NAMED,
+        List.of(targets.split(" ")),
+        shape,
+        30,
+        0,
+        0);
   }
 
   @ParameterizedTest

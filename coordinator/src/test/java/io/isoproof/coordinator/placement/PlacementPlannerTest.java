@@ -110,4 +110,21 @@ class PlacementPlannerTest {
         .hasMessageContaining("of free disk on each of 3 machines, but only 0");
     assertThat(planFleet("duration=2h", "workload.rate=50000").recorders()).hasSize(3);
   }
+
+  @Test
+  void packedClustersHaveEachNodeOnAnotherMachine() {
+    addAgents("machine", 17, ALL_ROLES);
+    List<Location> nodes =
+        planFleet("database.nodes=9", "database.clusters=12", "recording.recorders=5").nodes();
+    assertThat(nodes)
+        .map(node -> node.name().replaceFirst("n.*", " ") + node.agent())
+        .hasSize(108)
+        .doesNotHaveDuplicates();
+    assertThat(nodes).map(Location::formatAddress).doesNotHaveDuplicates();
+    assertThat(
+            nodes.stream()
+                .collect(Collectors.groupingBy(Location::agent, Collectors.counting()))
+                .values())
+        .allMatch(count -> count <= 10);
+  }
 }

@@ -67,7 +67,7 @@ final class SimulatedChecker extends SimulatedProcess {
           new CheckerMessage.IncompleteKeys(
               listing.requestId(),
               keys,
-              keys.stream().map(key -> run.database.getAcknowledgedLength(key.intValue())).toList(),
+              keys.stream().map(run.history::getAcknowledgedLength).toList(),
               null,
               machine.checkerHasGaps));
     } else if (request instanceof CheckerMessage.FinishCheck finish

@@ -224,7 +224,11 @@ final class SimulatedCoordinator extends SimulatedProcess
 
   @Override
   public DatabaseAccess openDatabase(RunDescription description) {
-    return new SimulatedDatabaseAccess(this, run.database, description.createAssignment(Map.of()));
+    return new SimulatedDatabaseAccess(
+        this,
+        run.databases,
+        new ArrayList<>(run.databases),
+        description.createAssignment(Map.of()));
   }
 
   @Override

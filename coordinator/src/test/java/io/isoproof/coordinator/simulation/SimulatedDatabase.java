@@ -105,7 +105,7 @@ final class SimulatedDatabase {
   }
 
   private static int parseIndex(String nodeName) {
-    return Integer.parseInt(nodeName.substring(1)) - 1;
+    return Integer.parseInt(nodeName.substring(nodeName.indexOf('n') + 1)) - 1;
   }
 
   SimulatedProcess startNode(SimulatedMachine machine, String name, boolean initialize) {

@@ -8,7 +8,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** A coordinator's plugin calls. Some readiness checks of a node that is not ready never return. */
 record SimulatedDatabaseAccess(
-    SimulatedProcess coordinator, SimulatedDatabase database, RunAssignment assignment)
+    SimulatedProcess coordinator,
+    List<SimulatedDatabase> databases,
+    List<SimulatedDatabase> databasesToSetUp,
+    RunAssignment assignment)
     implements DatabaseAccess {
   @Override
   public RunAssignment getAssignment() {
@@ -27,7 +30,10 @@ record SimulatedDatabaseAccess(
 
   @Override
   public CompletableFuture<Boolean> checkReadiness(Node node) {
-    boolean ready = database.isReady(coordinator, node.index());
+    boolean ready =
+        databases
+            .get(assignment.computeClusterIndex(node))
+            .isReady(coordinator, assignment.toClusterNode(node).index());
     return !ready && coordinator.simulator.drawBoolean(0.01)
         ? new CompletableFuture<>()
         : answerLater(ready);
@@ -35,9 +41,8 @@ record SimulatedDatabaseAccess(
 
   @Override
   public CompletableFuture<Boolean> setUpDatabase() {
-    return database.setUpTables(coordinator)
-        ? answerLater(true)
-        : coordinator.simulator.failLater(100);
+    databasesToSetUp.removeIf(database -> database.setUpTables(coordinator));
+    return databasesToSetUp.isEmpty() ? answerLater(true) : coordinator.simulator.failLater(100);
   }
 
   @Override
@@ -46,10 +51,10 @@ record SimulatedDatabaseAccess(
   }
 
   @Override
-  public CompletableFuture<List<String>> findPrimaries() {
-    int index = database.findPrimary(coordinator);
+  public CompletableFuture<List<String>> findPrimaries(int clusterIndex) {
+    int index = databases.get(clusterIndex).findPrimary(coordinator);
     return answerLater(
-        index < 0 ? List.of() : List.of(assignment.cluster().nodes().get(index).name()));
+        index < 0 ? List.of() : List.of(assignment.listNodes(clusterIndex).get(index).name()));
   }
 
   @Override

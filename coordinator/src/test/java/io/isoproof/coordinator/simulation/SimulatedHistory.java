@@ -5,38 +5,45 @@ import io.isoproof.checker.Verdict;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.workload.generator.KeySpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /** What a checker can conclude from the recorded reads of the sweep. */
 final class SimulatedHistory {
   final List<ActivityRecorded> activities = new ArrayList<>();
 
-  private final SimulatedDatabase database;
+  private final List<SimulatedDatabase> databases;
 
-  /** By key and then by node, whether the latest read had every acknowledged append. */
-  private final List<Map<Integer, Boolean>> completenessByKey =
-      Stream.<Map<Integer, Boolean>>generate(HashMap::new)
-          .limit(SimulatedDatabase.KEY_COUNT)
-          .toList();
+  /** For each key, by node, whether the latest read of the sweep was complete. */
+  private final Map<Long, Map<Integer, Boolean>> completenessByKey = new TreeMap<>();
 
   private boolean lossConfirmed;
 
-  SimulatedHistory(SimulatedDatabase database) {
-    this.database = database;
+  SimulatedHistory(List<SimulatedDatabase> databases) {
+    this.databases = databases;
+    for (int clusterIndex = 0; clusterIndex < databases.size(); clusterIndex++) {
+      for (int key = 0; key < SimulatedDatabase.KEY_COUNT; key++) {
+        completenessByKey.put(KeySpace.computeFirstKey(clusterIndex) + key, new HashMap<>());
+      }
+    }
   }
 
-  void addSweepRead(int nodeIndex, int key, int length) {
-    completenessByKey.get(key).put(nodeIndex, length == database.getAcknowledgedLength(key));
+  /** The low bits of a run-wide {@code key} are the key in its cluster. */
+  int getAcknowledgedLength(long key) {
+    return databases.get(KeySpace.computeClusterIndex(key)).getAcknowledgedLength((int) key);
   }
 
-  void addConfirmation(int key, int length) {
-    if (length < database.getAcknowledgedLength(key)) {
+  void addSweepRead(int nodeIndex, long key, int length) {
+    completenessByKey.get(key).put(nodeIndex, length == getAcknowledgedLength(key));
+  }
+
+  void addConfirmation(long key, int length) {
+    if (length < getAcknowledgedLength(key)) {
       lossConfirmed = true;
     } else {
       completenessByKey.get(key).put(SimulatedDatabase.NODE_COUNT, true);
@@ -44,17 +51,17 @@ final class SimulatedHistory {
   }
 
   List<Long> listIncompleteKeys() {
-    return LongStream.range(0, SimulatedDatabase.KEY_COUNT)
+    return completenessByKey.keySet().stream()
         .filter(
             key -> {
-              Map<Integer, Boolean> reads = completenessByKey.get((int) key);
+              Map<Integer, Boolean> reads = completenessByKey.get(key);
               return reads.isEmpty() || reads.containsValue(false);
             })
-        .boxed()
         .toList();
   }
 
   Optional<AnomalyType> findAnomaly() {
+    SimulatedDatabase database = databases.getLast();
     if (database.defect == DatabaseDefect.ANOMALY && database.hasDefectOccurred()) {
       return Optional.of(AnomalyType.G1A);
     }
@@ -63,7 +70,7 @@ final class SimulatedHistory {
 
   CheckResult checkHistory() {
     boolean hasMissingAppend =
-        completenessByKey.stream()
+        completenessByKey.values().stream()
             .anyMatch(reads -> !reads.isEmpty() && !reads.containsValue(true));
     Verdict verdict =
         findAnomaly().isPresent()

@@ -73,7 +73,7 @@ final class SimulatedProcessControl implements ProcessControl {
     process =
         switch (request) {
           case AgentRequest.StartNode node ->
-              run.database.startNode(machine, node.name(), firstStart);
+              run.getDatabase(node.name()).startNode(machine, node.name(), firstStart);
           case AgentRequest.StartRecorder recorder ->
               run.recorders.startRecorder(machine, recorder);
           case AgentRequest.StartWorker worker -> new SimulatedWorker(machine, run, worker, output);

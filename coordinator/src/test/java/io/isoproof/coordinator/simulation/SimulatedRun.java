@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +46,11 @@ final class SimulatedRun {
   final String runId;
   final TestConfiguration configuration;
   final SimulatedRecorders recorders;
+  final List<SimulatedDatabase> databases;
+
+  /** The last cluster, which has the defect. */
   final SimulatedDatabase database;
+
   final SimulatedHistory history;
 
   /** Every outcome that a coordinator or a standby has printed. */
@@ -82,8 +87,16 @@ final class SimulatedRun {
     simulator = fleet.simulator;
     runId = "run_" + (fleet.runsById.size() + 1);
     recorders = new SimulatedRecorders(configuration.recording().recorderCount());
-    database = new SimulatedDatabase(this, defect);
-    history = new SimulatedHistory(database);
+    int clusterCount = configuration.database().countClusters();
+    databases =
+        IntStream.rangeClosed(1, clusterCount)
+            .mapToObj(
+                number ->
+                    new SimulatedDatabase(
+                        this, number == clusterCount ? defect : DatabaseDefect.NONE))
+            .toList();
+    database = databases.getLast();
+    history = new SimulatedHistory(databases);
     fleet.runsById.put(runId, this);
     int agentCount =
         (int) fleet.machines.stream().filter(machine -> !machine.roles.isEmpty()).count();
@@ -115,6 +128,15 @@ final class SimulatedRun {
   /** Returns a test of three nodes and three recorders, with short timeouts. */
   static TestConfiguration createConfiguration(
       long seed, int durationSeconds, int workerProcessCount, ScheduleOptions faults) {
+    return createConfiguration(seed, durationSeconds, workerProcessCount, faults, 1);
+  }
+
+  static TestConfiguration createConfiguration(
+      long seed,
+      int durationSeconds,
+      int workerProcessCount,
+      ScheduleOptions faults,
+      int clusterCount) {
     return new TestConfiguration(
         "simulation",
         Duration.ofSeconds(durationSeconds),
@@ -124,9 +146,15 @@ final class SimulatedRun {
         false,
         false,
         new TestConfiguration.DatabaseSection(
-            "simulated", SimulatedDatabase.NODE_COUNT, List.of(), 0, Map.of(), false),
+            "simulated",
+            SimulatedDatabase.NODE_COUNT,
+            List.of(),
+            0,
+            Map.of(),
+            false,
+            Collections.nCopies(clusterCount, Map.of())),
         new TestConfiguration.WorkloadSection(
-            8, workerProcessCount, 100, WorkloadOptions.createStandard(8)),
+            8 * clusterCount, workerProcessCount, 100, WorkloadOptions.createStandard(8)),
         new TestConfiguration.RecordingSection(3, Long.MAX_VALUE, 0),
         faults,
         new TestConfiguration.Timeouts(
@@ -140,6 +168,12 @@ final class SimulatedRun {
             /* reread= */ Duration.ofSeconds(3),
             /* check= */ Duration.ofSeconds(120)),
         HealthSection.DEFAULT);
+  }
+
+  SimulatedDatabase getDatabase(String nodeName) {
+    return nodeName.startsWith("n")
+        ? database
+        : databases.get(Integer.parseInt(nodeName.substring(1, nodeName.indexOf('n'))) - 1);
   }
 
   RunPhase getPhase() {

@@ -144,7 +144,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   @Override
   public void archiveNodes(List<String> names, boolean deleteData) {
     if (deleteData) {
-      names.forEach(run.database::deleteData);
+      names.forEach(name -> run.getDatabase(name).deleteData(name));
     }
   }
 

@@ -7,6 +7,7 @@ import io.isoproof.workload.Histograms;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.generator.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ final class SimulatedWorker extends SimulatedProcess {
 
   private final SimulatedRun run;
   private final int streamId;
+  private final SimulatedDatabase database;
+  private final long firstKey;
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
   private ActivityTracker activityTracker;
@@ -47,6 +50,9 @@ final class SimulatedWorker extends SimulatedProcess {
     this.output = output;
     streamId = request.parameters().streamId();
     run.observeStream(streamId);
+    int clusterIndex = request.parameters().clusterShare().clusterIndex();
+    database = run.databases.get(clusterIndex);
+    firstKey = KeySpace.computeFirstKey(clusterIndex);
   }
 
   @Override
@@ -129,21 +135,23 @@ final class SimulatedWorker extends SimulatedProcess {
           TaskResult.of(
               reread.taskId(),
               reread.keys().stream()
-                  .map(key -> readLength(reread.nodeIndex(), key.intValue()))
+                  .map(key -> readLength(reread.nodeIndex(), Math.toIntExact(key - firstKey)))
                   .toList());
       case WorkerRequest.Confirm confirm ->
-          run.database.findPrimary(this) < 0
+          database.findPrimary(this) < 0
               ? null
               : TaskResult.of(
                   confirm.taskId(),
-                  confirm.keys().stream().map(key -> confirmKey(key.intValue())).toList());
+                  confirm.keys().stream()
+                      .map(key -> confirmKey(Math.toIntExact(key - firstKey)))
+                      .toList());
       default -> throw new AssertionError(task + " is not a task");
     };
   }
 
   private boolean runTransactions(boolean isWorkload) {
     int key = simulator.drawInteger(0, SimulatedDatabase.KEY_COUNT - 1);
-    boolean committed = run.database.commitAppend(this, key, isWorkload) != TaskResult.UNREAD;
+    boolean committed = database.commitAppend(this, key, isWorkload) != TaskResult.UNREAD;
     okCount += committed ? TRANSACTIONS_PER_TICK : 0;
     workloadOkCount += committed && isWorkload ? TRANSACTIONS_PER_TICK : 0;
     failCount += committed ? 0 : TRANSACTIONS_PER_TICK;
@@ -169,17 +177,17 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private int readLength(int nodeIndex, int key) {
-    int length = run.database.readLength(this, nodeIndex, key);
+    int length = database.readLength(this, nodeIndex, key);
     if (length != TaskResult.UNREAD) {
       sweptKeyCount++;
-      run.history.addSweepRead(nodeIndex, key, length);
+      run.history.addSweepRead(nodeIndex, firstKey + key, length);
     }
     return length;
   }
 
   private int confirmKey(int key) {
-    int length = run.database.commitAppend(this, key, false);
-    run.history.addConfirmation(key, length);
+    int length = database.commitAppend(this, key, false);
+    run.history.addConfirmation(firstKey + key, length);
     return length;
   }
 

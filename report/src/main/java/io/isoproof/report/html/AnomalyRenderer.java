@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.report.CheckReport;
 import io.isoproof.report.ProofFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,14 +16,14 @@ import java.util.TreeMap;
 
 /** Renders anomalies within {@link Limits#MAX_ANOMALY_BYTES}. One thread owns an instance. */
 final class AnomalyRenderer {
-  private final String historyPath;
+  private final CheckReport report;
   private final Path outputDirectory;
   private final TimeAxis axis;
   private final List<FaultView> faults;
   private int remainingBytes = Limits.MAX_ANOMALY_BYTES;
 
-  AnomalyRenderer(String historyPath, Path outputDirectory, TimeAxis axis, List<FaultView> faults) {
-    this.historyPath = historyPath;
+  AnomalyRenderer(CheckReport report, Path outputDirectory, TimeAxis axis, List<FaultView> faults) {
+    this.report = report;
     this.outputDirectory = outputDirectory;
     this.axis = axis;
     this.faults = faults;
@@ -45,13 +46,15 @@ final class AnomalyRenderer {
     List<String> rendered = new ArrayList<>();
     int usedBytes = 0;
     for (ProofFile file : files) {
+      List<Integer> clusterIndexes = report.listClusterIndexes(file.proof());
       AnomalyView view =
           new AnomalyView(
               file,
               ProofExplainer.explainProof(file.proof()),
-              file.formatVerifyCommand(outputDirectory, historyPath),
+              file.formatVerifyCommand(outputDirectory, report.historyPath()),
               axis,
-              faults);
+              clusterIndexes,
+              faults.stream().filter(fault -> fault.affectsAnyCluster(clusterIndexes)).toList());
       String html = Templates.renderTemplate("anomaly.jte", view);
       int byteCount = html.getBytes(UTF_8).length;
       if (usedBytes + byteCount > maxBytes) {

@@ -18,6 +18,7 @@ public record AnomalyView(
     Explanation explanation,
     String verifyCommand,
     TimeAxis axis,
+    List<Integer> clusterIndexes,
     List<FaultView> faults) {
   private static final int MAX_LISTED_FAULTS = 6;
 

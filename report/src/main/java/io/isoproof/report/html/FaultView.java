@@ -3,6 +3,7 @@ package io.isoproof.report.html;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.run.log.FaultRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A fault on the report's time axis. */
@@ -33,6 +34,12 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
 
   public String formatDetail() {
     return Limits.truncateText(requireNonNullElse(record.detail(), ""));
+  }
+
+  /** A fault without a cluster affects the whole run. */
+  boolean affectsAnyCluster(List<Integer> clusterIndexes) {
+    return record.specification().cluster() == 0
+        || clusterIndexes.contains(record.specification().computeClusterIndex());
   }
 
   boolean overlapsInterval(long startMicros, long endMicros) {

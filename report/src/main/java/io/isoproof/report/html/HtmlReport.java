@@ -25,7 +25,7 @@ public final class HtmlReport {
     plots.add(ClockPlot.createPlot(history.getClockMeasurements(), axis));
     plots.addAll(samples.createRecorderPlots());
     plots.removeIf(plot -> !plot.hasValues());
-    AnomalyRenderer anomalies = new AnomalyRenderer(report.historyPath(), directory, axis, faults);
+    AnomalyRenderer anomalies = new AnomalyRenderer(report, directory, axis, faults);
     ReportPage page =
         new ReportPage(
             report,

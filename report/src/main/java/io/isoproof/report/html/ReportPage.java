@@ -8,8 +8,10 @@ import io.isoproof.proof.OrderScope;
 import io.isoproof.proof.ViolatedModels;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.Formats;
+import io.isoproof.report.ProofFile;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.outcome.ProofClusters;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,8 +81,13 @@ public record ReportPage(
 
   /** Returns the input of report.js. */
   public String formatPlotJson() {
+    // The faults of all clusters together would shade the whole plot.
+    List<Integer> clusterIndexes =
+        ProofClusters.listClusterIndexes(
+            report.runLog(), report.findShortestProof().map(ProofFile::proof).stream());
     List<FaultView.Band> bands =
         faults.stream()
+            .filter(fault -> fault.affectsAnyCluster(clusterIndexes))
             .filter(fault -> fault.record().effective())
             .limit(Limits.MAX_FAULT_BANDS)
             .map(FaultView::createBand)
@@ -97,7 +104,7 @@ public record ReportPage(
     return List.of(
         configuration.database().plugin()
             + " on "
-            + configuration.database().nodeCount()
+            + configuration.database().formatNodeCount()
             + " nodes",
         configuration.workload().workerCount() + " workers",
         "seed " + configuration.seed(),

@@ -7,11 +7,13 @@ import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.support.EmbeddedSecret;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
+import io.isoproof.run.schedule.ClusterNames;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Parses the {@code database} section, whose options the selected plugin defines. */
 final class DatabaseParser {
@@ -20,6 +22,8 @@ final class DatabaseParser {
           "plugin",
           "plugin-jars",
           "nodes",
+          "clusters",
+          "cluster-options",
           "attach",
           "port",
           "options",
@@ -77,17 +81,46 @@ final class DatabaseParser {
       throw section.createError(
           "nodes", "'attach' already lists the nodes. Remove one of the two keys.");
     }
+    int nodeCount =
+        addresses.isEmpty() ? section.getInteger("nodes", 1, MAX_NODE_COUNT, 3) : addresses.size();
+    int clusterCount =
+        section.getInteger("clusters", 1, Math.max(1, MAX_NODE_COUNT / nodeCount), 1);
+    if (clusterCount > 1 && !addresses.isEmpty()) {
+      throw section.createError(
+          "clusters", "'attach' lists the nodes of one cluster. Remove one of the two keys.");
+    }
     return new DatabaseSection(
         plugin.getName(),
-        addresses.isEmpty() ? section.getInteger("nodes", 1, MAX_NODE_COUNT, 3) : addresses.size(),
+        nodeCount,
         addresses,
         section.getInteger("port", 1, 65_535, 0),
         parseTestOptions(),
-        section.getBoolean("leave-running", false));
+        section.getBoolean("leave-running", false),
+        parseClusterOptions(clusterCount));
+  }
+
+  private List<Map<String, String>> parseClusterOptions(int clusterCount) {
+    List<String> clusterNames =
+        IntStream.range(0, clusterCount).mapToObj(ClusterNames::formatName).toList();
+    List<String> optionNames =
+        plugin.getOptions().stream()
+            .filter(option -> option.scope() == PluginOption.Scope.TEST)
+            .map(PluginOption::name)
+            .toList();
+    YamlMapping clusters = section.getMapping("cluster-options", clusterNames);
+    return clusterNames.stream()
+        .map(
+            name ->
+                parseOptions(
+                    clusters.getMapping(name, optionNames),
+                    PluginOption.Scope.TEST,
+                    this::parseOptionValue))
+        .toList();
   }
 
   private Map<String, String> parseTestOptions() {
-    Map<String, String> values = parseOptions(PluginOption.Scope.TEST, this::parseOptionValue);
+    Map<String, String> values =
+        parseOptions(options, PluginOption.Scope.TEST, this::parseOptionValue);
     for (PluginOption option : plugin.getOptions()) {
       if (option.scope() == PluginOption.Scope.TEST && option.defaultValue() != null) {
         values.putIfAbsent(option.name(), option.defaultValue());
@@ -105,21 +138,24 @@ final class DatabaseParser {
 
   Map<String, String> parseLocalOptions() {
     return parseOptions(
+        options,
         PluginOption.Scope.LOCAL,
         (option, value) ->
             parseOptionValue(option, value).replace("${TEST_DIRECTORY}", baseDirectory.toString()));
   }
 
   Map<String, SecretSource> parseSecretSources() {
-    return parseOptions(PluginOption.Scope.SECRET, (_, value) -> parseSecretSource(value));
+    return parseOptions(options, PluginOption.Scope.SECRET, (_, value) -> parseSecretSource(value));
   }
 
   private <T> Map<String, T> parseOptions(
-      PluginOption.Scope scope, BiFunction<PluginOption, YamlValue, T> parser) {
+      YamlMapping mapping,
+      PluginOption.Scope scope,
+      BiFunction<PluginOption, YamlValue, T> parser) {
     Map<String, T> values = new TreeMap<>();
     for (PluginOption option : plugin.getOptions()) {
       if (option.scope() == scope) {
-        options
+        mapping
             .findValue(option.name())
             .ifPresent(value -> values.put(option.name(), parser.apply(option, value)));
       }

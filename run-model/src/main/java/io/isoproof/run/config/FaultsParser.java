@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class FaultsParser {
   static final List<String> KEYS = List.of("random", "interval", "duration", "schedule");
   static final List<String> FAULT_KEYS =
-      List.of("kind", "role", "target", "shape", "loss-percent", "offset");
+      List.of("kind", "role", "target", "shape", "loss-percent", "offset", "cluster");
   static final List<String> SCHEDULED_FAULT_KEYS =
       Stream.concat(Stream.of("at", "duration"), FAULT_KEYS.stream()).toList();
   private static final int MAX_RANDOM_FAULT_COUNT = 100_000;
@@ -27,10 +27,15 @@ final class FaultsParser {
 
   private final Map<TargetRole, List<String>> processNames;
   private final boolean managesNodes;
+  private final int clusterCount;
   private final Duration runDuration;
 
   FaultsParser(
-      Map<TargetRole, List<String>> processNames, boolean managesNodes, Duration runDuration) {
+      Map<TargetRole, List<String>> processNames,
+      boolean managesNodes,
+      int clusterCount,
+      Duration runDuration) {
+    this.clusterCount = clusterCount;
     this.processNames = processNames;
     this.managesNodes = managesNodes;
     this.runDuration = runDuration;
@@ -56,7 +61,7 @@ final class FaultsParser {
             ? listDefaultFaults()
             : section.getList("random").stream().map(this::parseRandomFault).toList();
     if (!randomFaults.isEmpty()
-        && runDuration.dividedBy(interval.plus(duration)) > MAX_RANDOM_FAULT_COUNT) {
+        && runDuration.dividedBy(interval.plus(duration)) > MAX_RANDOM_FAULT_COUNT / clusterCount) {
       throw section.createError(
           "interval",
           "the run would have more than "
@@ -122,13 +127,22 @@ final class FaultsParser {
             fault.getInteger("loss-percent", 1, 99, FaultSpecification.DEFAULT_LOSS_PERCENT),
             fault
                 .parseValue("offset", Quantities::parseSignedMillis)
-                .orElse(FaultSpecification.DEFAULT_OFFSET_MILLIS));
+                .orElse(FaultSpecification.DEFAULT_OFFSET_MILLIS),
+            parseCluster(fault, role));
     FaultSpecification specification =
         fault.findValue("target").map(target -> parseTarget(target, untargeted)).orElse(untargeted);
     if (kind == FaultKind.PARTITION && role == TargetRole.DATABASE) {
       validatePartition(fault, specification);
     }
     return specification;
+  }
+
+  private int parseCluster(YamlMapping fault, TargetRole role) {
+    int cluster = fault.getInteger("cluster", 1, clusterCount, 0);
+    if (cluster > 0 && role != TargetRole.DATABASE) {
+      throw fault.createError("cluster", "only role database has this key. Remove it.");
+    }
+    return clusterCount == 1 ? 0 : cluster;
   }
 
   private static void requireKind(

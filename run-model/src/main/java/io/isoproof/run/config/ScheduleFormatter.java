@@ -31,6 +31,9 @@ public final class ScheduleFormatter {
     if (specification.role() != TargetRole.DATABASE) {
       entry.add("role: " + specification.role());
     }
+    if (specification.cluster() > 0) {
+      entry.add("cluster: " + specification.cluster());
+    }
     switch (specification.kind()) {
       case PARTITION -> entry.add("shape: " + specification.shape());
       case PACKET_LOSS -> entry.add("loss-percent: " + specification.lossPercent());
@@ -47,7 +50,7 @@ public final class ScheduleFormatter {
       return fault.selector().toString();
     }
     return fault.selector() == TargetSelector.NAMED
-        ? fault.targets().toString()
-        : "{%s: %s}".formatted(fault.selector(), fault.targets());
+        ? fault.listUnqualifiedTargets().toString()
+        : "{%s: %s}".formatted(fault.selector(), fault.listUnqualifiedTargets());
   }
 }

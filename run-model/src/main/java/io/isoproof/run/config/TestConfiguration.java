@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.recorder.ClockFault;
+import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.ScheduleGenerator;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.ClusterShare;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,9 +52,11 @@ public record TestConfiguration(
   /**
    * The database under test.
    *
+   * @param nodeCount the nodes of each cluster
    * @param attachedAddresses {@code host:port} of running nodes; empty if agents start the nodes
    * @param firstPort the port of the first node on each machine, or 0 for the agent's choice
    * @param options the plugin's options of scope TEST
+   * @param clusterOptions for each cluster, the options that override {@code options}
    */
   public record DatabaseSection(
       String plugin,
@@ -59,7 +64,34 @@ public record TestConfiguration(
       List<String> attachedAddresses,
       int firstPort,
       Map<String, String> options,
-      boolean leaveRunning) {
+      boolean leaveRunning,
+      List<Map<String, String>> clusterOptions) {
+    public DatabaseSection {
+      clusterOptions = requireNonNullElse(clusterOptions, List.of(Map.of())); // Absent from 0.1.0.
+    }
+
+    public int countClusters() {
+      return clusterOptions.size();
+    }
+
+    /** Returns one cluster's part of a list that has an equal part for each, in cluster order. */
+    public <T> List<T> selectClusterPart(List<T> elements, int clusterIndex) {
+      int size = elements.size() / countClusters();
+      return elements.subList(clusterIndex * size, (clusterIndex + 1) * size);
+    }
+
+    /** Returns the node count, after the cluster count if that exceeds 1. */
+    public String formatNodeCount() {
+      return (countClusters() == 1 ? "" : countClusters() + " clusters of ") + nodeCount;
+    }
+
+    private List<String> listNodeNames() {
+      return IntStream.range(0, countClusters())
+          .mapToObj(index -> countClusters() == 1 ? "" : ClusterNames.formatName(index))
+          .flatMap(prefix -> createNames(prefix + "n", nodeCount).stream())
+          .toList();
+    }
+
     public boolean managesNodes() {
       return attachedAddresses.isEmpty();
     }
@@ -126,10 +158,23 @@ public record TestConfiguration(
 
   /** Returns the process names of every role except agents, which are known only at run time. */
   public Map<TargetRole, List<String>> listProcessNames() {
-    return listProcessNames(database, workload, recording);
+    Map<TargetRole, List<String>> names =
+        new EnumMap<>(listUnqualifiedNames(database, workload, recording));
+    names.put(TargetRole.DATABASE, database.listNodeNames());
+    return names;
   }
 
-  static Map<TargetRole, List<String>> listProcessNames(
+  /** Returns the cluster of a worker process. Each cluster has equally many processes. */
+  public ClusterShare computeClusterShare(int processIndex) {
+    int clusterCount = database.countClusters();
+    return ClusterShare.divideWorkers(
+        workload.workerCount(),
+        processIndex / (workload.processCount() / clusterCount),
+        clusterCount);
+  }
+
+  /** Returns the names that a test file uses, in which a node's lacks its cluster. */
+  static Map<TargetRole, List<String>> listUnqualifiedNames(
       DatabaseSection database, WorkloadSection workload, RecordingSection recording) {
     return Map.of(
         TargetRole.DATABASE, createNames("n", database.nodeCount()),
@@ -144,7 +189,12 @@ public record TestConfiguration(
   }
 
   public List<ScheduledFault> generateSchedule() {
-    return ScheduleGenerator.generateSchedule(faults, listProcessNames(), duration, seed);
+    return ScheduleGenerator.generateClusterSchedules(
+        faults,
+        listUnqualifiedNames(database, workload, recording),
+        duration,
+        seed,
+        database.countClusters());
   }
 
   static List<String> createNames(String prefix, int count) {

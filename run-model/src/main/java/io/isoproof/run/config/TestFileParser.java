@@ -45,8 +45,8 @@ public final class TestFileParser {
           "workload",
           "recording",
           "faults",
-          "timeouts",
           "health",
+          "timeouts",
           "fleet",
           "metrics-port");
   static final List<String> WORKLOAD_KEYS =
@@ -138,7 +138,8 @@ public final class TestFileParser {
   private static TestConfiguration parseConfiguration(
       YamlMapping root, DatabaseParser databaseParser, String defaultName, boolean usesFleet) {
     DatabaseSection database = databaseParser.parseSection();
-    WorkloadSection workload = parseWorkload(root.getMapping("workload", WORKLOAD_KEYS));
+    WorkloadSection workload =
+        parseWorkload(root.getMapping("workload", WORKLOAD_KEYS), database.countClusters());
     RecordingSection recording =
         parseRecording(
             root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
@@ -167,8 +168,9 @@ public final class TestFileParser {
         workload,
         recording,
         new FaultsParser(
-                TestConfiguration.listProcessNames(database, workload, recording),
+                TestConfiguration.listUnqualifiedNames(database, workload, recording),
                 database.managesNodes(),
+                database.countClusters(),
                 duration)
             .parseFaults(root),
         parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration),
@@ -195,24 +197,18 @@ public final class TestFileParser {
     }
   }
 
-  private static WorkloadSection parseWorkload(YamlMapping section) {
-    int workerCount = section.getInteger("workers", 1, 400_000, DEFAULT_WORKER_COUNT);
-    WorkloadOptions standard = WorkloadOptions.createStandard(workerCount);
+  private static WorkloadSection parseWorkload(YamlMapping section, int clusterCount) {
+    int workerCount =
+        section.getInteger("workers", clusterCount, 400_000, DEFAULT_WORKER_COUNT * clusterCount);
+    WorkloadOptions standard =
+        WorkloadOptions.createStandard(Math.ceilDiv(workerCount, clusterCount));
     int minOperationCount =
         section.getInteger("min-operations", 1, 1_000, standard.minOperationCount());
     KeyDistribution distribution =
         section.getConstant("key-distribution", standard.keyDistribution());
     return new WorkloadSection(
         workerCount,
-        Math.min(
-            workerCount,
-            section.getInteger(
-                "processes",
-                1,
-                10_000,
-                Math.min(
-                    MAX_DEFAULT_PROCESS_COUNT,
-                    Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS)))),
+        parseProcessCount(section, workerCount, clusterCount),
         section.getNumber("rate", 0, 100_000_000, 0),
         new WorkloadOptions(
             minOperationCount,
@@ -233,6 +229,19 @@ public final class TestFileParser {
             section.getInteger("lookahead", 0, 16, standard.lookahead()),
             parseTransactionTimeout(section, Duration.ofMillis(standard.timeoutMillis()))
                 .toMillis()));
+  }
+
+  /** Returns a multiple of {@code clusterCount}, because each process uses one cluster. */
+  private static int parseProcessCount(YamlMapping section, int workerCount, int clusterCount) {
+    int requestedCount =
+        section.getInteger(
+            "processes",
+            1,
+            10_000,
+            Math.min(
+                MAX_DEFAULT_PROCESS_COUNT, Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS)));
+    return clusterCount
+        * Math.min(workerCount / clusterCount, Math.ceilDiv(requestedCount, clusterCount));
   }
 
   private static Duration parseTransactionTimeout(YamlMapping section, Duration defaultTimeout) {

@@ -35,6 +35,9 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 record YamlValue(Node node, String path, Map<String, Node> overrides) {
   private static final String OPTION_PREFIX = "--";
 
+  /** Holds the schedule file of a run with the most faults. */
+  private static final int MAX_CODE_POINT_COUNT = 16 << 20;
+
   static Node parseFile(Path file) {
     try (InputStream input = Files.newInputStream(file)) {
       return parseDocument(file.toString(), parser -> parser.composeInputStream(input));
@@ -60,7 +63,12 @@ record YamlValue(Node node, String path, Map<String, Node> overrides) {
   private static Node parseDocument(String label, Function<Compose, Optional<Node>> parse) {
     try {
       return parse
-          .apply(new Compose(LoadSettings.builder().setLabel(label).build()))
+          .apply(
+              new Compose(
+                  LoadSettings.builder()
+                      .setLabel(label)
+                      .setCodePointLimit(MAX_CODE_POINT_COUNT)
+                      .build()))
           .filter(document -> !document.getTag().equals(Tag.NULL))
           .orElseGet(YamlValue::createEmptyMapping);
     } catch (MarkedYamlEngineException e) {

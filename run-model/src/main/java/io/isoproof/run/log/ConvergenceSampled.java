@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What the final sweep read on each node. It is logged after the first reads, and again after the
  * rereads.
  *
- * @param keyCount the number of keys that the sweep covers
+ * @param keyCount the number of keys that the sweep covers in each cluster
  * @param exemptNodes the stuck and lost nodes, which need not converge
  */
 public record ConvergenceSampled(

@@ -6,6 +6,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param run null for a history that no run recorded
  */
 public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable RunFindings run) {
-  /** What a run's log shows, apart from its transactions. */
-  public record RunFindings(RunDuration duration, Coverage coverage, List<HealthCheck> health) {}
+  /**
+   * What a run's log shows, apart from its transactions.
+   *
+   * @param coverage the total over {@code clusters}
+   */
+  public record RunFindings(
+      RunDuration duration,
+      Coverage coverage,
+      List<HealthCheck> health,
+      List<ClusterCoverage> clusters) {}
 
   /**
    * Returns the first outcome that applies: unknown for gaps, invalid, unknown for a run that
@@ -85,11 +94,19 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
     List<String> doubts =
         new ArrayList<>(findUnconfirmedLoss(result, configuration, log).stream().toList());
     if (result.verdict() == Verdict.INVALID && doubts.isEmpty()) {
-      return new CheckOutcome(RunOutcome.Kind.INVALID, result, run);
+      List<Integer> clusterIndexes = ProofClusters.listClusterIndexes(log, result);
+      String origin = "The proofs are from " + ClusterNames.describeClusters(clusterIndexes) + ".";
+      return new CheckOutcome(
+          RunOutcome.Kind.INVALID,
+          clusterIndexes.isEmpty()
+              ? result
+              : result.withReason(appendSentences(result.reason(), List.of(origin))),
+          run);
     }
     run.duration()
         .findShortfall()
-        .ifPresentOrElse(doubts::add, () -> doubts.addAll(run.coverage().listShortfalls()));
+        .ifPresentOrElse(
+            doubts::add, () -> doubts.addAll(ClusterCoverage.listShortfalls(run.clusters())));
     findSweepFailure(configuration, log).ifPresent(doubts::add);
     if (result.verdict() == Verdict.UNKNOWN || !doubts.isEmpty()) {
       String checkerReason = result.verdict() == Verdict.UNKNOWN ? result.reason() : "";
@@ -117,19 +134,15 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
 
   private static RunFindings collectFindings(TestConfiguration configuration, RunLog log) {
     RunDuration duration = RunDuration.measureDuration(configuration, log);
-    Coverage coverage =
-        Coverage.measureCoverage(
-            configuration,
-            duration,
-            configuration.generateSchedule(),
-            log.getFaults(),
-            new WorkloadTimeline(
-                log.getSamples(),
-                log.getActivities().stream().map(ControlRecord.ActivityRecorded::activity).toList(),
-                0,
-                duration.actualMillis()));
+    List<ClusterCoverage> clusters = ClusterCoverage.measureClusters(configuration, log, duration);
     return new RunFindings(
-        duration, coverage, HealthChecks.evaluateChecks(configuration.health(), log, coverage));
+        duration,
+        clusters.stream()
+            .map(ClusterCoverage::coverage)
+            .reduce(Coverage::addCoverage)
+            .orElseThrow(),
+        HealthChecks.evaluateChecks(configuration.health(), log, clusters),
+        clusters);
   }
 
   private static RunOutcome.Kind convertVerdict(Verdict verdict) {

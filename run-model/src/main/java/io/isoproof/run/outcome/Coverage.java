@@ -2,14 +2,12 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
-import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 
 /**
  * How much of its plan one cluster was tested with.
@@ -32,36 +30,27 @@ public record Coverage(
   /** Any interval this long has a report of each running worker process. */
   private static final long MIN_OBSERVED_MILLIS = 2 * WorkloadTimeline.REPORT_DELAY_MILLIS;
 
-  /**
-   * Compares one cluster's {@code timeline} and {@code faults} with its {@code schedule}.
-   *
-   * @param faults each with its position in {@code schedule} as its ID, from 1
-   */
+  /** Compares one cluster's {@code timeline} with its {@code schedule}. */
   static Coverage measureCoverage(
       TestConfiguration configuration,
       RunDuration duration,
       List<ScheduledFault> schedule,
-      List<FaultRecord> faults,
+      Predicate<ScheduledFault> tookEffect,
       WorkloadTimeline timeline) {
     List<Interval> windows =
         CoverageWindows.listWindows(
             schedule, duration.computeJudgedMillis(), configuration.timeouts().recovery());
-    Set<Integer> effectiveIds =
-        faults.stream()
-            .filter(FaultRecord::effective)
-            .map(FaultRecord::id)
-            .collect(Collectors.toSet());
+
     // A stop can come between a fault's start and its confirmation.
     long dueMillis =
         duration.computeJudgedMillis() - (duration.stoppedByUser() ? MIN_OBSERVED_MILLIS : 0);
     long timeoutMillis = configuration.workload().options().timeoutMillis();
     long plannedCount = 0;
     long effectiveCount = 0;
-    for (int index = 0; index < schedule.size(); index++) {
-      ScheduledFault fault = schedule.get(index);
+    for (ScheduledFault fault : schedule) {
       if (fault.specification().role() == TargetRole.DATABASE) {
         boolean effective =
-            effectiveIds.contains(index + 1)
+            tookEffect.test(fault)
                 && isUnderLoad(fault, timeline, duration.actualMillis(), timeoutMillis);
         effectiveCount += effective ? 1 : 0;
         plannedCount += effective || fault.startMillis() < dueMillis ? 1 : 0;
@@ -98,6 +87,17 @@ public record Coverage(
                 Math.min(startMillis - MIN_OBSERVED_MILLIS, workloadMillis - timeoutMillis),
                 endMillis + timeoutMillis),
             Level.TRANSACTIONS_ENDED);
+  }
+
+  /** Returns the sums of the counts, and the longer outage. */
+  Coverage addCoverage(Coverage other) {
+    return new Coverage(
+        windowCount + other.windowCount,
+        committingWindowCount + other.committingWindowCount,
+        plannedFaultCount + other.plannedFaultCount,
+        effectiveFaultCount + other.effectiveFaultCount,
+        appendOkCount + other.appendOkCount,
+        Math.max(longestOutageMillis, other.longestOutageMillis));
   }
 
   static boolean isMajority(long part, long total) {

@@ -10,18 +10,23 @@ import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * The first interruption after which a correct database may lack data. Later transactions can show
  * that nothing was lost, but prove no anomaly.
  *
- * @param timeMillis the coordinator's wall clock before the interrupted nodes started again
+ * @param timeMillisByCluster by the index of each cluster at risk, the coordinator's wall clock
+ *     before the interrupted nodes started again
  */
-record DataLossRisk(long timeMillis, String reason) {
+record DataLossRisk(int clusterCount, Map<Integer, Long> timeMillisByCluster, String reason) {
   /** Allows for the difference between the wall clocks of the coordinator and of a worker. */
   private static final Duration WALL_CLOCK_TOLERANCE = Duration.ofSeconds(5);
 
@@ -36,14 +41,28 @@ record DataLossRisk(long timeMillis, String reason) {
             .mapToInt(fault -> Math.max(1, fault.targets().size()))
             .max()
             .orElse(0);
+    TestConfiguration.DatabaseSection database = configuration.database();
+    List<String> nodeNames = configuration.listProcessNames(TargetRole.DATABASE);
     Set<String> stoppedNodes = new HashSet<>();
+    Map<Integer, Long> timeMillisByCluster = new HashMap<>();
+    String firstReason = null;
     for (ControlRecord.DatabaseInterrupted interruption : log.getInterruptions()) {
       stoppedNodes.addAll(interruption.stoppedNodes());
-      if (interruption.dataExposed() || stoppedNodes.size() > toleratedNodeCount) {
-        return Optional.of(new DataLossRisk(interruption.timeMillis(), interruption.reason()));
+      IntStream.range(0, database.countClusters())
+          .filter(
+              index ->
+                  interruption.dataExposed()
+                      || database.selectClusterPart(nodeNames, index).stream()
+                              .filter(stoppedNodes::contains)
+                              .count()
+                          > toleratedNodeCount)
+          .forEach(index -> timeMillisByCluster.putIfAbsent(index, interruption.timeMillis()));
+      if (firstReason == null && !timeMillisByCluster.isEmpty()) {
+        firstReason = interruption.reason();
       }
     }
-    return Optional.empty();
+    return Optional.ofNullable(firstReason)
+        .map(reason -> new DataLossRisk(database.countClusters(), timeMillisByCluster, reason));
   }
 
   /** Returns {@code result} without the proofs that need a later transaction. */
@@ -58,6 +77,12 @@ record DataLossRisk(long timeMillis, String reason) {
   }
 
   private boolean isLater(ProofTransaction transaction) {
+    Long timeMillis =
+        timeMillisByCluster.get(
+            clusterCount == 1 ? 0 : ProofClusters.computeClusterIndex(transaction));
+    if (timeMillis == null) {
+      return false;
+    }
     Timing timing = transaction.timing();
     return transaction.sweep()
         || TimeUnit.MICROSECONDS.toMillis(timing.wallStartMicros() + timing.latencyMicros())

@@ -7,6 +7,8 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -17,7 +19,8 @@ final class HealthChecks {
   private HealthChecks() {}
 
   /** Returns the result of each check that {@code settings} enables. */
-  static List<HealthCheck> evaluateChecks(HealthSection settings, RunLog log, Coverage coverage) {
+  static List<HealthCheck> evaluateChecks(
+      HealthSection settings, RunLog log, List<ClusterCoverage> clusters) {
     List<HealthCheck> checks = new ArrayList<>();
     if (settings.nodeExits()) {
       checks.add(checkNodeExits(log));
@@ -26,7 +29,7 @@ final class HealthChecks {
       checks.add(checkConvergence(log));
     }
     if (settings.maxOutage() != null) {
-      checks.add(checkOutage(coverage.longestOutageMillis(), settings.maxOutage()));
+      checks.add(checkOutage(clusters, settings.maxOutage()));
     }
     if (!settings.logPatterns().isEmpty()) {
       checks.add(checkLogs(log));
@@ -59,10 +62,18 @@ final class HealthChecks {
         "no node lacks what the sweep read there");
   }
 
-  private static HealthCheck checkOutage(long outageMillis, Duration limit) {
+  private static HealthCheck checkOutage(List<ClusterCoverage> clusters, Duration limit) {
+    ClusterCoverage worst =
+        Collections.max(
+            clusters,
+            Comparator.comparingLong(cluster -> cluster.coverage().longestOutageMillis()));
+    long outageMillis = worst.coverage().longestOutageMillis();
     String detail =
-        "the longest outage took %s, and the limit is %s"
-            .formatted(Quantities.formatMillis(outageMillis), Quantities.formatDuration(limit));
+        "the longest outage took %s%s, and the limit is %s"
+            .formatted(
+                Quantities.formatMillis(outageMillis),
+                clusters.size() == 1 ? "" : " in cluster " + worst.name(),
+                Quantities.formatDuration(limit));
     return createResult(
         "max-outage", outageMillis > limit.toMillis() ? List.of(detail) : List.of(), detail);
   }

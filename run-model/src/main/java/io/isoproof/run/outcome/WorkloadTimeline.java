@@ -44,7 +44,9 @@ final class WorkloadTimeline {
       if (progress.runningProcessCount() > 0) {
         addInterval(startMillis, endMillis, Level.RUNNING);
       }
-      if (sample.countTransactions() > 0) {
+      // A sample counts failed transactions only for the whole run.
+      if (progress.appendOkCount() > 0
+          || (sample.clusters().size() == 1 && sample.countTransactions() > 0)) {
         addInterval(startMillis, endMillis, Level.TRANSACTIONS_ENDED);
       }
       if (progress.appendOkCount() > 0) {

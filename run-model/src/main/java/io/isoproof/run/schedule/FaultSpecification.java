@@ -1,5 +1,6 @@
 package io.isoproof.run.schedule;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -9,6 +10,8 @@ import java.util.List;
  * @param shape used by {@link FaultKind#PARTITION} only
  * @param lossPercent used by {@link FaultKind#PACKET_LOSS} only
  * @param offsetMillis used by {@link FaultKind#CLOCK_OFFSET} only
+ * @param cluster the number of the targets' cluster, from 1. It is 0 for other roles than the
+ *     database, in a run with one cluster, and for a test file's fault that every cluster gets.
  */
 public record FaultSpecification(
     FaultKind kind,
@@ -17,7 +20,8 @@ public record FaultSpecification(
     List<String> targets,
     PartitionShape shape,
     int lossPercent,
-    long offsetMillis) {
+    long offsetMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cluster) {
   public static final int DEFAULT_LOSS_PERCENT = 20;
   public static final long DEFAULT_OFFSET_MILLIS = 10_000;
 
@@ -30,12 +34,36 @@ public record FaultSpecification(
         List.of(),
         PartitionShape.ISOLATE,
         DEFAULT_LOSS_PERCENT,
-        DEFAULT_OFFSET_MILLIS);
+        DEFAULT_OFFSET_MILLIS,
+        0);
   }
 
   public FaultSpecification withTargets(TargetSelector newSelector, List<String> newTargets) {
     return new FaultSpecification(
-        kind, role, newSelector, newTargets, shape, lossPercent, offsetMillis);
+        kind, role, newSelector, newTargets, shape, lossPercent, offsetMillis, cluster);
+  }
+
+  /** Returns this fault in one of several clusters, with the run-wide names of its targets. */
+  FaultSpecification assignToCluster(int clusterIndex) {
+    return new FaultSpecification(
+        kind,
+        role,
+        selector,
+        targets.stream().map(ClusterNames.formatName(clusterIndex)::concat).toList(),
+        shape,
+        lossPercent,
+        offsetMillis,
+        clusterIndex + 1);
+  }
+
+  /** Returns the targets of a scheduled fault as a test file names them, without their cluster. */
+  public List<String> listUnqualifiedTargets() {
+    int prefixLength = cluster == 0 ? 0 : ClusterNames.formatName(computeClusterIndex()).length();
+    return targets.stream().map(name -> name.substring(prefixLength)).toList();
+  }
+
+  public int computeClusterIndex() {
+    return Math.max(0, cluster - 1);
   }
 
   /** Returns a short description, such as {@code partition (isolate) n2 [primaries]}. */

@@ -49,6 +49,49 @@ public final class ScheduleGenerator {
     return schedule;
   }
 
+  /**
+   * Merges an independent schedule of database faults for each cluster with one of the other roles'
+   * faults.
+   *
+   * @param processNames with the unqualified node names of one cluster
+   */
+  public static List<ScheduledFault> generateClusterSchedules(
+      ScheduleOptions options,
+      Map<TargetRole, List<String>> processNames,
+      Duration runDuration,
+      long seed,
+      int clusterCount) {
+    if (clusterCount == 1) {
+      return generateSchedule(options, processNames, runDuration, seed);
+    }
+    List<ScheduledFault> schedule =
+        new ArrayList<>(
+            generateSchedule(
+                options.filterFaults(fault -> fault.role() != TargetRole.DATABASE),
+                processNames,
+                runDuration,
+                seed));
+    SplittableRandom seeds = new SplittableRandom(seed);
+    for (int clusterIndex = 0; clusterIndex < clusterCount; clusterIndex++) {
+      int number = clusterIndex + 1;
+      ScheduleOptions clusterOptions =
+          options.filterFaults(
+              fault ->
+                  fault.role() == TargetRole.DATABASE
+                      && (fault.cluster() == 0 || fault.cluster() == number));
+      for (ScheduledFault fault :
+          generateSchedule(clusterOptions, processNames, runDuration, seeds.nextLong())) {
+        schedule.add(
+            new ScheduledFault(
+                fault.startMillis(),
+                fault.durationMillis(),
+                fault.specification().assignToCluster(clusterIndex)));
+      }
+    }
+    schedule.sort(Comparator.comparingLong(ScheduledFault::startMillis));
+    return schedule;
+  }
+
   private List<ScheduledFault> generateRandomFaults(ScheduleOptions options, long runMillis) {
     List<ScheduledFault> faults = new ArrayList<>();
     List<FaultSpecification> round = new ArrayList<>(options.randomFaults());

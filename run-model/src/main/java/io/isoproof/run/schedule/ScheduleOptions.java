@@ -2,6 +2,7 @@ package io.isoproof.run.schedule;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,4 +33,12 @@ public record ScheduleOptions(
 
   /** The largest relative deviation of a random interval or duration from its mean. */
   static final double JITTER = 0.2;
+
+  ScheduleOptions filterFaults(Predicate<FaultSpecification> filter) {
+    return new ScheduleOptions(
+        randomFaults.stream().filter(filter).toList(),
+        interval,
+        duration,
+        fixedFaults.stream().filter(fault -> filter.test(fault.specification())).toList());
+  }
 }

@@ -22,7 +22,8 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         configuration.database().plugin(),
         new Cluster(runId, listNodes(), options),
         placement.listRecorderAddresses(),
-        offsetsClocks);
+        offsetsClocks,
+        configuration.database().clusterOptions());
   }
 
   private List<Node> listNodes() {

@@ -6,6 +6,7 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -32,6 +33,7 @@ public record RunStatus(
     List<FaultRecord> faults,
     List<String> anomalyTypes,
     @Nullable RunOutcome outcome) {
+  private static final int MAX_LISTED_FAULT_COUNT = 3;
 
   /** Returns the status of a run that is starting or, with an {@code outcome}, has finished. */
   public static RunStatus createIdle(RunManifest manifest, @Nullable RunOutcome outcome) {
@@ -123,10 +125,20 @@ public record RunStatus(
     if (checkerLag != null) {
       line.add(checkerLag.formatLag());
     }
-    for (FaultRecord fault : faults) {
+    faults.stream()
+        .sorted(Comparator.comparing(fault -> fault.state() != FaultState.STUCK))
+        .limit(MAX_LISTED_FAULT_COUNT)
+        .forEach(
+            fault ->
+                line.add(
+                    (fault.state() == FaultState.STUCK ? "STUCK " : "")
+                        + fault.specification().formatDescription()));
+    if (faults.size() > MAX_LISTED_FAULT_COUNT) {
       line.add(
-          (fault.state() == FaultState.STUCK ? "STUCK " : "")
-              + fault.specification().formatDescription());
+          "%d faults in all, %d stuck"
+              .formatted(
+                  faults.size(),
+                  faults.stream().filter(fault -> fault.state() == FaultState.STUCK).count()));
     }
     if (!anomalyTypes.isEmpty()) {
       line.add("anomalies: " + String.join(", ", anomalyTypes));

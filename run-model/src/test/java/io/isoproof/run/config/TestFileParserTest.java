@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,5 +194,50 @@ class TestFileParserTest {
             Json.MAPPER.readValue(
                 Json.MAPPER.writeValueAsString(original), TestConfiguration.class))
         .isEqualTo(original);
+  }
+
+  @Test
+  void eachClusterHasItsOwnScheduleAndAReplayRepeatsThem() throws IOException {
+    String database = "database: {nodes: 5, clusters: 12}\n";
+    TestConfiguration original =
+        parseText(
+                database
+                    + """
+    faults:
+      random: [crash, partition, {kind: crash, role: worker}]
+      schedule: [{at: 0, kind: pause, target: n4, cluster: 11}]
+    """)
+            .configuration();
+    List<ScheduledFault> schedule = original.generateSchedule();
+    assertThat(schedule)
+        .filteredOn(fault -> fault.startMillis() == 0)
+        .flatMap(fault -> fault.specification().targets())
+        .containsExactly("c11n4");
+    Map<Integer, List<Long>> startTimesByCluster =
+        schedule.stream()
+            .collect(
+                Collectors.groupingBy(
+                    fault -> fault.specification().cluster(),
+                    Collectors.mapping(ScheduledFault::startMillis, Collectors.toList())));
+    assertThat(startTimesByCluster.values()).hasSize(13).doesNotHaveDuplicates();
+    parser.addScheduleFile(
+        Files.writeString(
+            directory.resolve("schedule.yaml"), ScheduleFormatter.formatSchedule(original)));
+    assertThat(parseText(database).configuration().generateSchedule()).isEqualTo(schedule);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{database: {clusters: 2, attach: 'db:1'}} | database.clusters",
+        "{database: {clusters: 2, cluster-options: {c3: {}}}} | unknown key 'c3'",
+        "{database: {clusters: 2}, faults: {random: [{kind: crash, cluster: 3}]}} | from 1 to 2",
+        "{database: {clusters: 4}, workload: {workers: 3}} | workload.workers"
+      })
+  void inconsistentClusterSettingIsRejected(String text, String expectedMessage) {
+    assertThatThrownBy(() -> parseText(text))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(expectedMessage);
   }
 }

@@ -9,21 +9,33 @@ import java.util.stream.IntStream;
  * Maps the run's total of recorded invocations to the live key of each slot, so that processes
  * agree on the keys without a central generator. Immutable.
  *
- * <p>A key is {@code generation * slotCount + slot}. A generation lasts for the number of
- * invocations in which its slot expects {@code appendsPerKey} appends.
+ * <p>A key is {@code generation * slotCount + slot}, plus the first key of its cluster. A
+ * generation lasts for the number of invocations in which its slot expects {@code appendsPerKey}
+ * appends.
  */
 public final class KeySpace {
   private static final long MAX_LIFETIME = 1L << 60;
 
+  private static final long KEYS_PER_CLUSTER = 1L << 40;
+
+  private final long firstKey;
   private final double[] cumulativeWeights;
   private final long[] lifetimes;
   private final long rotationPeriod;
 
-  /**
-   * Creates the key space of a run. A key lives for at least {@code totalWorkerCount} invocations,
-   * so that every worker can contend for it.
-   */
+  /** Creates the key space of a run with one cluster. */
   public KeySpace(WorkloadOptions options, int totalWorkerCount) {
+    this(options, totalWorkerCount, 0, 1);
+  }
+
+  /**
+   * Creates the key space of one of a run's clusters, which gets an equal part of the invocations.
+   * A key lives for at least {@code totalWorkerCount} invocations, so that every worker can contend
+   * for it.
+   */
+  public KeySpace(
+      WorkloadOptions options, int totalWorkerCount, int clusterIndex, int clusterCount) {
+    firstKey = computeFirstKey(clusterIndex);
     int slotCount = options.liveKeyCount();
     double[] weights = new double[slotCount];
     Arrays.setAll(
@@ -36,7 +48,7 @@ public final class KeySpace {
         (options.minOperationCount() + options.maxOperationCount())
             / 2.0
             * (1 - options.readFraction());
-    double invocationsPerKey = options.appendsPerKey() / appendsPerInvocation;
+    double invocationsPerKey = options.appendsPerKey() / appendsPerInvocation * clusterCount;
     double totalWeight = cumulativeWeights[slotCount - 1];
     lifetimes = new long[slotCount];
     Arrays.setAll(
@@ -79,7 +91,23 @@ public final class KeySpace {
   }
 
   public long getKey(int slot, long generation) {
-    return generation * lifetimes.length + slot;
+    return firstKey + generation * lifetimes.length + slot;
+  }
+
+  int findSlot(long key) {
+    return (int) ((key - firstKey) % lifetimes.length);
+  }
+
+  long findGeneration(long key) {
+    return (key - firstKey) / lifetimes.length;
+  }
+
+  public static long computeFirstKey(int clusterIndex) {
+    return clusterIndex * KEYS_PER_CLUSTER;
+  }
+
+  public static int computeClusterIndex(long key) {
+    return (int) (key / KEYS_PER_CLUSTER);
   }
 
   /**

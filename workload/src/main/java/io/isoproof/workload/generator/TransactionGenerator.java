@@ -56,8 +56,8 @@ public final class TransactionGenerator {
 
   /** Returns an append of a unique value to {@code key}, which may have retired. */
   public synchronized MicroOperation.Append generateAppendTo(long key) {
-    int slot = (int) (key % keySpace.getSlotCount());
-    generations[slot] = Math.max(generations[slot], key / keySpace.getSlotCount());
+    int slot = keySpace.findSlot(key);
+    generations[slot] = Math.max(generations[slot], keySpace.findGeneration(key));
     appendCounts[slot] = ++maxAppendCount;
     return new MicroOperation.Append(key, UniqueNumbers.encodeNumber(streamId, maxAppendCount));
   }

@@ -45,8 +45,8 @@ final class Worker {
     retiredKeys =
         new RetiredKeys(
             context.keySpace,
-            session.getWorkerIndex(),
-            totalWorkerCount,
+            session.getWorkerIndex() - parameters.clusterShare().firstWorkerIndex(),
+            parameters.clusterShare().workerCount(),
             2 * openInvocationCount,
             context.log.getInvocationTotal());
   }

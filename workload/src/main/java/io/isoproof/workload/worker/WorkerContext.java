@@ -42,7 +42,12 @@ final class WorkerContext {
     timeout = Duration.ofMillis(parameters.workload().timeoutMillis());
     database = DatabaseHandles.openDatabase(plugin, cluster);
     redactor = new SecretRedactor(plugin, configuration.cluster());
-    keySpace = new KeySpace(parameters.workload(), parameters.totalWorkerCount());
+    keySpace =
+        new KeySpace(
+            parameters.workload(),
+            parameters.totalWorkerCount(),
+            parameters.clusterShare().clusterIndex(),
+            parameters.clusterShare().clusterCount());
     generator = new TransactionGenerator(parameters.workload(), keySpace, parameters.streamId());
     watchdog = new Watchdog(timeout.multipliedBy(2));
     processCounts = new AtomicLongArray(parameters.workerCount());

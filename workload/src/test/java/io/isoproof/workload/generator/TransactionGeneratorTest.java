@@ -62,4 +62,18 @@ class TransactionGeneratorTest {
 
     assertThat(distinctCount).isEqualTo(3_000 * 100);
   }
+
+  @Test
+  void keysOfAClusterAreItsOwnAndLastForItsPartOfTheInvocations() {
+    WorkloadOptions options = WorkloadOptions.createStandard(8);
+    KeySpace keySpace = new KeySpace(options, 800, 7, 100);
+    long key = keySpace.getKey(5, 3);
+    assertThat(KeySpace.computeClusterIndex(key)).isEqualTo(7);
+    assertThat(keySpace.findSlot(key)).isEqualTo(5);
+    assertThat(keySpace.findGeneration(key)).isEqualTo(3);
+    assertThat(
+            (double) keySpace.countKeys(100_000_000)
+                / new KeySpace(options, 8).countKeys(1_000_000))
+        .isBetween(0.99, 1.01);
+  }
 }

@@ -1,0 +1,124 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ScheduleOptions;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs of 30 s with several clusters, in the simulator. Only the last cluster has a defect. */
+class ClusterScenarioTest {
+  private static final int CLUSTER_COUNT = Integer.getInteger("isoproof.clusterCount", 3);
+  private static final String LAST_CLUSTER = "c" + CLUSTER_COUNT;
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+  private SimulatedRun run;
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private void startRun(DatabaseDefect defect, ScheduleOptions faults) {
+    fleet.addMachines("shared-", 3 * (CLUSTER_COUNT - 1), Role.NODE, Role.WORKER);
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 30, CLUSTER_COUNT, faults, CLUSTER_COUNT),
+            defect);
+  }
+
+  private void destroyMachines(int second, String... nodeNames) {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        1_000L * second,
+        () ->
+            run.readLog().findRunStart().orElseThrow().placement().nodes().stream()
+                .filter(node -> List.of(nodeNames).contains(node.name()))
+                .forEach(
+                    node ->
+                        new FailureInjector(run)
+                            .injectMachineFailure(
+                                fleet.getMachine(node.agent()),
+                                FailureKind.CRASH,
+                                FailureInjector.PERMANENT)));
+  }
+
+  private CheckOutcome awaitOutcome(RunOutcome.Kind expectedKind) {
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    return CheckOutcome.decideOutcome(run.history.checkHistory(), run.readLog());
+  }
+
+  @Test
+  void eachClusterGetsItsOwnFaultsOnTime() {
+    startRun(DatabaseDefect.NONE, ScheduleOptions.DEFAULT);
+    awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(run.readLog().getFaults())
+        .hasSameSizeAs(run.configuration.generateSchedule())
+        .allSatisfy(
+            fault -> {
+              assertThat(fault.effective()).isTrue();
+              assertThat(fault.latenessMillis()).isLessThan(1_000);
+              assertThat(fault.specification().targets())
+                  .allMatch(name -> name.startsWith("c" + fault.specification().cluster() + "n"));
+            });
+    assertThat(run.readLog().findConvergence().orElseThrow().nodes())
+        .hasSize(3 * CLUSTER_COUNT)
+        .allMatch(node -> node.readKeyCount() > 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST_WRITE", "STALLED_REPLICA", "NODE_EXIT"})
+  void defectOfOneClusterDecidesTheOutcome(DatabaseDefect defect) {
+    startRun(defect, ScheduleOptions.NONE);
+    awaitOutcome(defect.expectedKind);
+  }
+
+  @Test
+  void otherClustersDoNotCompensateForOneThatStopsCommitting() {
+    startRun(DatabaseDefect.COMMITS_ONLY_AT_FIRST, ScheduleOptions.NONE);
+    assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).result().reason())
+        .contains("Cluster " + LAST_CLUSTER + ": Appends")
+        .doesNotContain("Cluster c1:");
+  }
+
+  @Test
+  void runIsValidAfterATakeoverAndTheLossOfAMinorityOfEachCluster() {
+    startRun(DatabaseDefect.NONE, ScheduleOptions.NONE);
+    destroyMachines(5, "c1n1", "c2n2", LAST_CLUSTER + "n3");
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        10_000,
+        () -> new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+    awaitOutcome(RunOutcome.Kind.VALID);
+  }
+
+  @Test
+  void clusterWithoutAMajorityIsNamedAndTheRunDoesNotPass() {
+    startRun(DatabaseDefect.NONE, ScheduleOptions.NONE);
+    destroyMachines(28, "c1n1", "c1n2");
+    assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).result().reason())
+        .contains("in cluster c1, no append committed");
+  }
+
+  @Test
+  void lostWriteIsProvenAlthoughAnotherClusterCannotBeSwept() {
+    startRun(DatabaseDefect.LOST_WRITE, ScheduleOptions.NONE);
+    destroyMachines(28, "c1n1", "c1n2");
+    awaitOutcome(RunOutcome.Kind.INVALID);
+  }
+}

@@ -1,0 +1,43 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.ProofTransaction;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.workload.generator.KeySpace;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the clusters of an anomaly by the keys of its transactions. */
+public final class ProofClusters {
+  private ProofClusters() {}
+
+  /**
+   * Returns the ascending indexes of the clusters of {@code proofs}, or none unless the run has
+   * several clusters.
+   */
+  public static List<Integer> listClusterIndexes(RunLog log, Stream<Proof> proofs) {
+    return log.findRunStart()
+            .filter(start -> start.configuration().database().countClusters() > 1)
+            .isEmpty()
+        ? List.of()
+        : proofs
+            .flatMap(proof -> proof.transactions().stream())
+            .map(ProofClusters::computeClusterIndex)
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  /**
+   * Like {@link #listClusterIndexes(RunLog, Stream)}, for the forbidden anomalies of {@code
+   * result}.
+   */
+  public static List<Integer> listClusterIndexes(RunLog log, CheckResult result) {
+    return listClusterIndexes(log, result.proofs().values().stream().flatMap(List::stream));
+  }
+
+  static int computeClusterIndex(ProofTransaction transaction) {
+    return KeySpace.computeClusterIndex(Long.parseLong(transaction.operations().getFirst().key()));
+  }
+}

@@ -1,0 +1,42 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the whole product against several clusters of the reference store. */
+class MultipleClustersTest {
+  @TempDir private Path directory;
+
+  @Test
+  void everyOutputNamesTheClusterWithStaleReads() throws Exception {
+    String testFile =
+        """
+    duration: 6s
+    database: {nodes: 1, clusters: 3, cluster-options: {c2: {bug: stale-read}}}
+    workload: {workers: 24, rate: 1500, live-keys: 16}
+    faults: none
+    """;
+    try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
+      assertThat(run.awaitExit(1).standardOutput()).contains("In cluster c2:");
+      JsonNode results = run.readResults();
+      assertThat(results.get("anomaly-types"))
+          .extracting(JsonNode::asText)
+          .contains("G-single-item-realtime");
+      assertThat(results.get("clusters"))
+          .extracting(cluster -> cluster.has("proofs"))
+          .containsExactly(false, true, false);
+      assertThat(run.readLog().findConvergence().orElseThrow().nodes())
+          .hasSize(3)
+          .allMatch(node -> node.readKeyCount() > 0);
+      assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
+          .contains("In cluster c2:");
+      assertThat(Files.readString(run.getDirectory().resolve("report.html")))
+          .contains("<strong>cluster c2</strong>");
+    }
+  }
+}
