@@ -1,5 +1,7 @@
 package io.isoproof.recorder.replica;
 
+import io.isoproof.history.segment.Segments;
+import io.isoproof.history.segment.StreamRange;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.Message.Fetch;
@@ -12,23 +14,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies from peers the batches that this recorder lacks, whether it restarted, was slow or cannot
- * be reached by a writer. One request is outstanding at a time, which bounds the load on peers, and
- * the source changes only when necessary, because consecutive segments of one peer can be stored
- * without decoding. Owned by the replica's thread.
+ * be reached by a writer. One request is outstanding at a time, which bounds the load on peers. The
+ * next segment is transferred while the previous one is stored. The source changes only when
+ * necessary, because consecutive segments of one peer can be stored without decoding. Owned by the
+ * replica's thread.
  */
 final class CatchUp {
   private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long MAX_SILENCE_NANOS = 4 * Replica.SUMMARY_INTERVAL_NANOS;
-
-  private enum Phase {
-    IDLE,
-    FETCHING,
-    INSTALLING
-  }
 
   /** A peer's last two summaries. Batches newer than {@code previous} are probably in transit. */
   private record PeerLengths(StreamCounts previous, StreamCounts latest, long receiveNanos) {}
@@ -38,7 +37,12 @@ final class CatchUp {
   private final Environment environment;
   private final Map<Integer, PeerLengths> peers = new TreeMap<>();
   private final Int2LongMap deliveryNanosByStream = new Int2LongOpenHashMap();
-  private Phase phase = Phase.IDLE;
+  private boolean fetching;
+  private boolean installing;
+
+  /** Handles a reply that arrived while the previous one was being installed. */
+  private @Nullable Runnable deferredReply;
+
   private int source;
   private long requestId;
   private long requestNanos;
@@ -77,7 +81,11 @@ final class CatchUp {
   }
 
   void onReply(FetchReply reply, Runnable onInstalled) {
-    if (phase != Phase.FETCHING || reply.requestId() != requestId) {
+    if (!fetching || reply.requestId() != requestId) {
+      return;
+    }
+    if (installing) {
+      deferredReply = () -> onReply(reply, onInstalled);
       return;
     }
     timeoutNanos = MIN_TIMEOUT_NANOS;
@@ -85,18 +93,35 @@ final class CatchUp {
       abandonSource();
       return;
     }
-    phase = Phase.INSTALLING;
+    fetching = false;
+    if (reply.segment().length > 0) {
+      requestBatchesAfter(predictLengths(reply.segment()));
+    }
+    installing = true;
     storage.install(
         reply,
         () -> {
-          phase = Phase.IDLE;
-          requestMissingBatches();
+          installing = false;
+          Runnable next = deferredReply == null ? this::requestMissingBatches : deferredReply;
+          deferredReply = null;
+          next.run();
           onInstalled.run();
         });
   }
 
+  /** Returns each stream's length once {@code segment} is installed. */
+  private IntToLongFunction predictLengths(byte[] segment) {
+    Int2LongMap endSequences = new Int2LongOpenHashMap();
+    for (StreamRange range : Segments.readRanges(segment)) {
+      if (range.from() <= storage.getLength(range.stream())) {
+        endSequences.put(range.stream(), range.to());
+      }
+    }
+    return stream -> Math.max(storage.getLength(stream), endSequences.get(stream));
+  }
+
   void onTick() {
-    if (phase == Phase.FETCHING && environment.readTimerNanos() - requestNanos > timeoutNanos) {
+    if (fetching && !installing && environment.readTimerNanos() - requestNanos > timeoutNanos) {
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
       abandonSource();
     }
@@ -116,20 +141,28 @@ final class CatchUp {
   private void abandonSource() {
     peers.remove(source);
     source = (source + 1) % recorders.size();
-    phase = Phase.IDLE;
+    fetching = false;
     requestMissingBatches();
   }
 
   private void requestMissingBatches() {
-    for (int i = 0; i < recorders.size() && phase == Phase.IDLE; i++) {
+    if (!installing) {
+      requestBatchesAfter(storage::getLength);
+    }
+  }
+
+  private void requestBatchesAfter(IntToLongFunction localLengths) {
+    for (int i = 0; i < recorders.size() && !fetching; i++) {
       int candidate = (source + i) % recorders.size();
       PeerLengths peer = peers.get(candidate);
-      if (peer != null && isReachable(peer) && findMissing(peer.previous()).size() > 0) {
+      if (peer != null
+          && isReachable(peer)
+          && findMissing(localLengths, peer.previous()).size() > 0) {
         source = candidate;
-        phase = Phase.FETCHING;
+        fetching = true;
         requestId = environment.random().nextLong();
         requestNanos = environment.readTimerNanos();
-        recorders.get(source).send(new Fetch(requestId, findMissing(peer.latest())));
+        recorders.get(source).send(new Fetch(requestId, findMissing(localLengths, peer.latest())));
       }
     }
   }
@@ -145,11 +178,11 @@ final class CatchUp {
   }
 
   /** Returns the local length of each stream that is shorter than in {@code peerLengths}. */
-  private StreamCounts findMissing(StreamCounts peerLengths) {
+  private StreamCounts findMissing(IntToLongFunction localLengths, StreamCounts peerLengths) {
     Map<Integer, Long> firstSequences = new TreeMap<>();
     for (int i = 0; i < peerLengths.size(); i++) {
       int stream = peerLengths.getStreamAt(i);
-      long length = storage.getLength(stream);
+      long length = localLengths.applyAsLong(stream);
       if (length < peerLengths.getCountAt(i)
           && storage.hasSpaceToCatchUp(stream)
           && !isWriterDelivering(stream)) {
