@@ -3,6 +3,7 @@
 @import io.isoproof.report.html.ReportPage
 @param ReportPage page
 !{var exits = page.report().runLog().getProcessExits();}
+!{var replacements = page.report().runLog().getRecorderReplacements();}
 <section id="faults">
   <h2>Faults: ${page.faults().size()}</h2>
   @if(!page.faults().isEmpty())
@@ -47,5 +48,16 @@
       </table>
     </div>
     @template.omittedRows(rowCount = exits.size())
+  </section>
+@endif
+@if(!replacements.isEmpty())
+  <section id="replacements">
+    <h2>Replaced recorders: ${replacements.size()}</h2>
+    <ul>
+    @for(var replacement : Limits.truncateRows(replacements))
+      <li>${page.axis().formatElapsedTime(replacement.timeMillis() * 1000)}: ${replacement.location().name()} moved to ${replacement.location().agent()}</li>
+    @endfor
+    </ul>
+    @template.omittedRows(rowCount = replacements.size())
   </section>
 @endif

@@ -237,6 +237,7 @@ class FleetRunTest {
 
       run.awaitExit(0);
       assertThat(run.readResults().get("recorder-replacements")).hasSize(2);
+      assertThat(run.getDirectory().resolve("report.html")).content().contains("moved to agent7");
       assertThat(run.runCommand("fetch").exitCode()).isZero();
       run.verifyHistoryIsWhole();
       assertThat(run.readLog().getWorkerAssignments()).hasSize(1);

@@ -16,6 +16,7 @@ import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.TestBatches;
+import io.isoproof.recorder.protocol.RecorderReplacedException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,7 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,7 @@ final class RecorderServerTest {
   private final List<AutoCloseable> clients = new ArrayList<>();
   private final Events events = new Events();
   private RecorderGroup group;
+  private String spareAddress;
   private ControlClient control;
 
   private static final class Events implements StreamWriter.Listener {
@@ -71,13 +73,14 @@ final class RecorderServerTest {
 
   @BeforeEach
   void createGroup() throws IOException {
-    Set<String> addresses = new LinkedHashSet<>();
-    while (addresses.size() < 3) {
+    SequencedSet<String> addresses = new LinkedHashSet<>();
+    while (addresses.size() < 4) {
       // Outgoing connections use 127.0.0.1, so they cannot take a port of this address.
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"))) {
         addresses.add("127.0.0.2:" + socket.getLocalPort());
       }
     }
+    spareAddress = addresses.removeLast();
     group = new RecorderGroup("test", List.copyOf(addresses), null);
     control = openControlClient(group);
   }
@@ -105,6 +108,26 @@ final class RecorderServerTest {
     assertThat(control.getStatuses(TIMEOUT).get())
         .extracting(RecorderStatus::sealed)
         .containsExactly(true, false, true);
+  }
+
+  @Test
+  void replacedRecorderStopsAndClientsWithTheOldAddressFindItsReplacement() throws Exception {
+    startAllServers();
+    assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+
+    List<String> addresses = new ArrayList<>(group.addresses());
+    addresses.set(0, spareAddress + "@1");
+    var replacement =
+        new RecorderConfiguration(
+            new RecorderGroup("test", addresses, null), 0, directory.resolve("spare"));
+    try (RecorderServer replaced = servers.put(0, RecorderServer.start(replacement))) {
+      assertThat(replaced.awaitFailure()).isInstanceOf(RecorderReplacedException.class);
+    }
+    awaitStatuses(status -> status.state() == RecorderStatus.State.ACTIVE);
+    servers.remove(1).close();
+
+    assertThat(appendBatches(8, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(control.getStatuses(TIMEOUT).get().getFirst().batchCount()).isEqualTo(200);
   }
 
   @Test

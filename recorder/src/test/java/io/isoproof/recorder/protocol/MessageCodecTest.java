@@ -38,7 +38,8 @@ final class MessageCodecTest {
         new Acknowledgement(2, VECTOR, Message.AppendResult.GAP, 3, 4, 5, 9, -6, 7, 8),
         new Summary(1, group, true, false, true, counts, StreamCounts.EMPTY),
         new ControlRequest(group),
-new Message.PlacementGossip(RecorderPlacement.parseAddresses(List.of("a:1", "[::1]:2@3", "c:3@1023/spare"))),
+        new Message.PlacementGossip(
+            RecorderPlacement.parseAddresses(List.of("a:1", "[::1]:2@3", "c:3@1023/spare"))),
         new Fetch(-9, counts),
         new FetchReply(9, List.of(TestBatches.createBatch(1, 2)), new byte[] {3}));
   }
