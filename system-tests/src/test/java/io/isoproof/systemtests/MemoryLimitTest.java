@@ -30,6 +30,7 @@ class MemoryLimitTest {
 
   @TempDir private Path directory;
 
+  @ExtendedTest
   @ParameterizedTest
   @CsvSource({"few-keys, 500k, run", "broken-database, 1m, run", "broken-database, 1m, edn"})
   void wholeProcessStaysWithinTheLimit(String scenario, String transactionCount, String format) {

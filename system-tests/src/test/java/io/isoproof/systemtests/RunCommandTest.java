@@ -92,6 +92,7 @@ class RunCommandTest {
     }
   }
 
+  @ExtendedTest
   @Test
   @Requires({Prerequisite.NAMESPACES, Prerequisite.IPROUTE})
   void nodeThatIsLeftRunningIsReachableAtItsPrintedAddress() throws Exception {

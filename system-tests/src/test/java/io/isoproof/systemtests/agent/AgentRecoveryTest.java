@@ -15,6 +15,7 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ class AgentRecoveryTest {
     HEALING
   }
 
+  @ExtendedTest
   @ParameterizedTest
   @EnumSource(names = {"LOCAL_WITHOUT_ROOT_OR_NFT", "FLEET"})
   void agentKilledAtAnyStepOfAFaultHealsItOnRestart(

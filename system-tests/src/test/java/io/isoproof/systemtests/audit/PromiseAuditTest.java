@@ -42,6 +42,7 @@ class PromiseAuditTest {
         .mapToLong(Long::parseLong);
   }
 
+  @ExtendedTest
   @ParameterizedTest
   @MethodSource("listSeeds")
   void promisesHoldWhileEachRoleFails(long seed) throws Exception {

@@ -2,6 +2,7 @@ package io.isoproof.systemtests.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ class CheckBenchmarkTest {
     assertThat(result.standardError()).contains("wrong answer: exit code is 0, expected 1");
   }
 
+  @ExtendedTest
   @Test
   void plotsOnePointForEachTimeoutFraction() throws Exception {
     Result result = runBenchmark("timeouts", "--plot", "plot.svg");

@@ -64,6 +64,7 @@ class StandaloneVerifierTest {
 
   @TempDir private Path directory;
 
+  @ExtendedTest
   @Test
   void agreesOnEveryAnomalyTypeAndEveryAlteration() throws Exception {
     runProgram(

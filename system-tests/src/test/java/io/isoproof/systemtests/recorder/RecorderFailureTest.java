@@ -18,6 +18,7 @@ import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -58,6 +59,7 @@ final class RecorderFailureTest {
     recorders.close();
   }
 
+  @ExtendedTest
   @Test
   void keepsEveryOperationWhenTwoRecordersLoseDataAndThenTwoOthersAreDestroyed() throws Exception {
     startRun(5);
@@ -99,6 +101,7 @@ final class RecorderFailureTest {
     assertCopyEquals(0, expected);
   }
 
+  @ExtendedTest
   @Test
   void hungRecorderBlocksNeitherRecoveryNorTakeoverNorSeal() throws Exception {
     startRun(5);

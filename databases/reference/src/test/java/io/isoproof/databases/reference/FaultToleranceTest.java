@@ -21,11 +21,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs three node processes under load, and checks what the clients saw. */
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
 class FaultToleranceTest {
   private static final int WORKER_COUNT = 16;
   private static final int COMMITS_PER_STEP = 1_000;
