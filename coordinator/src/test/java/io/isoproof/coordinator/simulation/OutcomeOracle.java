@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.run.schedule.FaultKind;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -63,7 +65,7 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
     RunLog log = run.readLog();
     DatabaseDefect defect =
         run.database.hasDefectOccurred() ? run.database.defect : DatabaseDefect.NONE;
-    if (healed
+    if ((healed || !plansNodeCrash())
         && defect.expectedKind == RunOutcome.Kind.INVALID
         && kind == RunOutcome.Kind.UNKNOWN
         && run.recorders.getRecords().stream()
@@ -112,14 +114,11 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
                             < 7_000);
   }
 
-  /** Returns whether the workers may go on while their reports do not arrive. */
-  private boolean hidesCommits(InjectedFailure failure) {
-    return isLong(failure)
-        && failure.phase().compareTo(RunPhase.RUNNING) <= 0
-        && (affectsAgent(failure) || failure.victim() == Victim.COORDINATOR)
-        && (failure.kind() == FailureKind.HANG
-            || failure.kind() == FailureKind.PARTITION
-            || failure.machine().equals(run.fleet.coordinatorMachines.getFirst()));
+  /** Returns whether the test claims that the database survives the crash of a node. */
+  private boolean plansNodeCrash() {
+    return run.configuration.generateSchedule().stream()
+        .map(ScheduledFault::specification)
+        .anyMatch(fault -> fault.kind() == FaultKind.CRASH && fault.role() == TargetRole.DATABASE);
   }
 
   /** A run has no verdict unless its coordinator, its recorders and its nodes all start. */
@@ -220,7 +219,6 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
             .map(fault -> (long) fault.id())
             .collect(Collectors.toSet());
     return !run.isStoppedByUser()
-        && failures.stream().noneMatch(this::hidesCommits)
         && run.commitSeconds.cardinality() >= 0.8 * run.configuration.duration().toSeconds()
         // A gap in the samples can hide the load during one fault.
         && (faultIds.isEmpty()
