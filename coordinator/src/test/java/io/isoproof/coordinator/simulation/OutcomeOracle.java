@@ -1,7 +1,5 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.run.schedule.FaultKind;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -12,6 +10,7 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.BitSet;
@@ -72,7 +71,8 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
             .anyMatch(ControlRecord.DatabaseInterrupted.class::isInstance)) {
       return; // The nodes stopped with the harness, which may explain what their data lacks.
     }
-    if (run.database.defect.expectedKind.getExitCode() > 2 && !failures.isEmpty()) {
+    if (run.database.defect.expectedKind.getExitCode() > 2
+        && failures.stream().anyMatch(failure -> failure.victim() == Victim.MACHINE)) {
       return; // With its defective node and one more away, the database has no quorum.
     }
     assertThat(
@@ -102,16 +102,17 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
    */
   private boolean isCompounded(InjectedFailure failure) {
     return (failure.kind() == FailureKind.FAILING_UNDO && isLong(failure))
-        || listFaultIds(TargetRole.RECORDER).stream()
-            .map(run.effectSecondsByFaultId::get)
-            .anyMatch(
-                second ->
-                    second != null
-                        && Math.abs(
-                                run.getStartMillis(RunPhase.RUNNING)
-                                    + 1_000L * second
-                                    - failure.startMillis())
-                            < 7_000);
+        || ((affectsAgent(failure) || failure.victim() == Victim.RECORDER)
+            && listFaultIds(TargetRole.RECORDER).stream()
+                .map(run.effectSecondsByFaultId::get)
+                .anyMatch(
+                    second ->
+                        second != null
+                            && Math.abs(
+                                    run.getStartMillis(RunPhase.RUNNING)
+                                        + 1_000L * second
+                                        - failure.startMillis())
+                                < 7_000));
   }
 
   /** Returns whether the test claims that the database survives the crash of a node. */
@@ -220,13 +221,11 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
             .collect(Collectors.toSet());
     return !run.isStoppedByUser()
         && run.commitSeconds.cardinality() >= 0.8 * run.configuration.duration().toSeconds()
-        // A gap in the samples can hide the load during one fault.
         && (faultIds.isEmpty()
             || 2
-                    * (faultIds.stream()
-                            .filter(id -> confirmedIds.contains(id) && countLoadSeconds(id, 1) == 3)
-                            .count()
-                        - 1)
+                    * faultIds.stream()
+                        .filter(id -> confirmedIds.contains(id) && countLoadSeconds(id, 1) == 3)
+                        .count()
                 > faultIds.size());
   }
 

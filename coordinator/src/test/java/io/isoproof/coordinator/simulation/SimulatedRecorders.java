@@ -189,7 +189,7 @@ final class SimulatedRecorders {
         recorder.active ? RecorderStatus.State.ACTIVE : RecorderStatus.State.WAITING_FOR_PEERS,
         recorder.incarnation,
         epoch,
-        true,
+        recorder.complete,
         recorder.hasSeal,
         1,
         batchCount,

@@ -208,9 +208,15 @@ public final class RunLog {
     return Optional.ofNullable(logSearch);
   }
 
-  /** Returns the time from the start of the workload to its end, or to its last sample. */
+  /**
+   * Returns the time from the start of the workload to its end, or to its last sample or recorded
+   * activity.
+   */
   public long getWorkloadMillis() {
-    return workloadMillis;
+    return activities.stream()
+        .flatMap(recorded -> recorded.activity().periods().stream())
+        .mapToLong(WorkerActivity.Period::endMillis)
+        .reduce(workloadMillis, Math::max);
   }
 
   /** Returns the last logged state of each fault, in schedule order. */

@@ -38,8 +38,7 @@ public record Coverage(
       Predicate<ScheduledFault> tookEffect,
       WorkloadTimeline timeline) {
     List<Interval> windows =
-        CoverageWindows.listWindows(
-            schedule, duration.computeJudgedMillis(), configuration.timeouts().recovery());
+        CoverageWindows.listWindows(schedule, duration.computeJudgedMillis(), configuration);
 
     // A stop can come between a fault's start and its confirmation.
     long dueMillis =

@@ -1,5 +1,7 @@
 package io.isoproof.run.outcome;
 
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,11 +24,16 @@ final class CoverageWindows {
    * Returns consecutive windows from 0 to {@code durationMillis}.
    *
    * @param schedule in start order
-   * @param recovery the most time that the database may need after a fault
    */
   static List<Interval> listWindows(
-      List<ScheduledFault> schedule, long durationMillis, Duration recovery) {
-    List<Interval> faultFree = listFaultFreeIntervals(schedule, durationMillis);
+      List<ScheduledFault> schedule, long durationMillis, TestConfiguration configuration) {
+    Duration recovery = configuration.timeouts().recovery();
+    List<Interval> faultFree =
+        listFaultFreeIntervals(
+            schedule.stream()
+                .filter(fault -> canStopCommits(fault.specification(), configuration))
+                .toList(),
+            durationMillis);
     long totalMillis = faultFree.stream().mapToLong(Interval::getLengthMillis).sum();
     long count = totalMillis / MIN_FAULT_FREE_MILLIS;
     if (totalMillis < durationMillis) {
@@ -51,6 +58,18 @@ final class CoverageWindows {
     }
     windows.add(new Interval(startMillis, durationMillis));
     return windows;
+  }
+
+  private static boolean canStopCommits(FaultSpecification fault, TestConfiguration configuration) {
+    int targetCount = fault.targets().size();
+    return switch (fault.role()) {
+      case DATABASE, AGENT -> true;
+      case RECORDER -> 2 * targetCount >= configuration.recording().recorderCount();
+      case WORKER ->
+          targetCount
+              >= configuration.workload().processCount() / configuration.database().countClusters();
+      case CHECKER, COORDINATOR -> false;
+    };
   }
 
   private static List<Interval> listFaultFreeIntervals(

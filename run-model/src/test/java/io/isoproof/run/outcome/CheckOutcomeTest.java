@@ -76,6 +76,32 @@ class CheckOutcomeTest {
     return verifyOutcome(run, 0, "Checked.");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "checker, one, UNKNOWN",
+    "recorder, one, UNKNOWN",
+    "recorder, all, VALID",
+    "database, all, VALID"
+  })
+  void onlyAFaultThatCanStopCommitsExcusesAnOutage(
+      String role, String target, RunOutcome.Kind expected) {
+    LoggedRun run =
+        new LoggedRun(
+            "faults.schedule=[{at: 3s, duration: 55s, kind: pause, role: %s, target: %s}]"
+                .formatted(role, target));
+    run.appendsCommit = second -> second < 3;
+
+    assertThat(decideOutcome(run, Verdict.VALID).kind()).isEqualTo(expected);
+  }
+
+  @Test
+  void workloadThatOutlastsItsCoordinatorCountsInFull() {
+    LoggedRun run = new LoggedRun("faults=none");
+    run.coordinatorRuns = second -> second < 10;
+
+    verifyPass(run);
+  }
+
   @Test
   void firstOutcomeThatAppliesDecides() {
     LoggedRun run = new LoggedRun();
