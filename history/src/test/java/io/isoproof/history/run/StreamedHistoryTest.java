@@ -214,6 +214,30 @@ class StreamedHistoryTest {
     }
   }
 
+  @Test
+  void keepsTheControlRecordsOfWorkersFromLogsAndFromSegments() {
+    List<Batch> batches =
+        IntStream.range(0, 3)
+            .mapToObj(
+                sequence ->
+                    new Batch(
+                        0, sequence, BatchEncoder.encodeControlRecord(Integer.toString(sequence))))
+            .toList();
+    List<Batch> compacted = batches.subList(1, 2);
+    try (StreamedHistory live = new StreamedHistory(directory)) {
+      addBatches(live, batches.subList(0, 1));
+      live.addChunks(
+          List.of(
+              new HistoryChunk(listRanges(compacted), List.of(), Segments.encode(compacted)),
+              new HistoryChunk(
+                  listRanges(batches.subList(2, 3)), List.of(), Segments.encode(batches))));
+
+      assertThat(live.getControlRecords())
+          .map(record -> record.json())
+          .containsExactly("0", "1", "2");
+    }
+  }
+
   private static void assertEqualsColdHistory(
       StreamedHistory live, List<Batch> batches, Path runDirectory) throws IOException {
     RunFiles.writeSeal(RunFiles.writeCopy(runDirectory, 0, batches, 1), 1, batches);
