@@ -1,4 +1,5 @@
 package io.isoproof.agent.process;
+import io.isoproof.history.Texts;
 
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -45,7 +46,7 @@ final class LogSearcher {
                       .formatted(
                           file.getFileName(),
                           reader.getLineNumber(),
-                          line.substring(0, Math.min(line.length(), MAX_QUOTED_CHARACTER_COUNT))));
+                          Texts.truncateText(line, MAX_QUOTED_CHARACTER_COUNT)));
     }
   }
 }

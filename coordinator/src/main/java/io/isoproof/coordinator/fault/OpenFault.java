@@ -170,11 +170,7 @@ final class OpenFault {
 
   /** Returns the processes that this fault keeps from running. */
   List<String> listStoppedTargets() {
-    return switch (record.specification().kind()) {
-      case CRASH, RESTART, PAUSE ->
-          isActive() && record.effective() ? record.specification().targets() : List.of();
-      case PARTITION, PACKET_LOSS, CLOCK_OFFSET -> List.of();
-    };
+    return record.specification().kind().suspendsProcess() && isActive() && record.effective() ? record.specification().targets() : List.of();
   }
 
   /** Returns whether the fault is stuck, or its heal awaits only agents that are {@code exempt}. */

@@ -1,4 +1,5 @@
 package io.isoproof.coordinator.host;
+import io.isoproof.agent.os.ProcessEntry;
 
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.api.DatabasePlugin;
@@ -163,23 +164,11 @@ public final class MachineHost implements CoordinatorHost {
 
   @Override
   public CoordinatorHost.Usage measureUsage() {
-    ProcessHandle process = ProcessHandle.current();
+    ProcessEntry process = ProcessEntry.readCurrent();
     return new CoordinatorHost.Usage(
         process.pid(),
-        process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
-        readResidentBytes(),
+        process.cpuMillis(), process.readResidentBytes(),
         CpuTimes.readMachineTimes());
-  }
-
-  private static long readResidentBytes() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-      return lines
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-          .sum();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override

@@ -87,14 +87,6 @@ public final class ClockSamples {
     };
   }
 
-  /** Returns the samples of all streams, one stream after the other. */
-  public List<ClockSample> getAllSamples() {
-    return IntStream.range(0, ranges.size())
-        .mapToObj(this::getSamples)
-        .flatMap(List::stream)
-        .toList();
-  }
-
   /** Returns the indexes of the stored samples whose clock passes {@code clockFilter}. */
   private int[] selectSamples(long[] storedClocks, Predicate<ClockId> clockFilter) {
     int[] increments = clocks.stream().mapToInt(clock -> clockFilter.test(clock) ? 1 : 0).toArray();
