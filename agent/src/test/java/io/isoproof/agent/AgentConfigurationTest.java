@@ -59,7 +59,7 @@ class AgentConfigurationTest {
         "name: ../x | name must be",
         "just text | expected 'key: value' lines"
       })
-  void mistakeIsNamed(String text, String expectedMessage) {
+  void errorIsNamed(String text, String expectedMessage) {
     assertThatThrownBy(() -> loadText(text, Map.of()))
         .hasMessageContaining("agent.yaml")
         .hasMessageContaining(expectedMessage);

@@ -20,13 +20,13 @@ import java.util.stream.IntStream;
  * them up to four refreshes later.
  */
 final class GrowingHistory implements HistorySource {
-  private final HistorySource whole;
+  private final HistorySource source;
   private final Set<Integer> untimedBlocks = ConcurrentHashMap.newKeySet();
   private final List<Integer> retimedBlocks = new ArrayList<>();
   private volatile int blockCount;
 
-  GrowingHistory(HistorySource whole) {
-    this.whole = whole;
+  GrowingHistory(HistorySource source) {
+    this.source = source;
   }
 
   @Override
@@ -51,15 +51,15 @@ final class GrowingHistory implements HistorySource {
 
   @Override
   public List<RecordedTransaction> listOpenInvocations() {
-    return IntStream.range(blockCount, whole.getBlockCount())
-        .mapToObj(whole::readTransactions)
+    return IntStream.range(blockCount, source.getBlockCount())
+        .mapToObj(source::readTransactions)
         .flatMap(List::stream)
         .toList();
   }
 
   @Override
   public boolean isComplete() {
-    return blockCount == whole.getBlockCount();
+    return blockCount == source.getBlockCount();
   }
 
   @Override
@@ -69,12 +69,12 @@ final class GrowingHistory implements HistorySource {
 
   @Override
   public long getBlockBase(int blockIndex) {
-    return whole.getBlockBase(blockIndex);
+    return source.getBlockBase(blockIndex);
   }
 
   @Override
   public void readBlock(int blockIndex, TransactionBlock target) {
-    whole.readBlock(Objects.checkIndex(blockIndex, blockCount), target);
+    source.readBlock(Objects.checkIndex(blockIndex, blockCount), target);
     if (untimedBlocks.contains(blockIndex)) {
       Arrays.fill(target.getEarliestStarts(), Timing.NO_START);
       Arrays.fill(target.getLatestEnds(), Timing.NO_END);
@@ -83,16 +83,16 @@ final class GrowingHistory implements HistorySource {
 
   @Override
   public List<RecordedTransaction> readTransactions(int blockIndex) {
-    return whole.readTransactions(Objects.checkIndex(blockIndex, blockCount));
+    return source.readTransactions(Objects.checkIndex(blockIndex, blockCount));
   }
 
   @Override
   public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
-    return whole.findClockEvidence(earlierRank, laterRank);
+    return source.findClockEvidence(earlierRank, laterRank);
   }
 
   @Override
   public List<Gap> getGaps() {
-    return whole.getGaps();
+    return source.getGaps();
   }
 }

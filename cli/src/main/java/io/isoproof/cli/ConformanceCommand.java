@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "conformance",
     description = {
-      "Exercises a database plugin under connection faults, and names its mistakes.",
+      "Exercises a database plugin under connection faults, and names its defects.",
       "Exits with 0 if every check passes, 1 if one fails, and 2 if one has no result."
     },
     footerHeading = "%nExamples:%n",

@@ -1,4 +1,4 @@
-/** Exercises a database plugin against its database, and names its mistakes. */
+/** Exercises a database plugin against its database, and names its defects. */
 @NullMarked
 package io.isoproof.conformance;
 

@@ -1,6 +1,6 @@
 package io.isoproof.agent.process;
-import io.isoproof.history.Texts;
 
+import io.isoproof.history.Texts;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.LineNumberReader;

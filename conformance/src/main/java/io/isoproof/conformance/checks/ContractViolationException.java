@@ -1,6 +1,6 @@
 package io.isoproof.conformance.checks;
 
-/** A plugin's mistake. The message gives the evidence and the remedy. */
+/** A plugin's defect. The message gives the evidence and the remedy. */
 final class ContractViolationException extends Exception {
   ContractViolationException(String message) {
     super(message);

@@ -172,16 +172,16 @@ final class FaultChecks {
   private ConformanceResult checkObservations(
       String checkName,
       List<Observation> candidates,
-      Predicate<Observation> isMistake,
-      String mistake,
+      Predicate<Observation> isViolation,
+      String violation,
       String remedy) {
-    List<Observation> mistakes = candidates.stream().filter(isMistake).toList();
+    List<Observation> violations = candidates.stream().filter(isViolation).toList();
     String evidence =
-        "%d of %d transactions %s".formatted(mistakes.size(), candidates.size(), mistake);
-    if (mistakes.isEmpty()) {
+        "%d of %d transactions %s".formatted(violations.size(), candidates.size(), violation);
+    if (violations.isEmpty()) {
       return createPassingResult(checkName, evidence);
     }
-    String error = mistakes.getFirst().attempt().error();
+    String error = violations.getFirst().attempt().error();
     return new ConformanceResult(
         checkName,
         Status.FAIL,

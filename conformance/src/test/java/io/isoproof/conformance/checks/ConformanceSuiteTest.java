@@ -19,48 +19,48 @@ class ConformanceSuiteTest {
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
       names = {"NONE", "ADDRESS_DISCOVERY"})
-  void failsExactlyTheChecksOfAPlantedMistake(Mistake mistake) throws IOException {
-    List<ConformanceResult> results = runChecks(mistake);
+  void failsExactlyTheChecksOfAPlantedDefect(PluginDefect defect) throws IOException {
+    List<ConformanceResult> results = runChecks(defect);
 
     assertThat(selectNames(results, Status.FAIL))
         .as("%s", results)
-        .containsExactly(mistake.failingChecks.split(" ", -1));
+        .containsExactly(defect.failingChecks.split(" ", -1));
     assertThat(selectNames(results, Status.UNKNOWN)).as("%s", results).isEmpty();
   }
 
   @Test
-  void passesACorrectPluginInEveryCheckThatSomeMistakeFails() throws IOException {
-    List<ConformanceResult> results = runChecks(Mistake.NONE);
+  void passesACorrectPluginInEveryCheckThatSomeDefectFails() throws IOException {
+    List<ConformanceResult> results = runChecks(PluginDefect.NONE);
 
     assertThat(results).allMatch(result -> result.status() == Status.PASS);
     assertThat(selectNames(results, Status.PASS))
         .hasSameElementsAs(
-            Stream.of(Mistake.values())
-                .flatMap(mistake -> Stream.of(mistake.failingChecks.split(" ", -1)))
+            Stream.of(PluginDefect.values())
+                .flatMap(defect -> Stream.of(defect.failingChecks.split(" ", -1)))
                 .filter(name -> !name.isEmpty())
                 .toList());
   }
 
   @Test
   void doesNotPassTheFaultChecksOfAClientThatBypassesTheProxy() throws IOException {
-    assertThat(selectNames(runChecks(Mistake.ADDRESS_DISCOVERY), Status.UNKNOWN))
+    assertThat(selectNames(runChecks(PluginDefect.ADDRESS_DISCOVERY), Status.UNKNOWN))
         .contains("timeout", "connection-loss", "late-commit", "retries");
   }
 
   @Test
   void skipsTheClassificationChecksOfAClientThatReportsNoError() throws IOException {
-    assertThat(selectNames(runChecks(Mistake.SWALLOWED_ERROR), Status.SKIP))
+    assertThat(selectNames(runChecks(PluginDefect.SWALLOWED_ERROR), Status.SKIP))
         .containsExactly("timeout", "connection-loss", "late-commit");
   }
 
-  private static List<ConformanceResult> runChecks(Mistake mistake) throws IOException {
+  private static List<ConformanceResult> runChecks(PluginDefect defect) throws IOException {
     List<ConformanceResult> results = new ArrayList<>();
     try (ListServer server = new ListServer()) {
       Cluster cluster = new Cluster("run_12", List.of(server.getNode()), Map.of());
       PluginCalls calls =
           new PluginCalls(Duration.ofSeconds(1), Duration.ofMillis(300), Duration.ofSeconds(5));
       new ConformanceSuite(
-              new ListPlugin(mistake, server.getNode()), cluster, calls, false, results::add)
+              new ListPlugin(defect, server.getNode()), cluster, calls, false, results::add)
           .runChecks(Duration.ofMinutes(1));
     }
     return results;

@@ -21,19 +21,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** A client of {@link ListServer} that is correct except for one mistake. Owned by one thread. */
+/** A client of {@link ListServer} that is correct except for one defect. Owned by one thread. */
 final class ListClient implements Client {
   private static final int PAGE_SIZE = 100;
 
-  private final Mistake mistake;
+  private final PluginDefect defect;
   private final Node node;
   private final Duration timeout;
   private final String keyPrefix;
   private Socket socket;
   private BufferedReader input;
 
-  ListClient(Mistake mistake, Node node, Duration timeout, String keyPrefix) throws IOException {
-    this.mistake = mistake;
+  ListClient(PluginDefect defect, Node node, Duration timeout, String keyPrefix)
+      throws IOException {
+    this.defect = defect;
     this.node = node;
     this.timeout = timeout;
     this.keyPrefix = keyPrefix;
@@ -44,7 +45,7 @@ final class ListClient implements Client {
     socket = new Socket(node.host(), node.port());
     socket.setSoTimeout((int) timeout.toMillis());
     input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-    if (mistake == Mistake.ABSENCE_AS_FAILURE_WITH_IDLE_TIMEOUT) {
+    if (defect == PluginDefect.ABSENCE_AS_FAILURE_WITH_IDLE_TIMEOUT) {
       sendCommand("idle-timeout " + timeout.toMillis() * 4 / 5);
     }
   }
@@ -60,13 +61,13 @@ final class ListClient implements Client {
       sendTransaction(transaction);
     } catch (IOException e) {
       socket.close();
-      if (mistake == Mistake.IGNORED_TIMEOUT && e instanceof EOFException) {
+      if (defect == PluginDefect.IGNORED_TIMEOUT && e instanceof EOFException) {
         new CompletableFuture<>().completeOnTimeout(true, 1, TimeUnit.MINUTES).join();
       }
-      if (mistake == Mistake.DRIVER_RETRY) {
+      if (defect == PluginDefect.DRIVER_RETRY) {
         openSocket();
         sendTransaction(transaction);
-      } else if (mistake != Mistake.SWALLOWED_ERROR) {
+      } else if (defect != PluginDefect.SWALLOWED_ERROR) {
         throw e;
       }
     }
@@ -78,14 +79,14 @@ final class ListClient implements Client {
       switch (operation) {
         case MicroOperation.Append(long key, long value) -> {
           sendCommand("append " + keyPrefix + key + " " + value);
-          if (mistake == Mistake.AUTO_COMMIT) {
+          if (defect == PluginDefect.AUTO_COMMIT) {
             sendCommit(transaction);
           }
         }
         case MicroOperation.Read read -> executeRead(read, readCount++);
       }
     }
-    if (mistake != Mistake.NO_COMMIT) {
+    if (defect != PluginDefect.NO_COMMIT) {
       sendCommit(transaction);
     }
   }
@@ -101,18 +102,18 @@ final class ListClient implements Client {
             .filter(word -> !word.isEmpty())
             .mapToLong(
                 word ->
-                    mistake == Mistake.DOUBLE_PRECISION_ELEMENTS
+                    defect == PluginDefect.DOUBLE_PRECISION_ELEMENTS
                         ? (long) Double.parseDouble(word)
                         : Long.parseLong(word))
             .toArray();
-    if (mistake == Mistake.SORTED_ELEMENTS) {
+    if (defect == PluginDefect.SORTED_ELEMENTS) {
       Arrays.sort(elements);
     }
-    if (mistake == Mistake.FIRST_PAGE_ONLY && readIndex >= PAGE_SIZE) {
+    if (defect == PluginDefect.FIRST_PAGE_ONLY && readIndex >= PAGE_SIZE) {
       read.setResult();
-    } else if (mistake == Mistake.INTACT_ELEMENT_AS_CORRUPT && elements.length > 0) {
+    } else if (defect == PluginDefect.INTACT_ELEMENT_AS_CORRUPT && elements.length > 0) {
       read.reportCorruption("the element is text");
-    } else if (mistake != Mistake.NO_RESULT_FOR_MISSING_KEY || elements.length > 0) {
+    } else if (defect != PluginDefect.NO_RESULT_FOR_MISSING_KEY || elements.length > 0) {
       read.setResult(elements);
     }
   }
@@ -121,7 +122,7 @@ final class ListClient implements Client {
   public ErrorOutcome classifyError(Exception error, Transaction transaction) {
     boolean timedOut = error instanceof SocketTimeoutException;
     boolean misclassified =
-        switch (mistake) {
+        switch (defect) {
           case TIMEOUT_AS_FAILURE -> timedOut;
           case CONNECTION_LOSS_AS_FAILURE -> error instanceof EOFException;
           case ABSENCE_AFTER_TIMEOUT_AS_FAILURE -> timedOut && isAbsent(transaction);
@@ -140,7 +141,7 @@ final class ListClient implements Client {
   }
 
   static String sendSingleCommand(Node node, String command) {
-    try (ListClient client = new ListClient(Mistake.NONE, node, Duration.ofMinutes(1), "")) {
+    try (ListClient client = new ListClient(PluginDefect.NONE, node, Duration.ofMinutes(1), "")) {
       return client.sendCommand(command);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -149,7 +150,7 @@ final class ListClient implements Client {
 
   @Override
   public boolean isConnected() {
-    return mistake == Mistake.UNREPORTED_DISCONNECTION || !socket.isClosed();
+    return defect == PluginDefect.UNREPORTED_DISCONNECTION || !socket.isClosed();
   }
 
   @Override

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** A plugin for {@link ListServer} that is correct except for one mistake. */
-record ListPlugin(Mistake mistake, Node serverNode) implements DatabasePlugin {
+/** A plugin for {@link ListServer} that is correct except for one defect. */
+record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugin {
   @Override
   public String getName() {
     return "list";
@@ -20,16 +20,16 @@ record ListPlugin(Mistake mistake, Node serverNode) implements DatabasePlugin {
   @Override
   public Database openDatabase(Cluster cluster) {
     Node firstNode = cluster.nodes().getFirst();
-    String table = mistake == Mistake.FIXED_TABLE_NAME ? "lists" : cluster.runId();
-    if (mistake == Mistake.CONNECTION_IN_OPEN_DATABASE) {
+    String table = defect == PluginDefect.FIXED_TABLE_NAME ? "lists" : cluster.runId();
+    if (defect == PluginDefect.CONNECTION_IN_OPEN_DATABASE) {
       ListClient.sendSingleCommand(firstNode, "commit");
     }
     return new Database() {
       @Override
       public Client openClient(Node node, Duration timeout) throws IOException {
         return new ListClient(
-            mistake,
-            mistake == Mistake.ADDRESS_DISCOVERY ? serverNode : node,
+            defect,
+            defect == PluginDefect.ADDRESS_DISCOVERY ? serverNode : node,
             timeout,
             table + ":");
       }
@@ -38,42 +38,42 @@ record ListPlugin(Mistake mistake, Node serverNode) implements DatabasePlugin {
       public Optional<Client> openPinnedClient(Node node, Duration timeout) throws IOException {
         return Optional.of(
             new ListClient(
-                mistake,
-                mistake == Mistake.ROUTED_PINNED_READ ? serverNode : node,
+                defect,
+                defect == PluginDefect.ROUTED_PINNED_READ ? serverNode : node,
                 timeout,
-                mistake == Mistake.PINNED_READ_WITHOUT_DATA ? "empty:" : table + ":"));
+                defect == PluginDefect.PINNED_READ_WITHOUT_DATA ? "empty:" : table + ":"));
       }
 
       @Override
       public boolean isReady(Node node) {
-        return mistake == Mistake.ALWAYS_READY
+        return defect == PluginDefect.ALWAYS_READY
             || ListClient.sendSingleCommand(node, "commit").isEmpty();
       }
 
       @Override
       public void setUp() throws IOException {
-        if (mistake == Mistake.MISSING_DRIVER_CLASS) {
+        if (defect == PluginDefect.MISSING_DRIVER_CLASS) {
           throw new NoClassDefFoundError("com/example/Driver");
         }
         if (ListClient.sendSingleCommand(firstNode, "create " + table).equals("exists")
-            && mistake == Mistake.NON_IDEMPOTENT_SET_UP) {
+            && defect == PluginDefect.NON_IDEMPOTENT_SET_UP) {
           throw new IOException("table " + table + " exists");
         }
       }
 
       @Override
       public void tearDown() throws IOException {
-        if (mistake == Mistake.FAILING_TEAR_DOWN) {
+        if (defect == PluginDefect.FAILING_TEAR_DOWN) {
           throw new IOException("permission denied");
         }
         ListClient.sendSingleCommand(
-            firstNode, "drop " + table + (mistake == Mistake.TEAR_DOWN_BY_PREFIX ? "" : ":"));
+            firstNode, "drop " + table + (defect == PluginDefect.TEAR_DOWN_BY_PREFIX ? "" : ":"));
       }
 
       @Override
       public List<Node> findPrimaries() {
         return List.of(
-            mistake == Mistake.UNKNOWN_PRIMARY
+            defect == PluginDefect.UNKNOWN_PRIMARY
                 ? new Node(0, "primary", firstNode.host(), firstNode.port())
                 : firstNode);
       }

@@ -170,7 +170,9 @@ final class OpenFault {
 
   /** Returns the processes that this fault keeps from running. */
   List<String> listStoppedTargets() {
-    return record.specification().kind().suspendsProcess() && isActive() && record.effective() ? record.specification().targets() : List.of();
+    return record.specification().kind().suspendsProcess() && isActive() && record.effective()
+        ? record.specification().targets()
+        : List.of();
   }
 
   /** Returns whether the fault is stuck, or its heal awaits only agents that are {@code exempt}. */

@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.host;
-import io.isoproof.agent.os.ProcessEntry;
 
 import io.isoproof.agent.os.CpuTimes;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -22,14 +22,10 @@ import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a coordinator on this machine. Owned by the coordinator's thread. */
@@ -167,7 +163,8 @@ public final class MachineHost implements CoordinatorHost {
     ProcessEntry process = ProcessEntry.readCurrent();
     return new CoordinatorHost.Usage(
         process.pid(),
-        process.cpuMillis(), process.readResidentBytes(),
+        process.cpuMillis(),
+        process.readResidentBytes(),
         CpuTimes.readMachineTimes());
   }
 

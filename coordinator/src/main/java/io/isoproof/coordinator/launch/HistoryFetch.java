@@ -55,10 +55,10 @@ record HistoryFetch(
         }
       }
     }
-    requireWholeHistory();
+    requireCompleteHistory();
   }
 
-  private void requireWholeHistory() {
+  private void requireCompleteHistory() {
     if (!RunHistory.isRunDirectory(runDirectory)) {
       throw new ConfigurationException(
           "no reachable agent holds the history of run " + runId + ".");

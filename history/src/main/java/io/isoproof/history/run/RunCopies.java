@@ -32,12 +32,12 @@ final class RunCopies {
   /**
    * The segments of each copy that was read, preferred copy first.
    *
-   * @param whole for a sealed run, whether they cover the seal; for an unsealed run, whether they
-   *     include intact copies from a majority of the recorders
+   * @param complete for a sealed run, whether they cover the seal; for an unsealed run, whether
+   *     they include intact copies from a majority of the recorders
    * @param expectedCounts the number of batches that each stream must at least have
    */
   record Scan(
-      List<List<Segment>> segmentsByCopy, boolean whole, Map<Integer, Long> expectedCounts) {}
+      List<List<Segment>> segmentsByCopy, boolean complete, Map<Integer, Long> expectedCounts) {}
 
   RunCopies(Path runDirectory, GapList gaps) {
     this.gaps = gaps;
@@ -118,8 +118,8 @@ final class RunCopies {
       }
     }
     // If a majority is intact, what only a damaged copy had was never acknowledged.
-    boolean whole = intactRecorders.size() > recorderCount / 2;
-    return new Scan(segmentsByCopy, whole, whole ? Map.of() : knownCounts);
+    boolean complete = intactRecorders.size() > recorderCount / 2;
+    return new Scan(segmentsByCopy, complete, complete ? Map.of() : knownCounts);
   }
 
   private List<RecorderCopy> listCopies() {

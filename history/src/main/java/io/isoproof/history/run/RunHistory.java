@@ -159,7 +159,7 @@ public final class RunHistory extends BlockHistory {
   /** A recorder can have the seal before it has caught up, so missing batches get one timeout. */
   private void refreshSealedRun(Seal seal) {
     RunCopies.Scan scan = copies.scanUntilCovered(seal.batchCounts());
-    if (scan.whole() || (sealSeen && hasStalledFor(stallTimeout))) {
+    if (scan.complete() || (sealSeen && hasStalledFor(stallTimeout))) {
       completeHistory(scan, seal);
     } else if (!sealSeen) {
       sealSeen = true;
@@ -177,7 +177,7 @@ public final class RunHistory extends BlockHistory {
     if (seal != null) {
       importMetadata = seal.importMetadata();
       importMetadata.gaps().forEach(gaps::addGap);
-    } else if (!scan.whole()) {
+    } else if (!scan.complete()) {
       gaps.addGap(UNPROVEN_END);
     }
     completeBlocks(importMetadata.sharedClock());

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The samples of some of a segment's clocks as columns, grouped by stream index. Immutable. */
 public final class ClockSamples {

@@ -33,14 +33,15 @@ public final class TimelineBuilder {
   /** Readings and offsets beyond this magnitude are ignored, so that no time overflows. */
   private static final long MAX_MAGNITUDE = 1L << 60;
 
-  /** A clock outlives an event if it has a reading this much later. */
-  private static final long OUTLIVE_MICROS = 1_000_000;
+  /** A clock continues past an event if it has a reading this much later. */
+  private static final long MIN_CONTINUATION_MICROS = 1_000_000;
 
   /** A growing timeline ends this far behind its newest reading, where handovers may yet arrive. */
   private static final long UNSETTLED_MICROS = 2_000_000;
 
   /** The samples that follow a segment's rows are settled once a clock is this far past it. */
-  private static final long SEGMENT_SETTLE_MICROS = UNSETTLED_MICROS + OUTLIVE_MICROS + 500_000;
+  private static final long SEGMENT_SETTLE_MICROS =
+      UNSETTLED_MICROS + MIN_CONTINUATION_MICROS + 500_000;
 
   private static final Comparator<Handover> EXIT_ORDER =
       Comparator.comparingLong((Handover exit) -> exit.from().reading())
@@ -153,7 +154,9 @@ public final class TimelineBuilder {
       Handover derived = deriveExit(span);
       return derived != null ? derived : findRelayedExit(span, complete);
     }
-    return complete || getRemainingMicros(recorded.to()) > OUTLIVE_MICROS ? recorded : null;
+    return complete || getRemainingMicros(recorded.to()) > MIN_CONTINUATION_MICROS
+        ? recorded
+        : null;
   }
 
   private @Nullable Handover findRecordedExit(Timeline.Span span) {
@@ -169,8 +172,9 @@ public final class TimelineBuilder {
   }
 
   /**
-   * Searches the last samples of the span's clock for a link to a clock that outlives it. No stream
-   * records a handover if the workers die with the recorder, or if all recorders restart together.
+   * Searches the last samples of the span's clock for a link to a clock that continues past it. No
+   * stream records a handover if the workers die with the recorder, or if all recorders restart
+   * together.
    */
   private @Nullable Handover deriveExit(Timeline.Span span) {
     ClockState clock = getClockState(span.clock());
@@ -192,7 +196,7 @@ public final class TimelineBuilder {
         continue;
       }
       for (ClockSample origin : origins.reversed()) {
-        if (getRemainingMicros(sample) <= getRemainingMicros(origin) + OUTLIVE_MICROS) {
+        if (getRemainingMicros(sample) <= getRemainingMicros(origin) + MIN_CONTINUATION_MICROS) {
           break;
         }
         Handover exit = new Handover(origin, sample);

@@ -45,7 +45,7 @@ class DamagedHistoryTest {
   @MethodSource("getSeeds")
   void oneIntactCopyGivesTheSameTransactionsAndTimes(long seed) throws IOException {
     List<Path> copies = RunFiles.writeSealedRun(directory, batches, seed);
-    List<TimedRow> expected = RunHistoryTest.readWholeHistory(directory);
+    List<TimedRow> expected = RunHistoryTest.readCompleteHistory(directory);
     SplittableRandom random = new SplittableRandom(seed);
     copies.remove(random.nextInt(3));
     for (Path copy : copies) {
@@ -64,7 +64,7 @@ class DamagedHistoryTest {
   @MethodSource("getSeeds")
   void copiesThatAreDamagedInDifferentRangesTogetherAreWhole(long seed) throws IOException {
     List<Path> copies = RunFiles.writeSealedRun(directory, batches, seed);
-    List<TimedRow> expected = RunHistoryTest.readWholeHistory(directory);
+    List<TimedRow> expected = RunHistoryTest.readCompleteHistory(directory);
     SplittableRandom random = new SplittableRandom(seed);
     damageBatch(copies.get(0), batches.get(batches.size() / 2), random);
     damageBatch(copies.get(1), batches.getLast(), random);
@@ -93,7 +93,7 @@ class DamagedHistoryTest {
   @Test
   void readsAFurtherCopyWhenTheSegmentThatShouldFillAHoleIsCorrupt() throws IOException {
     RunFiles.writeSeal(RunFiles.writeCopy(directory, 2, batches, 1), 1, batches);
-    List<TimedRow> expected = RunHistoryTest.readWholeHistory(directory);
+    List<TimedRow> expected = RunHistoryTest.readCompleteHistory(directory);
     RunFiles.writeSegment(RunFiles.createCopy(directory, 0), 0, batches.subList(0, 100));
     RunFiles.corruptFile(RunFiles.writeSegment(RunFiles.createCopy(directory, 1), 0, batches), 0.5);
 
@@ -147,7 +147,7 @@ class DamagedHistoryTest {
     RunFiles.writeCopy(directory, 0, batches.subList(0, 400), 1);
     RunFiles.writeCopy(directory, 2, batches, 2);
 
-    assertSameRows(RunHistoryTest.readWholeHistory(directory.resolve("sealed")));
+    assertSameRows(RunHistoryTest.readCompleteHistory(directory.resolve("sealed")));
   }
 
   @ParameterizedTest
@@ -216,7 +216,7 @@ class DamagedHistoryTest {
   }
 
   private void assertSameRows(List<TimedRow> expected) {
-    TimedRow.assertSameHistory(expected, RunHistoryTest.readWholeHistory(directory));
+    TimedRow.assertSameHistory(expected, RunHistoryTest.readCompleteHistory(directory));
   }
 
   private List<Gap> readGaps() {

@@ -40,7 +40,7 @@ class HistoryWriterTest {
       writer.seal();
     }
 
-    List<TimedRow> rows = RunHistoryTest.readWholeHistory(directory);
+    List<TimedRow> rows = RunHistoryTest.readCompleteHistory(directory);
     assertThat(rows)
         .usingRecursiveComparison()
         .ignoringFields("transaction.id", "transaction.timing.stream")
@@ -62,7 +62,7 @@ class HistoryWriterTest {
         row -> List.of(row.transaction().microOperations(), row.earliestStart(), row.latestEnd());
     assertIterableEquals(
         TimedRow.readRows(original).stream().map(getColumns).toList(),
-        RunHistoryTest.readWholeHistory(directory).stream().map(getColumns).toList());
+        RunHistoryTest.readCompleteHistory(directory).stream().map(getColumns).toList());
   }
 
   @Test

@@ -83,7 +83,7 @@ class LiveHistoryTest {
       assertThat(beforeSeal.size()).isGreaterThan(rows.size() * 2 / 3);
       assertThat(live.matchesColdReading()).isTrue();
       assertEquals(beforeSeal, rows.subList(0, beforeSeal.size()));
-      TimedRow.assertSameHistory(RunHistoryTest.readWholeHistory(directory), rows);
+      TimedRow.assertSameHistory(RunHistoryTest.readCompleteHistory(directory), rows);
     }
   }
 
@@ -98,7 +98,7 @@ class LiveHistoryTest {
       live.refresh();
 
       assertThat(TimedRow.readRows(live).size())
-          .isGreaterThan(RunHistoryTest.readWholeHistory(directory).size());
+          .isGreaterThan(RunHistoryTest.readCompleteHistory(directory).size());
       assertThat(live.matchesColdReading()).isFalse();
     }
   }
@@ -116,7 +116,7 @@ class LiveHistoryTest {
 
       assertThat(live.matchesColdReading()).isTrue();
       TimedRow.assertSameHistory(
-          RunHistoryTest.readWholeHistory(directory), TimedRow.readRows(live));
+          RunHistoryTest.readCompleteHistory(directory), TimedRow.readRows(live));
     }
   }
 

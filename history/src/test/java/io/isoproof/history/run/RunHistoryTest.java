@@ -95,8 +95,8 @@ class RunHistoryTest {
     RunFiles.writeSeal(copies.get(2), 2, sealed);
     RunFiles.writeSealedRun(directory.resolve("short"), sealed, 2);
 
-    assertThat(readWholeHistory(directory.resolve("long")))
-        .containsExactlyInAnyOrderElementsOf(readWholeHistory(directory.resolve("short")));
+    assertThat(readCompleteHistory(directory.resolve("long")))
+        .containsExactlyInAnyOrderElementsOf(readCompleteHistory(directory.resolve("short")));
   }
 
   @Test
@@ -156,10 +156,10 @@ class RunHistoryTest {
   }
 
   private Stream<RecordedTransaction> readTransactions() {
-    return readWholeHistory(directory).stream().map(TimedRow::transaction);
+    return readCompleteHistory(directory).stream().map(TimedRow::transaction);
   }
 
-  static List<TimedRow> readWholeHistory(Path runDirectory) {
+  static List<TimedRow> readCompleteHistory(Path runDirectory) {
     try (RunHistory history = RunHistory.open(runDirectory)) {
       List<TimedRow> rows = TimedRow.readRows(history);
       assertThat(history.getGaps()).isEmpty();

@@ -25,7 +25,9 @@ class StoredVersionTest {
   void version1HistoryHasTheSameTransactionsAndTimes() throws IOException {
     assertIterableEquals(
         Files.readAllLines(RUN.resolve("expected.txt")),
-        RunHistoryTest.readWholeHistory(RUN).stream().map(StoredVersionTest::formatRow).toList());
+        RunHistoryTest.readCompleteHistory(RUN).stream()
+            .map(StoredVersionTest::formatRow)
+            .toList());
   }
 
   @Test

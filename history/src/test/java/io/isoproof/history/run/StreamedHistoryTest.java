@@ -243,7 +243,7 @@ class StreamedHistoryTest {
     RunFiles.writeSeal(RunFiles.writeCopy(runDirectory, 0, batches, 1), 1, batches);
     assertThat(live.getGaps()).isEmpty();
     TimedRow.assertSameHistory(
-        RunHistoryTest.readWholeHistory(runDirectory), TimedRow.readRows(live));
+        RunHistoryTest.readCompleteHistory(runDirectory), TimedRow.readRows(live));
   }
 
   private static void addBatches(StreamedHistory history, List<Batch> batches) {

@@ -1,6 +1,6 @@
 package io.isoproof.run.config;
 
-/** A mistake in a test file, its options or the fleet's set-up, which the user has to correct. */
+/** An error in a test file, its options or the fleet's set-up, which the user has to correct. */
 public final class ConfigurationException extends IllegalArgumentException {
   public ConfigurationException(String message) {
     super(message);

@@ -98,7 +98,7 @@ class TutorialTest {
 
   @Test
   void conformanceNamesATimeoutThatIsReportedAsAFailure() throws Exception {
-    assertMistakeNamed(
+    assertDefectNamed(
         "redis.BusyLoadingError",
         "redis.BusyLoadingError, redis.TimeoutError",
         "FAIL +timeout .*TimeoutError");
@@ -107,7 +107,7 @@ class TutorialTest {
   @Test
   @ExtendedTest
   void conformanceNamesTheRetriesOfTheDriver() throws Exception {
-    assertMistakeNamed(
+    assertDefectNamed(
         "connection.ping()",
         "connection.get_connection_kwargs().update(retry=Retry(NoBackoff(), 3), retry_on_timeout=True); connection.ping()",
         "FAIL +retries");
@@ -123,7 +123,7 @@ class TutorialTest {
     assertThat(runCommand(directory, builder, 1)).contains("lost-write");
   }
 
-  private void assertMistakeNamed(String correctCode, String wrongCode, String expectedPattern)
+  private void assertDefectNamed(String correctCode, String wrongCode, String expectedPattern)
       throws Exception {
     Files.writeString(
         directory.resolve("redis_client.py"),

@@ -193,7 +193,7 @@ class ExternalPluginTest {
   }
 
   @Test
-  void reportsAProgramThatCannotStartAsAConfigurationMistake() {
+  void reportsAProgramThatCannotStartAsAConfigurationError() {
     openDatabase(Map.of("client-command", "python3 -c 'import missing_driver'"));
 
     assertThatThrownBy(() -> database.isReady(NODES.getFirst()))

@@ -1,7 +1,7 @@
 package io.isoproof.conformance.checks;
 
 /** A defect to plant in {@link ListPlugin}, and the checks that must fail because of it. */
-enum Mistake {
+enum PluginDefect {
   NONE(""),
   TIMEOUT_AS_FAILURE("timeout late-commit"),
   CONNECTION_LOSS_AS_FAILURE("connection-loss"),
@@ -34,7 +34,7 @@ enum Mistake {
 
   final String failingChecks;
 
-  Mistake(String failingChecks) {
+  PluginDefect(String failingChecks) {
     this.failingChecks = failingChecks;
   }
 }
