@@ -5,6 +5,7 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyPage;
+import io.isoproof.checker.inference.KeySelection;
 import io.isoproof.checker.inference.rules.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleSearch;
@@ -13,9 +14,12 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -57,11 +61,13 @@ final class CheckPipeline implements AutoCloseable {
     DependencyGraph graph =
         new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
     Timeline timeline = new Timeline(graph);
+    boolean expectsDigests = !history.isComplete() || !RangeDigest.selectRecords(history).isEmpty();
     InferenceSettings settings =
         new InferenceSettings(
             policy.findWidestScope(),
             policy.permitsDirtyReads(),
-            expectsSweep(history, tuning),
+            expectsDigests || expectsSweep(history, tuning),
+            expectsDigests,
             partitionCount,
             budget.getInferenceHeapBytes(),
             budget.getActiveKeyBytes(pool.getWorkerCount()),
@@ -88,7 +94,9 @@ final class CheckPipeline implements AutoCloseable {
   /** Analyzes the remaining blocks and returns the result. */
   CheckResult finishCheck() {
     inference.consumeBlocks();
-    inference.finishHistory();
+    Map<Integer, RangeDigest> digests = readDigests();
+    List<RangeDigest> mismatches = listMismatches(digests);
+    inference.finishHistory(!digests.isEmpty());
     searchGraph();
     if (policy.needsAllWriteCycles() && (search.mayHaveWriteCycles() || hasUnorderedKey())) {
       inference.linkCommittedWriters();
@@ -106,6 +114,7 @@ final class CheckPipeline implements AutoCloseable {
     return inference
         .getLostWriteDetector()
         .explainUnprovenLoss()
+        .or(() -> mismatches.stream().findFirst().map(CheckPipeline::explainMismatch))
         .filter(_ -> result.verdict() == Verdict.VALID)
         .map(result::withUnknownVerdict)
         .orElse(result);
@@ -121,7 +130,34 @@ final class CheckPipeline implements AutoCloseable {
   }
 
   KeyPage listIncompleteKeys(int cursor, int pageSize) {
-    return inference.listIncompleteKeys(cursor, pageSize);
+    return inference.listKeys(
+        RangeDigest.selectRecords(history).isEmpty()
+            ? KeySelection.INCOMPLETE
+            : KeySelection.INCOMPLETE_WITH_DIGESTS,
+        cursor,
+        pageSize);
+  }
+
+  KeyPage listUndigestibleKeys(int cursor, int pageSize) {
+    return inference.listKeys(KeySelection.UNDIGESTIBLE, cursor, pageSize);
+  }
+
+  List<RangeDigest> listMismatchedDigests() {
+    return listMismatches(readDigests());
+  }
+
+  private Map<Integer, RangeDigest> readDigests() {
+    return inference.hasSweepBegun() ? RangeDigest.readDigests(history) : Map.of();
+  }
+
+  private List<RangeDigest> listMismatches(Map<Integer, RangeDigest> digests) {
+    return digests.isEmpty() ? List.of() : inference.sumUnsweptKeys().listMismatches(digests);
+  }
+
+  private static String explainMismatch(RangeDigest digest) {
+    return ("The final sweep's digest of the keys %d to %d differs from their recorded reads, and their lists were not read again."
+            + " A lost write would go unnoticed; inspect the database or repeat the run.")
+        .formatted(KeyRanges.getFirstKey(digest.range()), KeyRanges.getLastKey(digest.range()));
   }
 
   /** Searches what was analyzed so far. Returns no proofs unless the evidence has changed. */

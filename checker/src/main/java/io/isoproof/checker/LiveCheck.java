@@ -2,6 +2,7 @@ package io.isoproof.checker;
 
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.Proof;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * A check of a growing history, for a caller that refreshes the history and has other work between
@@ -65,10 +67,23 @@ public final class LiveCheck implements AutoCloseable {
    * @param pageSize the number of keys after which the page ends at the next possible cursor
    */
   public Optional<KeyPage> listIncompleteKeys(int cursor, int pageSize) {
+    return listUnlessGaps(() -> pipeline.listIncompleteKeys(cursor, pageSize));
+  }
+
+  /** As {@link #listIncompleteKeys}, for the keys whose lists a sweep with digests must record. */
+  public Optional<KeyPage> listUndigestibleKeys(int cursor, int pageSize) {
+    return listUnlessGaps(() -> pipeline.listUndigestibleKeys(cursor, pageSize));
+  }
+
+  /** Returns the digests that differ from the recorded reads that they should stand for. */
+  public List<RangeDigest> listMismatchedDigests() {
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
-    return history.getGaps().isEmpty()
-        ? Optional.of(pipeline.listIncompleteKeys(cursor, pageSize))
-        : Optional.empty();
+    return pipeline.listMismatchedDigests();
+  }
+
+  private Optional<KeyPage> listUnlessGaps(Supplier<KeyPage> listing) {
+    hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    return history.getGaps().isEmpty() ? Optional.of(listing.get()) : Optional.empty();
   }
 
   public boolean hasSweepBegun() {

@@ -2,6 +2,7 @@ package io.isoproof.cli;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.JepsenExporter;
 import io.isoproof.history.jepsen.JepsenFormat;
@@ -14,6 +15,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,7 +75,7 @@ final class ExportCommand implements Runnable {
           JepsenExporter.exportHistory(
               history,
               filter,
-              selectControlRecords(history),
+              selectControlRecords(history, filter),
               format,
               new FileOutputStream(FileDescriptor.out));
       System.err.printf(
@@ -89,11 +91,15 @@ final class ExportCommand implements Runnable {
     }
   }
 
-  private static List<String> selectControlRecords(HistorySource history) {
-    return CheckOutcome.summarizeDurability(RunLog.readFromHistory(history))
+  private static List<String> selectControlRecords(HistorySource history, ExportFilter filter) {
+    List<String> records = new ArrayList<>();
+    CheckOutcome.summarizeDurability(RunLog.readFromHistory(history))
         .map(ControlRecord::encodeJson)
-        .stream()
-        .toList();
+        .ifPresent(records::add);
+    if (filter.equals(ExportFilter.ALL)) {
+      records.addAll(RangeDigest.selectRecords(history));
+    }
+    return records;
   }
 
   private static @Nullable Duration parseBound(String optionName, @Nullable String value) {

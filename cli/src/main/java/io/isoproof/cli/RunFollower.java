@@ -222,7 +222,10 @@ final class RunFollower {
         return false;
       }
       history.publishUnsettledBlocks();
-      Optional<KeyPage> listed = check.listIncompleteKeys(request.cursor(), KEYS_PER_PAGE);
+      Optional<KeyPage> listed =
+          request.beforeSweep()
+              ? check.listUndigestibleKeys(request.cursor(), KEYS_PER_PAGE)
+              : check.listIncompleteKeys(request.cursor(), KEYS_PER_PAGE);
       KeyPage page = listed.orElse(new KeyPage(List.of(), null));
       lastKeys =
           new IncompleteKeys(
@@ -230,7 +233,10 @@ final class RunFollower {
               page.listKeys(),
               page.listExpectedLengths(),
               page.nextCursor(),
-              listed.isEmpty());
+              listed.isEmpty(),
+              listed.isPresent() && page.nextCursor() == null && !request.beforeSweep()
+                  ? check.listMismatchedDigests()
+                  : List.of());
     }
     output.accept(lastKeys);
     return true;

@@ -6,6 +6,7 @@ import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 
@@ -21,6 +22,9 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
 
   /** While this file exists, every transaction that appends times out. */
   static final String READ_ONLY_FILE = "read-only";
+
+  /** While this file exists, every read of the first keys lacks their first element. */
+  static final String LATE_LOSS_FILE = "late-loss";
 
   static final int LAGGING_KEY_COUNT = 16;
 
@@ -47,6 +51,13 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
       }
       boolean lagging = Files.exists(lagDirectory.resolve(transaction.getNode().name()));
       delegate.executeTransaction(transaction);
+      for (MicroOperation operation : transaction.getOperations()) {
+        if (operation instanceof MicroOperation.Read read
+            && read.key() < LAGGING_KEY_COUNT
+            && Files.exists(lagDirectory.resolve(LATE_LOSS_FILE))) {
+          read.setResult(Arrays.stream(read.getResult()).skip(1).toArray());
+        }
+      }
       if (lagging && transaction.isReadOnly()) {
         for (MicroOperation operation : transaction.getOperations()) {
           if (operation instanceof MicroOperation.Read read && read.key() < LAGGING_KEY_COUNT) {

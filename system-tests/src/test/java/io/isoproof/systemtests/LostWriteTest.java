@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.RunLog;
@@ -156,11 +157,47 @@ class LostWriteTest {
     }
   }
 
+  @ExtendedTest
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void digestsGiveOneVerdictLiveColdAndInAnExport(int expectedExitCode) throws Exception {
+    try (TestRun run =
+        startRun(
+            "reread: 1s",
+            List.of(),
+            "appends-per-key: 1, min-operations: 4, read-fraction: 0.1",
+            0)) {
+      run.awaitStatus(
+          "the oldest keys are no longer recent",
+          status -> status.sample() != null && status.sample().recordedTotal() > 5_000);
+      if (expectedExitCode == 1) {
+        Files.createFile(getLagDirectory().resolve(LaggingPlugin.LATE_LOSS_FILE));
+      }
+      run.requestStop();
+
+      run.awaitExit(expectedExitCode);
+      try (HistorySource history = RunHistory.open(run.getDirectory())) {
+        assertThat(RangeDigest.readDigests(history).values()).anyMatch(digest -> digest.low() != 0);
+      }
+      if (expectedExitCode == 1) {
+        verifyLostWrite(run);
+      }
+      assertThat(run.runCommand("check").exitCode()).isEqualTo(expectedExitCode);
+      assertThat(checkExport(run)).isEqualTo(expectedExitCode);
+    }
+  }
+
   private TestRun startRun(String rereadTimeout) throws Exception {
     return startRun("reread: " + rereadTimeout, NODE_NAMES);
   }
 
   private TestRun startRun(String timeouts, List<String> lagFiles) throws Exception {
+    return startRun(timeouts, lagFiles, "rate: 1000, appends-per-key: 8", 250_000);
+  }
+
+  private TestRun startRun(
+      String timeouts, List<String> lagFiles, String workload, int sweepListLimit)
+      throws Exception {
     Files.createDirectory(getLagDirectory());
     for (String file : lagFiles) {
       Files.createFile(getLagDirectory().resolve(file));
@@ -170,7 +207,8 @@ class LostWriteTest {
         duration: 1h
         consistency-models: read-committed
         database: {plugin: %s, plugin-jars: %s, nodes: 3, options: {%s: "%s"}}
-        workload: {workers: 4, processes: 2, rate: 1000, live-keys: 32, key-distribution: uniform, appends-per-key: 8}
+        workload: {workers: 4, processes: 2, live-keys: 32, key-distribution: uniform, %s}
+        sweep-list-limit: %d
         faults: none
         timeouts: {settle: 100ms, %s}
         """
@@ -179,6 +217,8 @@ class LostWriteTest {
                 ReferenceWrapperPlugin.installPlugin(directory, LaggingPlugin.class),
                 LaggingPlugin.DIRECTORY_OPTION,
                 getLagDirectory(),
+                workload,
+                sweepListLimit,
                 timeouts);
     return new TestRun(directory.resolve("run"), testFile);
   }

@@ -1,5 +1,6 @@
 package io.isoproof.workload;
 
+import io.isoproof.history.digest.RangeDigest;
 import java.util.List;
 import java.util.Map;
 
@@ -10,12 +11,14 @@ import java.util.Map;
  *     read, or {@link #UNREAD}
  * @param keyCountsByNode for a sweep, the number of keys for which each node answered
  * @param unreadNodes for a sweep, the nodes that should answer for the recent keys and did not
+ * @param digests for a sweep, what stands for the reads that were not recorded
  */
 public record TaskResult(
     long taskId,
     List<Integer> listLengths,
     Map<Integer, Long> keyCountsByNode,
-    List<Integer> unreadNodes) {
+    List<Integer> unreadNodes,
+    List<RangeDigest> digests) {
   public static final int UNREAD = -1;
 
   public static TaskResult of(long taskId) {
@@ -23,6 +26,6 @@ public record TaskResult(
   }
 
   public static TaskResult of(long taskId, List<Integer> listLengths) {
-    return new TaskResult(taskId, listLengths, Map.of(), List.of());
+    return new TaskResult(taskId, listLengths, Map.of(), List.of(), List.of());
   }
 }

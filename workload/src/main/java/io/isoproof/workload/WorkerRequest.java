@@ -2,7 +2,9 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.digest.KeyRanges;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A line on a worker process's standard input, after its configuration. Every request is
@@ -15,6 +17,7 @@ import java.util.List;
   @JsonSubTypes.Type(WorkerRequest.Stop.class),
   @JsonSubTypes.Type(WorkerRequest.Probe.class),
   @JsonSubTypes.Type(WorkerRequest.Sweep.class),
+  @JsonSubTypes.Type(WorkerRequest.ReadRanges.class),
   @JsonSubTypes.Type(WorkerRequest.Reread.class),
   @JsonSubTypes.Type(WorkerRequest.Confirm.class),
   @JsonSubTypes.Type(WorkerRequest.Exit.class)
@@ -49,6 +52,8 @@ public sealed interface WorkerRequest {
    *     process had seen when it generated its last append: the recorders' total after the probe
    * @param recentTotal a key is recent unless it had retired at this invocation total
    * @param retry whether each key has been read before, so that only the recent ones are read
+   * @param undigestibleKeys null to record every list. Otherwise the older keys of this share whose
+   *     lists are recorded, by {@link #findShare}; digests stand for the rest
    */
   record Sweep(
       long taskId,
@@ -57,7 +62,19 @@ public sealed interface WorkerRequest {
       long invocationTotal,
       long recentTotal,
       List<Integer> nodeIndexes,
-      boolean retry)
+      boolean retry,
+      @Nullable List<Long> undigestibleKeys)
+      implements WorkerRequest {
+    /** Returns the share that digests the range of {@code key}. */
+    public static int findShare(long key, int shareCount) {
+      return KeyRanges.findRange(key) % shareCount;
+    }
+  }
+
+  /**
+   * Records the list of each key in {@code ranges}, from {@code nodeIndex} if that node answers.
+   */
+  record ReadRanges(long taskId, int nodeIndex, long invocationTotal, List<Integer> ranges)
       implements WorkerRequest {}
 
   /** Reads {@code keys} once more on one node, as far as that node answers. */

@@ -104,7 +104,8 @@ public final class LiveBenchmark implements Callable<Integer> {
                 recorder.getGroup(),
                 configuration)) {
       RunReplay replay = new RunReplay(run, recorder::addSegment);
-      ListIncompleteKeys listRequest = new ListIncompleteKeys(1, replay.readBatchCounts(), 0);
+      ListIncompleteKeys listRequest =
+          new ListIncompleteKeys(1, replay.readBatchCounts(), 0, false);
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
       follower.awaitIdleness();
       Duration workloadCpuTime = follower.getCpuTime();

@@ -1,5 +1,7 @@
 package io.isoproof.benchmarks.sweep;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.Cluster;
@@ -8,6 +10,7 @@ import io.isoproof.benchmarks.check.CountConverter;
 import io.isoproof.benchmarks.overhead.ReferenceNodes;
 import io.isoproof.benchmarks.recording.LaunchOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
@@ -24,13 +27,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,6 +75,10 @@ public final class SweepBenchmark implements Callable<Integer> {
   @Option(names = "--first-port", description = "The first node's port.")
   private int firstPort = 17_200;
 
+  @Option(names = "--lists", description = "Records every list instead of digests.")
+  private boolean recordsLists;
+
+  private final Map<Integer, RangeDigest> digestsByRange = new HashMap<>();
   private final List<SweepingProcess> workers = new ArrayList<>();
 
   @Override
@@ -79,9 +89,13 @@ public final class SweepBenchmark implements Callable<Integer> {
     try {
       recordSweep(directory, contents);
       try (RunHistory history = RunHistory.open(directory)) {
-        SweepVerifier.verifyHistory(history, contents);
+        if (recordsLists) {
+          SweepVerifier.verifyHistory(history, contents);
+        } else {
+          SweepVerifier.verifyDigests(history, digestsByRange, contents);
+        }
       }
-      System.out.println("the history has the stored list of every key");
+      System.out.println("the sweep returned the stored list of every key");
       return 0;
     } finally {
       DurableFiles.deleteRecursively(directory);
@@ -130,7 +144,8 @@ public final class SweepBenchmark implements Callable<Integer> {
                 transactionCount,
                 transactionCount,
                 IntStream.range(0, NODE_COUNT).boxed().toList(),
-                false));
+                false,
+                recordsLists ? null : listProbedKeys(share)));
     System.out.printf(
         Locale.ROOT,
         "swept %,d keys in %.1f s%n%s%n%s%n",
@@ -146,6 +161,14 @@ public final class SweepBenchmark implements Callable<Integer> {
         "sealed in %.1f s%n%s%n",
         (System.nanoTime() - startNanos) / 1e9,
         recorderMeter.formatUsage());
+  }
+
+  /** The probes append to keys of the first generation, so those are recorded as lists. */
+  private static List<Long> listProbedKeys(int share) {
+    return LongStream.range(0, WORKLOAD.liveKeyCount())
+        .filter(key -> WorkerRequest.Sweep.findShare(key, PROCESS_COUNT) == share)
+        .boxed()
+        .toList();
   }
 
   private void killWorkers() {
@@ -196,7 +219,9 @@ public final class SweepBenchmark implements Callable<Integer> {
       Thread.ofPlatform().daemon().start(completions.getLast());
     }
     for (FutureTask<WorkerStatus> completion : completions) {
-      completion.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      requireNonNull(completion.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).lastResult())
+          .digests()
+          .forEach(digest -> digestsByRange.put(digest.range(), digest));
     }
   }
 }

@@ -29,6 +29,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.RangeSums;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -160,12 +161,13 @@ public final class Inference {
   }
 
   /** Draws the conclusions that need the whole history. No block may follow. */
-  public void finishHistory() {
+  public void finishHistory(boolean hasDigests) {
     if (settings.permitsDirtyReads()) {
       markSweptWriters();
     }
     spareBlocks.clear();
-    visitPartitions((worker, partition) -> partition.finishKeys(worker.finisher, worker.archive));
+    visitPartitions(
+        (worker, partition) -> partition.finishKeys(worker.finisher, worker.archive, hasDigests));
     addAuxiliaryVertices();
   }
 
@@ -263,21 +265,47 @@ public final class Inference {
     return context.firstSweepRank().get() < getAnalyzedCount();
   }
 
+  /** Returns the sums over the longest read of each key that has no read in the final sweep. */
+  public RangeSums sumUnsweptKeys() {
+    WorkerLocal<RangeSums> remainders = new WorkerLocal<>(pool, RangeSums::new);
+    pool.runTasks(
+        partitions.stream()
+            .<WorkerPool.Task>map(
+                partition ->
+                    worker ->
+                        partition.sumRemainingKeys(
+                            workers.get(worker).archive, remainders.get(worker)))
+            .toList());
+    RangeSums sums = new RangeSums();
+    remainders.listValues().forEach(sums::addSums);
+    workers.listValues().forEach(worker -> sums.addSums(worker.archive.getUnsweptSums()));
+    return sums;
+  }
+
   /** Lists whole partitions from {@code cursor} on, until it has {@code pageSize} keys. */
-  public KeyPage listIncompleteKeys(int cursor, int pageSize) {
+  public KeyPage listKeys(KeySelection selection, int cursor, int pageSize) {
     if (settings.permitsDirtyReads() && cursor == 0) {
       markSweptWriters();
     }
     Map<Long, Integer> keys = new TreeMap<>();
-    int from = hasSweepBegun() ? cursor : partitions.size();
+    int from =
+        hasSweepBegun() || selection == KeySelection.UNDIGESTIBLE ? cursor : partitions.size();
     while (from < partitions.size() && keys.size() < pageSize) {
       int to = Math.min(partitions.size(), from + pool.getWorkerCount());
       pool.mapInputs(
               partitions.subList(from, to),
               (worker, partition) ->
-                  partition.listIncompleteKeys(getCommittedRanks(), workers.get(worker).archive))
+                  partition.listIncompleteKeys(
+                      getCommittedRanks(),
+                      workers.get(worker).archive,
+                      selection != KeySelection.INCOMPLETE))
           .forEach(
               entries -> entries.forEach(entry -> keys.put(entry.key(), entry.expectedLength())));
+      if (selection == KeySelection.UNDIGESTIBLE && hasSweepBegun()) {
+        partitions
+            .subList(from, to)
+            .forEach(partition -> partition.visitSweptKeys(key -> keys.putIfAbsent(key, 0)));
+      }
       from = to;
     }
     for (RecordedTransaction open : history.listOpenInvocations()) {

@@ -4,8 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the keys with a committed append that some read of the final sweep lacks, or that the
- * sweep has not read.
+ * One page of the keys of a {@link KeySelection}.
  *
  * @param nextCursor the key partition at which the next page begins, or null after the last one
  */

@@ -14,9 +14,12 @@ import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.checker.storage.Storage;
+import io.isoproof.history.digest.RangeSums;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,16 +75,16 @@ final class KeyPartition {
   }
 
   /** Passes every key that may need finishing to {@code finisher}, at the end of the history. */
-  void finishKeys(KeyFinisher finisher, KeyArchive archive) {
-    activeKeys.getStates().forEach(finisher::finishKey);
+  void finishKeys(KeyFinisher finisher, KeyArchive archive, boolean hasDigests) {
+    activeKeys.getStates().forEach(state -> finisher.finishKey(state, hasDigests));
     visitArchivedKeys(
-        listUnfinishedKeys(),
+        listUnfinishedKeys(hasDigests),
         archive,
         state -> {
           long handle = index.getEntry(state.key);
           boolean wasResolved = state.isResolved();
           archive.revertFinalization(handle, state);
-          if (finisher.finishKey(state) && !wasResolved) {
+          if (finisher.finishKey(state, hasDigests) && !wasResolved) {
             // The auxiliary vertex needs the readers that finishing has resolved.
             index.replaceEntry(state.key, handle, archive.archiveKey(state, true));
           }
@@ -89,18 +92,53 @@ final class KeyPartition {
   }
 
   /** Returns this partition's part of a {@link KeyPage}. */
-  List<KeyPage.Entry> listIncompleteKeys(RankSet observedRanks, KeyArchive archive) {
+  List<KeyPage.Entry> listIncompleteKeys(
+      RankSet observedRanks, KeyArchive archive, boolean hasDigests) {
     List<KeyPage.Entry> keys = new ArrayList<>();
     Consumer<KeyState> collector =
         state -> {
           int expectedLength = state.computeExpectedLength(observedRanks);
-          if (state.shortestSweptLength < expectedLength) {
+          boolean needsDigest = hasDigests && state.sweepReader == KeyState.NONE;
+          if (needsDigest
+              ? !state.hasCompleteRead(observedRanks)
+              : state.shortestSweptLength < expectedLength) {
             keys.add(new KeyPage.Entry(state.key, expectedLength));
           }
         };
     activeKeys.getStates().forEach(collector);
-    visitArchivedKeys(listUnfinishedKeys(), archive, collector);
+    visitArchivedKeys(listUnfinishedKeys(hasDigests), archive, collector);
     return keys;
+  }
+
+  void visitSweptKeys(LongConsumer visitor) {
+    activeKeys
+        .getStates()
+        .forEach(
+            state -> {
+              if (state.sweepReader != KeyState.NONE) {
+                visitor.accept(state.key);
+              }
+            });
+    index.visitSweptKeys(visitor);
+  }
+
+  /** Adds the longest read of each unswept key that {@link KeyArchive#getUnsweptSums} omits. */
+  void sumRemainingKeys(KeyArchive archive, RangeSums sums) {
+    Consumer<KeyState> adder =
+        state -> {
+          if (state.sweepReader == KeyState.NONE) {
+            long[] values = new long[state.length];
+            Arrays.setAll(values, state.elements::getValue);
+            sums.addList(state.key, values, values.length, 1);
+          }
+        };
+    activeKeys.getStates().forEach(adder);
+    visitArchivedKeys(
+        Arrays.stream(listUnfinishedKeys(true))
+            .filter(key -> !ArchiveHandle.isSummed(index.getEntry(key)))
+            .toArray(),
+        archive,
+        adder);
   }
 
   /** Passes the state of every key to {@code visitor}, which must not modify or keep it. */
@@ -119,8 +157,10 @@ final class KeyPartition {
     return state;
   }
 
-  private long[] listUnfinishedKeys() {
-    return index.listUnfinishedKeys(context.graph().getObservedRanks(), context.hasSweep());
+  /** Digests cover the unswept keys without a visit to each. */
+  private long[] listUnfinishedKeys(boolean hasDigests) {
+    return index.listUnfinishedKeys(
+        context.graph().getObservedRanks(), context.hasSweep() && !hasDigests);
   }
 
   /** Passes a temporary copy of each of {@code keys} to {@code visitor}. */
@@ -206,9 +246,11 @@ final class KeyPartition {
       keyCount++;
       return activeKeys.addState(key, block.baseRank);
     }
+    archive.updateUnsweptSums(key, handle, -1);
     long newHandle = archive.tryRecordReads(handle, block, group);
     if (newHandle != KeyArchive.NOT_RECORDED) {
       index.replaceEntry(key, handle, newHandle);
+      archive.updateUnsweptSums(key, newHandle, 1);
       return null;
     }
     KeyState state = activeKeys.addState(key, block.baseRank);
@@ -218,7 +260,9 @@ final class KeyPartition {
   }
 
   private void archiveKey(KeyState state, boolean isTemporary, KeyArchive archive) {
-    index.addKey(state, archive.archiveKey(state, isTemporary));
+    long handle = archive.archiveKey(state, isTemporary);
+    index.addKey(state, handle);
+    archive.updateUnsweptSums(state.key, handle, 1);
     activeKeys.removeState(state);
   }
 }

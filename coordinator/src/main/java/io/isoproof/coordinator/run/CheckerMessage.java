@@ -2,6 +2,7 @@ package io.isoproof.coordinator.run;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.outcome.RunOutcome;
@@ -32,8 +33,10 @@ public sealed interface CheckerMessage {
    * @param batchCounts by worker stream, the batches that the checker must analyze first. They may
    *     decrease in a repetition
    * @param cursor 0 for the first page, and then {@link IncompleteKeys#nextCursor}
+   * @param beforeSweep true to list instead the keys for which no digest can stand
    */
-  record ListIncompleteKeys(long requestId, Map<Integer, Long> batchCounts, int cursor)
+  record ListIncompleteKeys(
+      long requestId, Map<Integer, Long> batchCounts, int cursor, boolean beforeSweep)
       implements CheckerMessage {}
 
   /**
@@ -42,13 +45,15 @@ public sealed interface CheckerMessage {
    * @param expectedLengths for each key, the length of its list on a node that lacks nothing
    * @param nextCursor null on the last page
    * @param hasGaps whether the checker's history has gaps, in which case it lists no keys
+   * @param mismatchedDigests on the last page, the digests that differ from the recorded reads
    */
   record IncompleteKeys(
       long requestId,
       List<Long> keys,
       List<Integer> expectedLengths,
       @Nullable Integer nextCursor,
-      boolean hasGaps)
+      boolean hasGaps,
+      List<RangeDigest> mismatchedDigests)
       implements CheckerMessage {}
 
   /**

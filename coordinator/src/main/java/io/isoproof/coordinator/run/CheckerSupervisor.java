@@ -96,7 +96,7 @@ final class CheckerSupervisor {
    * empty if recording failed or no checker answered. The page has gaps only if every checker's
    * has.
    */
-  Optional<CheckerMessage.IncompleteKeys> listIncompleteKeys(int cursor) {
+  Optional<CheckerMessage.IncompleteKeys> listIncompleteKeys(int cursor, boolean beforeSweep) {
     long requestId = context.log().allocateRequestId();
     keyRequestId = requestId;
     incompleteKeys = null;
@@ -106,7 +106,10 @@ final class CheckerSupervisor {
           if (keyRequestId == requestId) {
             sendMessage(
                 new CheckerMessage.ListIncompleteKeys(
-                    requestId, prefix.addReading(lengths), cursor));
+                    requestId,
+                    context.log().addOwnLength(prefix.addReading(lengths)),
+                    cursor,
+                    beforeSweep));
           }
         };
     pool.startRequest();

@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.FencedException;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord;
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +90,13 @@ final class ControlLog {
           onDurable.run();
         },
         ControlLog::throwIfFenced);
+  }
+
+  /** Returns {@code lengths} and the length of this stream, which has a batch for each record. */
+  Map<Integer, Long> addOwnLength(Map<Integer, Long> lengths) {
+    Map<Integer, Long> allLengths = new TreeMap<>(lengths);
+    allLengths.put(StreamIds.getControlStream(epoch), recordCount);
+    return allLengths;
   }
 
   /** Returns a condition that holds once a majority has acknowledged every record so far. */

@@ -3,8 +3,11 @@ package io.isoproof.coordinator.run;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reads every key after the last heal, once the database commits again. Owned by the event loop.
@@ -23,6 +27,12 @@ final class FinalSweep {
   /** Several clusters share that count, but each gets at least this fraction of it. */
   private static final int MAX_RECENT_KEY_DIVISOR = 10;
 
+  /** Bounds the size of a request. */
+  private static final int MAX_UNDIGESTIBLE_KEYS_PER_SHARE = 100_000;
+
+  /** Bounds the coordinator's heap. With more such keys, the sweep records every list. */
+  private static final int MAX_UNDIGESTIBLE_KEY_COUNT = 4_000_000;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
 
   private final RunContext context;
@@ -30,6 +40,9 @@ final class FinalSweep {
   private final RecorderSupervisor recorders;
   private final WorkerTasks tasks;
   private final SweptClusters clusters;
+  private final CheckerSupervisor checker;
+  private final int clusterCount;
+  private final KeySpace keySpace;
 
   /** For each share, the nodes that have yet to answer for its recent keys. */
   private final Map<Share, List<Integer>> unreadNodesByShare = new LinkedHashMap<>();
@@ -37,16 +50,26 @@ final class FinalSweep {
   /** One of {@code count} parts of a cluster's keys. */
   private record Share(int clusterIndex, int index, int count) {}
 
+  private OptionalLong invocationTotal = OptionalLong.empty();
+
+  /** For each share, the older keys whose lists are recorded; empty if all are. */
+  private List<LongList> undigestibleKeysByShare = List.of();
+
   FinalSweep(
       RunContext context,
       WorkerSupervisor workers,
       RecorderSupervisor recorders,
+      CheckerSupervisor checker,
       SweptClusters clusters) {
+    this.checker = checker;
     this.clusters = clusters;
     this.context = context;
     this.workers = workers;
     this.recorders = recorders;
     tasks = new WorkerTasks(context, workers, recorders);
+    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    clusterCount = context.getConfiguration().database().countClusters();
+    keySpace = new KeySpace(workload.options(), workload.workerCount(), 0, clusterCount);
   }
 
   /** Waits until an append commits, and then lets the database settle. Returns any failure. */
@@ -69,46 +92,114 @@ final class FinalSweep {
           "the database commits; waiting "
               + Quantities.formatDuration(settleTime)
               + " for it to settle");
-      context.loop().runUntil(() -> false, settleTime);
+      long settledMillis = context.getClockMillis() + settleTime.toMillis();
+      context.loop().runUntil(workers::areAllIdle, IDLE_TIMEOUT);
+      planSweep();
+      context
+          .loop()
+          .runUntil(() -> false, Duration.ofMillis(settledMillis - context.getClockMillis()));
       context.loop().runUntil(workers::areAllIdle, IDLE_TIMEOUT);
     }
     return failure;
   }
 
-  /** If dirty reads are permitted, the server must also have ended every abandoned transaction. */
-  private Duration computeSettleTime() {
-    TestConfiguration configuration = context.getConfiguration();
-    boolean permitsDirtyReads =
-        configuration.consistencyModels().stream()
-            .noneMatch(model -> model.forbids(AnomalyType.G1A));
-    return context
-        .getTimeouts()
-        .settle()
-        .plusMillis(permitsDirtyReads ? 2 * configuration.workload().options().timeoutMillis() : 0);
+  /** Asks the recorders and the checker what to read, while the database settles. */
+  private void planSweep() {
+    invocationTotal = recorders.awaitInvocationTotal();
+    // If dirty reads are permitted, only a recorded list of the sweep proves a commit.
+    Optional<LongList> undigestibleKeys =
+        invocationTotal.isPresent()
+                && keySpace.countKeys(invocationTotal.getAsLong())
+                    > context.getConfiguration().sweepListLimit()
+                && !context.getConfiguration().sweepAllNodes()
+                && !permitsDirtyReads()
+                && clusterCount == 1
+            ? listUndigestibleKeys(computeRecentTotal())
+            : Optional.empty();
+
+    undigestibleKeys.ifPresent(
+        keys -> {
+          int parallelism = tasks.getParallelism(0);
+          int shareCount =
+              parallelism
+                  * Math.max(
+                      1, Math.ceilDiv(keys.size(), parallelism * MAX_UNDIGESTIBLE_KEYS_PER_SHARE));
+          undigestibleKeysByShare =
+              Stream.<LongList>generate(LongArrayList::new).limit(shareCount).toList();
+          keys.longStream()
+              .sorted()
+              .forEach(
+                  key ->
+                      undigestibleKeysByShare
+                          .get(WorkerRequest.Sweep.findShare(key, shareCount))
+                          .add(key));
+          context.printMessage(
+              "%d older keys have no complete read; digests may stand for the others"
+                  .formatted(keys.size()));
+        });
   }
 
-  /** Reads every key. Returns why that did not finish, if it did not. */
-  Optional<String> sweepKeys() {
-    OptionalLong invocationTotal = readInvocationTotal();
-    if (invocationTotal.isEmpty()) {
-      return Optional.of("no majority of the recorders answered");
+  /** Returns those that had retired at {@code recentTotal}, or empty if digests cannot be used. */
+  private Optional<LongList> listUndigestibleKeys(long recentTotal) {
+    LongList keys = new LongArrayList();
+    for (Integer cursor = 0; cursor != null; ) {
+      CheckerMessage.IncompleteKeys page = checker.listIncompleteKeys(cursor, true).orElse(null);
+      if (page == null || page.hasGaps() || keys.size() > MAX_UNDIGESTIBLE_KEY_COUNT) {
+        return Optional.empty();
+      }
+      page.keys().stream()
+          .mapToLong(Long::longValue)
+          .filter(key -> keySpace.hasRetired(key, recentTotal))
+          .forEach(keys::add);
+      cursor = page.nextCursor();
     }
-    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
-    int clusterCount = context.getConfiguration().database().countClusters();
-    KeySpace keySpace = new KeySpace(workload.options(), workload.workerCount(), 0, clusterCount);
-    long total = invocationTotal.getAsLong();
+    return Optional.of(keys);
+  }
+
+  private long computeRecentTotal() {
     double recentPeriod =
         (double) RECENT_RETIRED_KEY_COUNT
             * keySpace.getRotationPeriod()
             / keySpace.getSlotCount()
             / Math.min(clusterCount, MAX_RECENT_KEY_DIVISOR);
-    long recentTotal =
-        context.getConfiguration().sweepAllNodes() ? 0 : Math.max(0, total - (long) recentPeriod);
+    return context.getConfiguration().sweepAllNodes()
+        ? 0
+        : Math.max(0, invocationTotal.orElseThrow() - (long) recentPeriod);
+  }
+
+  private boolean permitsDirtyReads() {
+    return context.getConfiguration().consistencyModels().stream()
+        .noneMatch(model -> model.forbids(AnomalyType.G1A));
+  }
+
+  /** If dirty reads are permitted, the server must also have ended every abandoned transaction. */
+  private Duration computeSettleTime() {
+    TestConfiguration configuration = context.getConfiguration();
+
+    return context
+        .getTimeouts()
+        .settle()
+        .plusMillis(
+            permitsDirtyReads() ? 2 * configuration.workload().options().timeoutMillis() : 0);
+  }
+
+  /** Reads every key. Returns why that did not finish, if it did not. */
+  Optional<String> sweepKeys() {
+
+    if (invocationTotal.isEmpty()) {
+      return Optional.of("no majority of the recorders answered");
+    }
+    // This bounds every worker's total, and with it the keys that the run can have used.
+    long total = Math.max(invocationTotal.getAsLong(), workers.getInvocationTotal());
+    long recentTotal = computeRecentTotal();
     long keyCount = keySpace.countKeys(total);
     for (int clusterIndex : clusters.listIncludedIndexes()) {
       SweepSample sample = clusters.getSample(clusterIndex);
       sample.beginSweep(keyCount);
-      int shareCount = tasks.getParallelism(clusterIndex);
+      int shareCount =
+          undigestibleKeysByShare.isEmpty()
+              ? tasks.getParallelism(clusterIndex)
+              : undigestibleKeysByShare.size();
       for (int index = 0; index < shareCount; index++) {
         unreadNodesByShare.put(
             new Share(clusterIndex, index, shareCount),
@@ -132,7 +223,7 @@ final class FinalSweep {
     return failure;
   }
 
-  private Optional<String> readShares(long invocationTotal, long recentTotal, boolean retry) {
+  private Optional<String> readShares(long total, long recentTotal, boolean retry) {
 
     unreadNodesByShare.forEach(
         (share, nodes) ->
@@ -143,12 +234,22 @@ final class FinalSweep {
                         taskId,
                         share.index(),
                         share.count(),
-                        invocationTotal,
+                        total,
                         recentTotal,
                         nodes,
-                        retry),
+                        retry,
+                        retry || undigestibleKeysByShare.isEmpty()
+                            ? null
+                            : undigestibleKeysByShare.get(share.index())),
                 result -> {
                   getSample(share).addReads(result.keyCountsByNode());
+                  if (!result.digests().isEmpty()) {
+                    context
+                        .log()
+                        .appendRecord(
+                            new ControlRecord.RangesDigested(
+                                context.getWallTimeMillis(), result.digests()));
+                  }
                   unreadNodesByShare.put(share, result.unreadNodes());
                 }));
     Duration timeout = context.getTimeouts().sweep();
@@ -165,15 +266,6 @@ final class FinalSweep {
     unreadNodesByShare.values().removeIf(List::isEmpty);
     unreadNodesByShare.keySet().removeIf(share -> !clusters.isIncluded(share.clusterIndex()));
     return failure;
-  }
-
-  /**
-   * Returns a total that bounds every worker's, and with it the keys that the run can have used.
-   */
-  private OptionalLong readInvocationTotal() {
-    return recorders.awaitInvocationTotal().stream()
-        .map(total -> Math.max(total, workers.getInvocationTotal()))
-        .findFirst();
   }
 
   private SweepSample getSample(Share share) {

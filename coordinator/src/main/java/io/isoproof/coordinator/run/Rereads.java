@@ -2,6 +2,7 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerRequest;
@@ -36,10 +37,13 @@ final class Rereads {
 
   private final RunContext context;
   private final WorkerTasks tasks;
+  private final RecorderSupervisor recorders;
+  private final RangeRereads rangeRereads;
   private final CheckerSupervisor checker;
   private final SweptClusters clusters;
   private final Throttle messageThrottle;
   private final Set<Long> resolvedPageHashes = new HashSet<>();
+  private List<RangeDigest> mismatchedDigests = List.of();
   private boolean appendsAllowed;
   private OptionalLong firstPassMillis = OptionalLong.empty();
 
@@ -51,11 +55,17 @@ final class Rereads {
   }
 
   Rereads(
-      RunContext context, WorkerTasks tasks, CheckerSupervisor checker, SweptClusters clusters) {
+      RunContext context,
+      WorkerTasks tasks,
+      RecorderSupervisor recorders,
+      CheckerSupervisor checker,
+      SweptClusters clusters) {
     this.context = context;
     this.tasks = tasks;
     this.checker = checker;
     this.clusters = clusters;
+    this.recorders = recorders;
+    rangeRereads = new RangeRereads(context, tasks, clusters.getSample(0));
     messageThrottle = context.createThrottle(Duration.ofSeconds(10));
   }
 
@@ -67,9 +77,13 @@ final class Rereads {
   Optional<String> rereadIncompleteKeys(boolean allowAppends) {
     appendsAllowed = allowAppends;
     try {
-      int listingCount = 1;
-      while (resolveNewPages() && listingCount < MAX_LISTING_COUNT) {
-        listingCount++;
+      int remainingCount = MAX_LISTING_COUNT;
+      while (remainingCount > 0) {
+        remainingCount = resolveNewPages() ? remainingCount - 1 : 0;
+        if (!mismatchedDigests.isEmpty() && rangeRereads.hasRoundLeft()) {
+          rereadRanges();
+          remainingCount = MAX_LISTING_COUNT;
+        }
       }
       return Optional.empty();
     } catch (RereadException e) {
@@ -77,13 +91,23 @@ final class Rereads {
     }
   }
 
+  private void rereadRanges() throws RereadException {
+    rangeRereads.addTasks(
+        mismatchedDigests,
+        recorders
+            .awaitInvocationTotal()
+            .orElseThrow(() -> new RereadException("no majority of the recorders answered")));
+    runTasks(context.getTimeouts().sweep(), "the ranges whose digests differ were not reread");
+  }
+
   /** Returns whether another listing could change the outcome. */
   private boolean resolveNewPages() throws RereadException {
     boolean hasReread = false;
+    mismatchedDigests = List.of();
     for (Integer cursor = 0; cursor != null; ) {
       CheckerMessage.IncompleteKeys page =
           checker
-              .listIncompleteKeys(cursor)
+              .listIncompleteKeys(cursor, false)
               .orElseThrow(() -> new RereadException("no checker listed the keys to reread"));
       if (page.hasGaps()) {
         throw new RereadException("the checker's copy of the history has gaps");
@@ -97,6 +121,7 @@ final class Rereads {
         hasReread = true;
       }
       cursor = page.nextCursor();
+      mismatchedDigests = page.mismatchedDigests();
     }
     return hasReread;
   }

@@ -304,7 +304,7 @@ final class RunPhases {
         .awaitReadiness(GRACE_PERIOD, this::isNodeExempt, recordingFailed)
         .filter(_ -> !recordingFailed.getAsBoolean())
         .ifPresent(context::printMessage);
-    FinalSweep sweep = new FinalSweep(context, workers, recorders, sweptClusters);
+    FinalSweep sweep = new FinalSweep(context, workers, recorders, checker, sweptClusters);
     Optional<String> failure = sweep.awaitRecovery();
     timer.endPhase("settle");
     long startMillis = context.getClockMillis();
@@ -327,7 +327,12 @@ final class RunPhases {
   private void rereadKeys() {
     long startMillis = context.getClockMillis();
     Optional<String> failure =
-        new Rereads(context, new WorkerTasks(context, workers, recorders), checker, sweptClusters)
+        new Rereads(
+                context,
+                new WorkerTasks(context, workers, recorders),
+                recorders,
+                checker,
+                sweptClusters)
             .rereadIncompleteKeys(!nodes.isDataExposed());
     long durationMillis = context.getClockMillis() - startMillis;
     context

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -9,6 +10,8 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.transport.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A live checker, which decides the outcome with the real {@link CheckOutcome}. */
@@ -69,13 +72,24 @@ final class SimulatedChecker extends SimulatedProcess {
               keys,
               keys.stream().map(run.history::getAcknowledgedLength).toList(),
               null,
-              machine.checkerHasGaps));
+              machine.checkerHasGaps,
+              listMismatchedDigests()));
     } else if (request instanceof CheckerMessage.FinishCheck finish
         && run.recorders.canReachAny(this)
         && simulator.drawBoolean(0.5)) {
       request = null;
       finishCheck(finish);
     }
+  }
+
+  private List<RangeDigest> listMismatchedDigests() {
+    Map<Integer, RangeDigest> digestsByRange = new TreeMap<>();
+    for (ControlRecord record : run.recorders.getRecords()) {
+      if (record instanceof ControlRecord.RangesDigested digested) {
+        digested.digests().forEach(digest -> digestsByRange.put(digest.range(), digest));
+      }
+    }
+    return digestsByRange.values().stream().filter(digest -> digest.low() != 0).toList();
   }
 
   private void finishCheck(CheckerMessage.FinishCheck finish) {

@@ -70,6 +70,9 @@ final class SimulatedRun {
 
   Map<String, Long> millisByVerdictPhase = Map.of();
 
+  /** Whether the workers' digests are non-zero, which the checker reports as a mismatch. */
+  boolean hasMismatchedDigests;
+
   /** Whether a checker with gaps is always the first to list keys. */
   boolean delaysGaplessListings;
 
@@ -85,6 +88,7 @@ final class SimulatedRun {
     this.fleet = fleet;
     this.configuration = configuration;
     simulator = fleet.simulator;
+    hasMismatchedDigests = configuration.seed() % 4 == 3;
     runId = "run_" + (fleet.runsById.size() + 1);
     recorders = new SimulatedRecorders(configuration.recording().recorderCount());
     int clusterCount = configuration.database().countClusters();
@@ -144,6 +148,7 @@ final class SimulatedRun {
         List.of(ConsistencyModel.SNAPSHOT_ISOLATION),
         true,
         false,
+        /* sweepListLimit= */ seed % 2 == 0 ? Integer.MAX_VALUE : 0,
         false,
         new TestConfiguration.DatabaseSection(
             "simulated",

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.Histograms;
@@ -131,6 +132,7 @@ final class SimulatedWorker extends SimulatedProcess {
       case WorkerRequest.Probe probe ->
           runTransactions(false) ? TaskResult.of(probe.taskId()) : null;
       case WorkerRequest.Sweep sweep -> simulator.drawBoolean(0.5) ? sweepKeys(sweep) : null;
+      case WorkerRequest.ReadRanges ranges -> TaskResult.of(ranges.taskId());
       case WorkerRequest.Reread reread ->
           TaskResult.of(
               reread.taskId(),
@@ -173,7 +175,19 @@ final class SimulatedWorker extends SimulatedProcess {
         sweep.nodeIndexes().stream().filter(index -> !keyCountsByNode.containsKey(index)).toList();
     return keyCountsByNode.isEmpty() && !sweep.retry()
         ? null
-        : new TaskResult(sweep.taskId(), List.of(), keyCountsByNode, unreadNodes);
+        : new TaskResult(
+            sweep.taskId(),
+            List.of(),
+            keyCountsByNode,
+            unreadNodes,
+            sweep.undigestibleKeys() == null
+                ? List.of()
+                : List.of(
+                    new RangeDigest(
+                        sweep.shareIndex(),
+                        sweep.nodeIndexes().getFirst(),
+                        0,
+                        run.hasMismatchedDigests ? 1 : 0)));
   }
 
   private int readLength(int nodeIndex, int key) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param durability whether the run ends with the final sweep, which detects lost writes
  * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
+ * @param sweepListLimit the number of keys up to which the sweep records every list, and no digest
  * @param failFast whether the first proven anomaly ends the workload
  */
 public record TestConfiguration(
@@ -33,6 +34,7 @@ public record TestConfiguration(
     List<ConsistencyModel> consistencyModels,
     boolean durability,
     boolean sweepAllNodes,
+    int sweepListLimit,
     boolean failFast,
     DatabaseSection database,
     WorkloadSection workload,

@@ -40,6 +40,7 @@ public final class TestFileParser {
           "consistency-models",
           "durability",
           "sweep-all-nodes",
+          "sweep-list-limit",
           "fail-fast",
           "database",
           "workload",
@@ -163,6 +164,7 @@ public final class TestFileParser {
         // Off, because it multiplies the sweep's time by the node count. Set it to find a replica
         // that lost only a few old keys (journal/durability.md).
         root.getBoolean("sweep-all-nodes", false),
+        root.getInteger("sweep-list-limit", 0, Integer.MAX_VALUE, 250_000),
         root.getBoolean("fail-fast", false),
         database,
         workload,

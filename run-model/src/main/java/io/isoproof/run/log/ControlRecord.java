@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.TargetRole;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.SweepEnded.class),
   @JsonSubTypes.Type(ControlRecord.IntentWithdrawn.class),
   @JsonSubTypes.Type(ControlRecord.RereadsEnded.class),
+  @JsonSubTypes.Type(ControlRecord.RangesDigested.class),
   @JsonSubTypes.Type(ControlRecord.DurabilityUndecided.class),
   @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(FaultRecord.class),
@@ -51,6 +53,7 @@ public sealed interface ControlRecord
         ControlRecord.SweepEnded,
         ControlRecord.IntentWithdrawn,
         ControlRecord.RereadsEnded,
+        ControlRecord.RangesDigested,
         ControlRecord.DurabilityUndecided,
         ConvergenceSampled,
         FaultRecord,
@@ -169,6 +172,9 @@ public sealed interface ControlRecord
    */
   record SweepEnded(long timeMillis, long durationMillis, @Nullable String failure)
       implements ControlRecord {}
+
+  /** Digests of the final sweep. Each replaces any earlier one of its range. */
+  record RangesDigested(long timeMillis, List<RangeDigest> digests) implements ControlRecord {}
 
   /** Cancels the intent of a fault that was logged ahead of its start, and never started. */
   record IntentWithdrawn(long timeMillis, int faultId) implements ControlRecord {}

@@ -124,6 +124,7 @@ public final class RunLog {
         }
       }
       case SweepEnded end -> sweep = end;
+      case ControlRecord.RangesDigested _ -> {}
       case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
       case ControlRecord.LogsSearched search -> logSearch = search;
       case RereadsEnded end -> rereads = end;

@@ -110,6 +110,10 @@ public final class KeySpace {
     return (int) (key / KEYS_PER_CLUSTER);
   }
 
+  public boolean hasRetired(long key, long invocationTotal) {
+    return getRetirementTotal(findSlot(key), findGeneration(key)) <= invocationTotal;
+  }
+
   /**
    * Shortens each slot's first generation, so that slots of equal weight do not rotate together.
    */

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chunks of keys that the sessions of a sweep task share, and where to read them. Thread-safe. */
 abstract sealed class ReadJob {
@@ -28,6 +29,11 @@ abstract sealed class ReadJob {
     return chunks.get();
   }
 
+  /** Returns what receives the pinned reads instead of the history, if anything does. */
+  @Nullable DigestCollector getDigestCollector() {
+    return null;
+  }
+
   /** Returns the node for the next read. Consecutive values of {@code turn} spread the reads. */
   abstract int chooseNode(int turn);
 
@@ -35,8 +41,11 @@ abstract sealed class ReadJob {
     resultListener.accept(answeringNode, reads);
   }
 
-  /** Notes that a node did not answer even for one key, in attempts since {@code startNanos}. */
-  abstract void recordFailure(int nodeIndex, long startNanos, boolean wasRouted);
+  /**
+   * Notes that a node did not answer a read of {@code keyCount} keys that began at {@code
+   * startNanos}.
+   */
+  abstract void recordFailure(int nodeIndex, int keyCount, long startNanos, boolean wasRouted);
 
   /** Returns whether the remaining chunks are to be skipped. */
   abstract boolean hasFailed();
@@ -74,7 +83,11 @@ abstract sealed class ReadJob {
     }
 
     @Override
-    synchronized void recordFailure(int failedNodeIndex, long startNanos, boolean wasRouted) {
+    synchronized void recordFailure(
+        int failedNodeIndex, int failedKeyCount, long startNanos, boolean wasRouted) {
+      if (failedKeyCount > 1) {
+        return; // The transaction may only have been too large.
+      }
       firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(startNanos));
       failed |= System.nanoTime() - firstFailureNanos.getAsLong() >= timeoutNanos;
       servesReads |= !wasRouted;
@@ -103,16 +116,24 @@ abstract sealed class ReadJob {
 
     private final List<Integer> preferredNodes;
     private final long[] avoidanceEndNanos;
+    private final @Nullable DigestCollector digestCollector;
 
     OnAnyNode(
         List<Integer> preferredNodes,
         int nodeCount,
+        @Nullable DigestCollector digestCollector,
         Supplier<LongList> chunks,
         BiConsumer<Node, List<MicroOperation>> resultListener) {
       super(chunks, resultListener);
       this.preferredNodes = preferredNodes;
+      this.digestCollector = digestCollector;
       avoidanceEndNanos = new long[nodeCount];
       Arrays.fill(avoidanceEndNanos, System.nanoTime());
+    }
+
+    @Override
+    @Nullable DigestCollector getDigestCollector() {
+      return digestCollector;
     }
 
     @Override
@@ -128,7 +149,8 @@ abstract sealed class ReadJob {
     }
 
     @Override
-    synchronized void recordFailure(int nodeIndex, long startNanos, boolean wasRouted) {
+    synchronized void recordFailure(
+        int nodeIndex, int keyCount, long startNanos, boolean wasRouted) {
       long nowNanos = System.nanoTime();
       avoidanceEndNanos[nodeIndex] = nowNanos + AVOIDANCE_FACTOR * (nowNanos - startNanos);
     }

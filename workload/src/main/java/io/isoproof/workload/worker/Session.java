@@ -92,8 +92,11 @@ final class Session {
   /**
    * Records and runs {@code reads} for the sweep, pinned to a node if the plugin can do that.
    * Returns the node that answered, or empty if they failed. The session must run nothing else.
+   *
+   * @param recordsPinned false to leave a pinned read, which is part of no cycle, unrecorded
    */
-  Optional<Node> tryRead(int nodeIndex, List<MicroOperation> reads) throws InterruptedException {
+  Optional<Node> tryRead(int nodeIndex, List<MicroOperation> reads, boolean recordsPinned)
+      throws InterruptedException {
     prefersPinnedClient = true;
     if (node.index() != nodeIndex) {
       closeClient();
@@ -101,9 +104,14 @@ final class Session {
       // A database's session guarantees do not extend to another client.
       processId = context.allocateProcessId(workerIndex);
     }
-    return tryConnect() && runInvocation(context.log.addInvocation(reads, readKind)) == Outcome.OK
-        ? Optional.of(lastContactedNode)
-        : Optional.empty();
+    if (!tryConnect()) {
+      return Optional.empty();
+    }
+    Outcome outcome =
+        recordsPinned || wasReadRouted()
+            ? runInvocation(context.log.addInvocation(reads, readKind))
+            : runImmediately(new Invocation(reads, readKind));
+    return outcome == Outcome.OK ? Optional.of(lastContactedNode) : Optional.empty();
   }
 
   /** Returns whether the plugin declined to pin the last {@link #tryRead}. */
@@ -125,8 +133,12 @@ final class Session {
 
   /** Waits until {@code invocation} is recorded, then runs it. Requires an open client. */
   Outcome runInvocation(Invocation invocation) throws InterruptedException {
-    Client openClient = Objects.requireNonNull(client);
     context.log.awaitRecorded(invocation);
+    return runImmediately(invocation);
+  }
+
+  private Outcome runImmediately(Invocation invocation) throws InterruptedException {
+    Client openClient = Objects.requireNonNull(client);
     Outcome outcome = executeInvocation(openClient, invocation);
     if (outcome == Outcome.OK) {
       consecutiveFailureCount = 0;
@@ -194,6 +206,9 @@ final class Session {
     runningCall = null;
     Invocation invocation = call.invocation();
     lastContactedNode = call.transaction().getNode();
+    if (!invocation.isSent()) {
+      return; // A digest stands for this read.
+    }
     Completion completion =
         new Completion(
             invocation.number,

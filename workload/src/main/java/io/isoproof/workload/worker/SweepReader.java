@@ -25,9 +25,10 @@ final class SweepReader {
   private final Deque<ReadJob> jobs;
   private final BooleanSupplier isCancelled;
   private final int firstTurn;
+  private final int keyCountLimit;
   private int chunkCount;
   private LongList unreadKeys = LongList.of();
-  private int maxKeyCount = Integer.MAX_VALUE;
+  private int maxKeyCount;
   private boolean hasFailed;
 
   /** Remains set after a call that hung. */
@@ -40,11 +41,14 @@ final class SweepReader {
       Session session,
       List<ReadJob> jobs,
       int firstTurn,
+      int keyCountLimit,
       BooleanSupplier isCancelled) {
     this.context = context;
     this.session = session;
     this.jobs = new ArrayDeque<>(jobs);
     this.firstTurn = firstTurn;
+    this.keyCountLimit = keyCountLimit;
+    maxKeyCount = keyCountLimit;
     this.isCancelled = isCancelled;
   }
 
@@ -73,12 +77,17 @@ final class SweepReader {
     List<MicroOperation> reads = TransactionGenerator.createReads(unreadKeys.subList(0, keyCount));
     int nodeIndex = job.chooseNode(firstTurn + chunkCount / CHUNKS_PER_TURN);
     attempt = new Attempt(job, nodeIndex, keyCount, System.nanoTime());
-    Optional<Node> answeringNode = session.tryRead(nodeIndex, reads);
+    DigestCollector digests = job.getDigestCollector();
+    Optional<Node> answeringNode = session.tryRead(nodeIndex, reads, digests == null);
     if (answeringNode.isPresent()) {
+      if (digests != null && !session.wasReadRouted()) {
+        digests.addReads(answeringNode.get(), reads);
+      }
       job.recordSuccess(answeringNode.get(), reads);
       context.metrics.countSweptKeys(keyCount);
       unreadKeys = new LongArrayList(unreadKeys.subList(keyCount, unreadKeys.size()));
-      maxKeyCount = Math.max(maxKeyCount, keyCount + Math.ceilDiv(keyCount, 8));
+      maxKeyCount =
+          Math.clamp((long) keyCount + Math.ceilDiv(keyCount, 8), maxKeyCount, keyCountLimit);
       hasFailed = false;
     } else {
       recordFailure(attempt);
@@ -90,8 +99,10 @@ final class SweepReader {
     hasFailed = true;
     if (failed.keyCount() > 1) {
       maxKeyCount = failed.keyCount() / 2;
-    } else {
-      failed.job().recordFailure(failed.nodeIndex(), failed.startNanos(), session.wasReadRouted());
     }
+    failed
+        .job()
+        .recordFailure(
+            failed.nodeIndex(), failed.keyCount(), failed.startNanos(), session.wasReadRouted());
   }
 }

@@ -50,6 +50,7 @@ final class TaskQueue {
       }
       case WorkerRequest.Probe probe -> addTask(request, Phase.PROBING, probe.taskId());
       case WorkerRequest.Sweep sweep -> addTask(request, Phase.SWEEPING, sweep.taskId());
+      case WorkerRequest.ReadRanges ranges -> addTask(request, Phase.SWEEPING, ranges.taskId());
       case WorkerRequest.Reread reread -> addTask(request, Phase.SWEEPING, reread.taskId());
       case WorkerRequest.Confirm confirm -> addTask(request, Phase.SWEEPING, confirm.taskId());
       case WorkerRequest.Stop _ -> cancelTasks(Phase.RUNNING, Phase.PROBING);

@@ -9,7 +9,10 @@ import io.isoproof.workload.generator.TransactionGenerator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -21,6 +24,9 @@ final class Worker {
   /** Keys can retire faster than transactions run, and their reads must not displace appends. */
   private static final int MIN_RETIREMENT_READ_PERIOD = 8;
 
+  /** Bounds the repetitions of retirement reads that fail while other transactions commit. */
+  private static final int MAX_FAILED_READ_COUNT = 3;
+
   private final WorkerContext context;
   private final Session session;
   private final BooleanSupplier isCancelled;
@@ -29,7 +35,11 @@ final class Worker {
   private final RetiredKeys retiredKeys;
   private final int lookahead;
   private final ArrayDeque<Invocation> invocations = new ArrayDeque<>();
+  private final Set<List<MicroOperation>> retirementReads =
+      Collections.newSetFromMap(new IdentityHashMap<>(2));
   private long countSinceRetirementRead;
+  private int failedReadCount;
+  private boolean hasCommittedSinceRead;
 
   private Worker(
       WorkerContext context, Session session, long originNanos, BooleanSupplier isCancelled) {
@@ -79,12 +89,18 @@ final class Worker {
       if (waitUntil(pacer.scheduleNextStart(System.nanoTime()))) {
         Invocation invocation = invocations.remove();
         // Only the workload's appends count toward coverage, not those of the final probe.
-        if (session.runInvocation(invocation) == Outcome.OK && invocation.hasAppend()) {
+        if (runInvocation(invocation) == Outcome.OK && invocation.hasAppend()) {
           context.metrics.countAppendCommit();
         }
       }
     }
     cancelInvocations();
+  }
+
+  private Outcome runInvocation(Invocation invocation) throws InterruptedException {
+    Outcome outcome = session.runInvocation(invocation);
+    scheduleRereads(invocation.operations, outcome);
+    return outcome;
   }
 
   private List<MicroOperation> generateOperations() {
@@ -93,10 +109,32 @@ final class Worker {
       LongList keys = retiredKeys.pollKeys(invocationTotal);
       if (!keys.isEmpty()) {
         countSinceRetirementRead = 0;
-        return TransactionGenerator.createReads(keys);
+        List<MicroOperation> reads = TransactionGenerator.createReads(keys);
+        retirementReads.add(reads);
+        return reads;
       }
     }
     return context.generator.generateOperations(random, invocationTotal);
+  }
+
+  /** A digest of the final sweep can stand only for a key that was read after its last append. */
+  private void scheduleRereads(List<MicroOperation> operations, Outcome outcome) {
+    long invocationTotal = context.log.getInvocationTotal();
+    if (retirementReads.remove(operations)) {
+      failedReadCount =
+          outcome == Outcome.OK ? 0 : failedReadCount + (hasCommittedSinceRead ? 1 : 0);
+      hasCommittedSinceRead = false;
+      if (outcome != Outcome.OK && failedReadCount <= MAX_FAILED_READ_COUNT) {
+        operations.forEach(read -> retiredKeys.repeatIfDue(read.key(), invocationTotal));
+      }
+    } else if (outcome != Outcome.FAIL) {
+      hasCommittedSinceRead |= outcome == Outcome.OK;
+      for (MicroOperation operation : operations) {
+        if (operation instanceof MicroOperation.Append) {
+          retiredKeys.repeatIfDue(operation.key(), invocationTotal);
+        }
+      }
+    }
   }
 
   /** Returns false if the worker is cancelled before {@code deadlineNanos}. */
@@ -113,6 +151,7 @@ final class Worker {
 
   private void cancelInvocations() {
     invocations.forEach(context.log::addCancellation);
+    invocations.forEach(invocation -> scheduleRereads(invocation.operations, Outcome.FAIL));
     invocations.clear();
   }
 }

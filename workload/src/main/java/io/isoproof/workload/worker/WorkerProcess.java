@@ -99,7 +99,11 @@ public final class WorkerProcess implements AutoCloseable {
     try {
       for (TaskQueue.Task task = tasks.awaitTask(); task != null; task = tasks.awaitTask()) {
         TaskResult result = runTask(task);
-        recordClockSamples();
+        if (isReadOnly(task.getRequest())) {
+          context.log.awaitAllRecorded();
+        } else {
+          recordClockSamples();
+        }
         tasks.finishTask(result);
         reportStatus();
       }
@@ -114,18 +118,30 @@ public final class WorkerProcess implements AutoCloseable {
    * second records it.
    */
   private void recordClockSamples() throws InterruptedException {
-    for (int roundTrip = 0; roundTrip < 2; roundTrip++) {
-      Thread.sleep(CLOCK_SAMPLE_DELAY);
-      context.log.awaitAllRecorded();
-    }
+    awaitClockSample();
+    awaitClockSample();
+  }
+
+  private void awaitClockSample() throws InterruptedException {
+    Thread.sleep(CLOCK_SAMPLE_DELAY);
+    context.log.awaitAllRecorded();
+  }
+
+  /** No verdict on durability needs a measured end of these tasks' transactions. */
+  private static boolean isReadOnly(WorkerRequest request) {
+    return request instanceof WorkerRequest.Sweep
+        || request instanceof WorkerRequest.ReadRanges
+        || request instanceof WorkerRequest.Reread;
   }
 
   private @Nullable TaskResult runTask(TaskQueue.Task task) throws InterruptedException {
     return switch (task.getRequest()) {
       case WorkerRequest.Sweep sweep -> {
-        recordClockSamples();
+        awaitClockSample();
         yield new Sweeper(context, task::isCancelled).readShare(sweep);
       }
+      case WorkerRequest.ReadRanges ranges ->
+          new Sweeper(context, task::isCancelled).readRanges(ranges);
       case WorkerRequest.Reread reread ->
           new Sweeper(context, task::isCancelled).rereadKeys(reread);
       case WorkerRequest.Confirm confirm -> {

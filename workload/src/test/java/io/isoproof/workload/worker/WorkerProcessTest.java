@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.batch.Completion;
+import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.RangeSums;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
@@ -20,12 +23,15 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -293,7 +299,7 @@ class WorkerProcessTest {
     return runTask(
         2,
         new WorkerRequest.Sweep(
-            2, 0, 1, writer.invocationCount.get(), recentTotal, List.of(0, 1), false));
+            2, 0, 1, writer.invocationCount.get(), recentTotal, List.of(0, 1), false, null));
   }
 
   private TaskResult runTask(long taskId, WorkerRequest request) throws InterruptedException {
@@ -311,5 +317,61 @@ class WorkerProcessTest {
     while (!condition.getAsBoolean()) {
       Thread.sleep(5);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void digestsStandForExactlyThePinnedReadsOfOldDigestibleKeys(boolean pinsReads) throws Exception {
+    plugin.pinsReads = pinsReads;
+    startWorkload(2, 5_000);
+    runProbe();
+    Queue<MicroOperation> reads = new ConcurrentLinkedQueue<>();
+    plugin.interceptor = transaction -> reads.addAll(transaction.getOperations());
+    long total = writer.invocationCount.get();
+
+    TaskResult result =
+        runTask(
+            2,
+            new WorkerRequest.Sweep(
+                2, 0, 1, total, total, List.of(0, 1), false, List.of(7L, 300L)));
+
+    RangeSums expected = new RangeSums();
+    reads.stream()
+        .collect(Collectors.groupingBy(MicroOperation::key))
+        .forEach(
+            (key, keyReads) -> {
+              if (pinsReads && keyReads.size() == 1 && key != 7 && key != 300) {
+                long[] values = ((MicroOperation.Read) keyReads.getFirst()).getResult();
+                expected.addList(key, values, values.length, 1);
+              }
+            });
+    assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
+    assertThat(result.digests().size() > 1).isEqualTo(pinsReads);
+    assertThat(
+            expected.listMismatches(
+                result.digests().stream()
+                    .collect(Collectors.toMap(RangeDigest::range, digest -> digest))))
+        .isEmpty();
+  }
+
+  @Test
+  void failedRetirementReadIsRepeated() throws Exception {
+    Map<Long, Integer> readCounts = new ConcurrentHashMap<>();
+    plugin.interceptor =
+        transaction -> {
+          for (MicroOperation operation : transaction.getOperations()) {
+            if (operation instanceof MicroOperation.Read
+                && readCounts.merge(operation.key(), 1, Integer::sum) == 1
+                && operation.key() == 0) {
+              throw new IOException("the first read of key 0 fails");
+            }
+          }
+        };
+    // Without other reads, each one is a retirement read.
+    startWorkload(
+        new WorkloadOptions(1, 4, 0, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4, 2, 200), 1);
+
+    waitUntil(() -> readCounts.getOrDefault(0L, 0) >= 2);
+    assertThat(readCounts.get(0L)).isGreaterThanOrEqualTo(2);
   }
 }

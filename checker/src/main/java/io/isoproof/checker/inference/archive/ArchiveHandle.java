@@ -68,6 +68,11 @@ public final class ArchiveHandle {
     return handle >>> SWEEP_SHIFT != 0;
   }
 
+  /** Returns whether the key is unswept, and its summary is a recorded read with all ok appends. */
+  public static boolean isSummed(long handle) {
+    return getFinalization(handle) == Finalization.COMPLETE && !isSwept(handle);
+  }
+
   static long markSwept(long handle) {
     return isSwept(handle) ? handle : addSweepOffset(handle, STORED_SWEEP_READER);
   }

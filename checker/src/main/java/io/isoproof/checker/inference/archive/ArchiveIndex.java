@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * The {@link ArchiveHandle}s of one partition's keys. A work list and two counts identify the keys
@@ -83,7 +84,7 @@ public final class ArchiveIndex {
    * Returns a superset of the archived keys for which the {@code KeyFinisher} would do anything
    * now, in the order of their records.
    */
-  public long[] listUnfinishedKeys(RankSet observedRanks, boolean hasSweep) {
+  public long[] listUnfinishedKeys(RankSet observedRanks, boolean includesUnswept) {
     LongSet keys = new LongOpenHashSet();
     finishingList.forEach(
         (key, writer) -> {
@@ -96,10 +97,10 @@ public final class ArchiveIndex {
             }
           }
         });
-    if (expectedReadCount > 0 || (hasSweep && unsweptCount > 0)) {
+    if (expectedReadCount > 0 || (includesUnswept && unsweptCount > 0)) {
       visitHandles(
           (key, handle) -> {
-            if (expectsRead(handle) || (hasSweep && !ArchiveHandle.isSwept(handle))) {
+            if (expectsRead(handle) || (includesUnswept && !ArchiveHandle.isSwept(handle))) {
               keys.add(key);
             }
           });
@@ -112,6 +113,15 @@ public final class ArchiveIndex {
     LongArrayList keys = new LongArrayList();
     visitHandles((key, _) -> keys.add(key));
     return sortByAddress(keys.toLongArray());
+  }
+
+  public void visitSweptKeys(LongConsumer visitor) {
+    visitHandles(
+        (key, handle) -> {
+          if (ArchiveHandle.isSwept(handle)) {
+            visitor.accept(key);
+          }
+        });
   }
 
   private long[] sortByAddress(long[] keys) {

@@ -15,6 +15,7 @@ import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.RangeSums;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -42,6 +43,7 @@ public final class KeyArchive {
   private final VarintReader reader = new VarintReader();
   private final KeyDetailsCodec detailsCodec = new KeyDetailsCodec(writer, reader);
   private final KeySummary summary;
+  private final RangeSums unsweptSums = new RangeSums();
   private long readCount;
 
   public KeyArchive(
@@ -122,6 +124,19 @@ public final class KeyArchive {
               OperationHeader.isSweep(block.getHeader(operation)));
     }
     return handle;
+  }
+
+  /** Returns this thread's part of the sums over all keys that {@link ArchiveHandle#isSummed}. */
+  public RangeSums getUnsweptSums() {
+    return unsweptSums;
+  }
+
+  /** Call this with {@code sign} 1 for each new handle, and with -1 before it is replaced. */
+  public void updateUnsweptSums(long key, long handle, int sign) {
+    if (context.settings().expectsDigests() && ArchiveHandle.isSummed(handle)) {
+      summary.loadSummary(handle);
+      unsweptSums.addList(key, summary.getValues(), summary.length, sign);
+    }
   }
 
   /** Decodes an archived key into an empty {@code state}, and leaves it archived. */

@@ -49,11 +49,16 @@ public final class KeyFinisher {
     return unreadIndeterminateCount;
   }
 
-  /** Returns whether the key is now among {@link #getAuxiliaryKeys}. */
-  public boolean finishKey(KeyState state) {
+  /**
+   * Returns whether the key is now among {@link #getAuxiliaryKeys}.
+   *
+   * @param hasDigests whether a digest stands for the longest read of an unswept key
+   */
+  public boolean finishKey(KeyState state, boolean hasDigests) {
+    int digestedLength = hasDigests && state.sweepReader == KeyState.NONE ? state.length : 0;
     resolver.resolveAllElements(state);
     for (int element = 0; element < state.elements.size(); element++) {
-      finishElement(state, element);
+      finishElement(state, element, element < digestedLength);
     }
     if (state.ordered) {
       linker.selectAppends(state, this::hasCommitted);
@@ -78,7 +83,7 @@ public final class KeyFinisher {
     return Append.hasCommitted(append, context.graph().getObservedRanks());
   }
 
-  private void finishElement(KeyState state, int element) {
+  private void finishElement(KeyState state, int element, boolean isDigested) {
     long append = state.elements.getAppend(element);
     long reader = state.getReader(element);
     long value = state.elements.getValue(element);
@@ -93,7 +98,7 @@ public final class KeyFinisher {
       unreadAppendCount++;
       unreadIndeterminateCount += Append.getStatus(append) == Append.OK ? 0 : 1;
     }
-    if (context.hasSweep() && !state.isSwept(element)) {
+    if (context.hasSweep() && !isDigested && !state.isSwept(element)) {
       lostWriteDetector.checkMissingElement(state, element);
     }
   }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,6 +224,16 @@ public final class KeyState {
               : 0;
     }
     return count;
+  }
+
+  /** Returns whether the longest read has exactly the committed appends. */
+  public boolean hasCompleteRead(RankSet observedRanks) {
+    return isResolved()
+        && IntStream.range(0, elements.size())
+            .allMatch(
+                element ->
+                    Append.hasCommitted(elements.getAppend(element), observedRanks)
+                        == (element < length));
   }
 
   /** Returns whether the key has one version order, in which every writer is known. */

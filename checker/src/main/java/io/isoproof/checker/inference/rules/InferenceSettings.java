@@ -22,6 +22,7 @@ public record InferenceSettings(
     OrderScope orderScope,
     boolean permitsDirtyReads,
     boolean expectsSweep,
+    boolean expectsDigests,
     int partitionCount,
     long heapBudgetBytes,
     long activeKeyBytes,
