@@ -201,9 +201,8 @@ class RunCommandTest {
             "--fail-fast",
             "--rate=1000")) {
       assertThat(run.awaitExit(1).standardError()).contains("anomaly proven", "fail-fast is set");
-      assertThat(run.readResults().get("anomaly-types"))
-          .map(JsonNode::asText)
-          .contains("lost-update");
+// The bug causes both types, and the run ends at the first.
+assertThat(run.readResults().get("anomaly-types")).map(JsonNode::asText).containsAnyOf("lost-update", "G-single-item");
     }
   }
 
