@@ -201,8 +201,10 @@ class RunCommandTest {
             "--fail-fast",
             "--rate=1000")) {
       assertThat(run.awaitExit(1).standardError()).contains("anomaly proven", "fail-fast is set");
-// The bug causes both types, and the run ends at the first.
-assertThat(run.readResults().get("anomaly-types")).map(JsonNode::asText).containsAnyOf("lost-update", "G-single-item");
+      // The bug causes both types, and the run ends at the first.
+      assertThat(run.readResults().get("anomaly-types"))
+          .map(JsonNode::asText)
+          .containsAnyOf("lost-update", "G-single-item");
     }
   }
 

@@ -177,7 +177,9 @@ public final class TestRun implements AutoCloseable {
           return measureCoverage()
               .filter(
                   coverage ->
-                      (coverage.plannedFaultCount() == 0 || 2 * coverage.effectiveFaultCount() > coverage.plannedFaultCount() + 1)
+                      (coverage.plannedFaultCount() == 0
+                              || 2 * coverage.effectiveFaultCount()
+                                  > coverage.plannedFaultCount() + 1)
                           && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1)
               .isPresent();
         });

@@ -196,8 +196,13 @@ final class PipelinedLogAppender extends LogAppenderBase {
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     getFollower().increaseNextIndex(getFollower().getNextIndex() + request.getEntriesCount());
     // Followers have no use for the commit index and address of every other node.
-    sendRequest(
-        connection, SocketRpc.APPEND_ENTRIES, request.toBuilder().clearCommitInfos().build());
+    AppendEntriesRequestProto.Builder builder = request.toBuilder().clearCommitInfos();
+    if (!request.hasPreviousLog()) {
+      // Ratis takes an absent previous entry for index 0, not -1. The follower would commit an
+      // entry of its own that it has not compared, and then refuse to replace it.
+      builder.setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L));
+    }
+    sendRequest(connection, SocketRpc.APPEND_ENTRIES, builder.build());
   }
 
   private void sendRequest(PeerConnection connection, int type, MessageLite request)
