@@ -180,7 +180,9 @@ class LostWriteTest {
         assertThat(RangeDigest.readDigests(history).values()).anyMatch(digest -> digest.low() != 0);
       }
       if (expectedExitCode == 1) {
-        verifyLostWrite(run);
+        assertThat(run.readResults().get("anomaly-types"))
+            .map(JsonNode::asText)
+            .contains("lost-write");
       }
       assertThat(run.runCommand("check").exitCode()).isEqualTo(expectedExitCode);
       assertThat(checkExport(run)).isEqualTo(expectedExitCode);

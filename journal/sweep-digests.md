@@ -1,0 +1,65 @@
+# Digests in the final sweep
+
+## Problem
+
+The verdict should come 15 s after a night's workload. The sweep alone took 26 to 46 s on a fleet, because it recorded five times, compacted and analyzed 340 million elements that the checker already knew. After 2.5 s to heal and settle, and 3 s after the last read, it has 9.5 s for 14 million keys.
+
+## Roofline
+
+CPU times are from the benchmark below, except the checker's, which is from `bin/benchmark live` on a one-core fleet machine before this change.
+
+| Stage | Cores in a night's fleet | Lists: CPU, and least wall time | Digests |
+|---|---|---|---|
+| The store's reads | 36 | 82 s; 2.3 s | 55 s; 1.5 s |
+| Workers | 16 | 72 s; 4.5 s | 43 s; 2.7 s |
+| Each recorder, with compaction | 1 | 39 s; 39 s | Nothing for each key |
+| Each checker | 1 | 33 s; 33 s | Nothing for each key |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Lossless records with less work for each element | Not built. The recorder and the checker would each have to become four times faster, and no part of compaction is a fifth of its profile (journal/sweep-speed.md). The checker would still visit every archived key, which on 4 GiB is on disk |
+| A digest of each sweep transaction | Rejected on paper: it lists its keys, and the checker still visits each |
+| A digest of all keys of a range | Rejected on paper: recent keys are in nearly every range, so one lagging node would spoil all its digests |
+| A sum of hashes over a range's keys that have no recorded sweep read | Chosen, in "Let digests stand for old lists in the final sweep" |
+
+A sum lets the checker add a key when it archives it and subtract it when it restores it, so no key is visited at the end. Ranges depend on the key's value alone, so a check of an export needs no test configuration. They widen with the key, because only popular slots reach high generations.
+
+The coordinator records the digests, not the workers. A task that runs twice then has one result, and a later digest can replace an earlier one.
+
+A digest needs a complete recorded read. So failed retirement reads are now repeated, and so is the read of a key whose append ended late. In the two fleet runs below, 0 and 2,649 older keys lacked one. The count without those repetitions was not measured.
+
+## Measurements
+
+`bin/benchmark sweep` and `bin/benchmark sweep --lists`, alternately, with all 12 processes on one 8-core machine: 14.07 million keys of 25 elements.
+
+| | Lists | Digests |
+|---|---|---|
+| Sweep, s | 44.4; 47.0; 47.5 | 13.8; 15.0; 14.5 |
+| Each recorder, CPU s | 36 to 41 | 2.7 to 3.4 |
+
+Both use all eight cores. The benchmark's verifier reported 2 differing digests in each of these runs. Its probes append to old keys, which it now records as lists; it was not timed again.
+
+Whole runs of 7 minutes with faults, one each: 800 workers on four 4-core machines, nine 4-core nodes, and one core for each of five recorders, two checkers and the coordinator. Times are in seconds, from `time-to-verdict`.
+
+| Run | Transactions; keys | Heal | Settle | Sweep | Rereads | Seal | Check | Total |
+|---|---|---|---|---|---|---|---|---|
+| Digests | 33.4 million; 1.33 million | 0.2 | 2.3 | 1.5 | 0.6 | 0.2 | 2.8 | 7.5 |
+| Digests, `appends-per-key: 2` | 26.1 million; 14.5 million | 0.2 | 3.4 | 3.2 | 1.5 | 0.2 | 2.1 | 10.6 |
+
+The last run has a night's keys, but less than a tenth of its elements and transactions. A whole night was not measured.
+
+## Fixed costs
+
+These were changed together, and not timed one by one.
+
+- The invocation total and the keys without a complete read are fetched while the database settles.
+- A sweep task waits for one clock sample instead of four, and a reread for none instead of two. Each takes at least 75 ms.
+- A task also goes to another process after 2.5 s without progress, instead of 15 s. In the simulator, a worker that was cut off at the end still cost 4.3 s, because its stall was reported late and then had to last 2.5 s. The first report of a stall now counts.
+- Reads of older keys avoid a node after its first failure, instead of its second.
+
+## What remains
+
+- The last check takes 2 to 3 s on one core, and was not profiled.
+- Runs with several clusters record every list, because all keys of a later cluster fall into few ranges.
