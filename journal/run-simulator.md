@@ -36,3 +36,13 @@ The fifth came from the rule that no phase waits for an agent whose report is a 
 - A scheduled crash of one recorder can start before the coordinator can know that another has failed. That counts as two failures.
 - A plan with under 8 s between its faults has one coverage window, so it passes with commits at its start only.
 - A mutant that never moves cut-off workers survived 1,000 schedules. It needs a single worker process and a permanent cut, so rare mutants get up to 20,000.
+
+## Tightening the oracle
+
+Each allowance of the oracle was switched off in turn. Two of them hid faults of the product: the workload's duration ignored what
+workers recorded without a coordinator, and a fault of any role excused an outage, so that a long pause of a checker left one window.
+
+Without those allowances, 13 of 100,000 schedules failed. Ten came from narrowing one allowance too far: a hung agent, and not only
+a lost machine, can keep a second node down. In the other three (seeds 37494, 45031 and 54658), workers behind an unreachable agent
+never got the request to stop, and appended during the final sweep, so a lost write stayed `unknown`. A worker process now also stops
+at the planned end by itself. Closing its stream on the recorders would cover a stop by the user too; that was not built.

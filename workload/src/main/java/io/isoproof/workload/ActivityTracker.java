@@ -21,6 +21,7 @@ public final class ActivityTracker {
   private final List<Period> periods = new ArrayList<>();
   private final long originClockMillis;
   private final long startMillis;
+  private final long durationMillis;
   private long lastStatusMillis;
   private long lastRecordMillis;
   private long lastTransactionCount;
@@ -36,9 +37,16 @@ public final class ActivityTracker {
   public ActivityTracker(WorkerRequest.Start start, long clockMillis, long wallTimeMillis) {
     tracking = wallTimeMillis - start.wallTimeMillis() <= MAX_START_DELAY_MILLIS;
     startMillis = start.elapsedMillis();
+    durationMillis = start.durationMillis();
     originClockMillis = clockMillis - startMillis;
     lastStatusMillis = startMillis;
     lastRecordMillis = startMillis;
+  }
+
+  /** Returns whether {@code status} shows a workload that runs past its planned end. */
+  public boolean isOverdue(WorkerStatus status, long clockMillis) {
+    return status.phase() == WorkerStatus.Phase.RUNNING
+        && clockMillis - originClockMillis >= durationMillis;
   }
 
   /** Returns the record that is due, if any. */

@@ -30,11 +30,15 @@ public sealed interface WorkerRequest {
    *     started late or replaces another. They catch up.
    * @param elapsedMillis how long the run's workload had run when this was sent
    * @param wallTimeMillis the coordinator's wall clock at that time
+   * @param durationMillis the planned duration, after which the process stops the workload itself.
+   *     Behind an unreachable agent it gets no {@link Stop}, and would append during the final
+   *     sweep.
    */
-  record Start(long lagMillis, long elapsedMillis, long wallTimeMillis) implements WorkerRequest {
+  record Start(long lagMillis, long elapsedMillis, long wallTimeMillis, long durationMillis)
+      implements WorkerRequest {
     /** Starts a workload outside a run. The process records no {@link WorkerActivity}. */
     public Start(long lagMillis) {
-      this(lagMillis, 0, 0);
+      this(lagMillis, 0, 0, Long.MAX_VALUE);
     }
   }
 

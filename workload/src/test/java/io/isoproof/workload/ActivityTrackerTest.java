@@ -10,7 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ActivityTrackerTest {
-  private static final WorkerRequest.Start START = new WorkerRequest.Start(0, 5_000, 70_000);
+  private static final WorkerRequest.Start START =
+      new WorkerRequest.Start(0, 5_000, 70_000, Long.MAX_VALUE);
 
   private final List<WorkerActivity> records = new ArrayList<>();
   private ActivityTracker tracker = new ActivityTracker(START, 0, 70_100);

@@ -178,7 +178,8 @@ final class WorkerSlot {
         new WorkerRequest.Start(
             nowMillis - (long) scheduleMillis,
             nowMillis - workloadStartMillis,
-            context.getWallTimeMillis()));
+            context.getWallTimeMillis(),
+            context.getConfiguration().duration().toMillis()));
   }
 
   /** Returns when the process last committed a transaction or swept a key. */

@@ -72,7 +72,7 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
       return; // The nodes stopped with the harness, which may explain what their data lacks.
     }
     if (run.database.defect.expectedKind.getExitCode() > 2
-        && failures.stream().anyMatch(failure -> failure.victim() == Victim.MACHINE)) {
+        && failures.stream().anyMatch(OutcomeOracle::affectsAgent)) {
       return; // With its defective node and one more away, the database has no quorum.
     }
     assertThat(

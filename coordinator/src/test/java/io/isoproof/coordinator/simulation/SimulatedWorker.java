@@ -233,6 +233,7 @@ final class SimulatedWorker extends SimulatedProcess {
             stalled,
             workloadOkCount);
     if (activityTracker != null) {
+      stopping |= activityTracker.isOverdue(status, simulator.getNowMillis());
       activityTracker
           .addStatus(status, simulator.getNowMillis())
           .ifPresent(

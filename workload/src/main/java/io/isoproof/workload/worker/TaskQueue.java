@@ -94,7 +94,7 @@ final class TaskQueue {
     }
   }
 
-  private void cancelTasks(Phase... phases) {
+  synchronized void cancelTasks(Phase... phases) {
     for (Task task : tasks) {
       if (List.of(phases).contains(task.phase)) {
         task.cancelled = true;

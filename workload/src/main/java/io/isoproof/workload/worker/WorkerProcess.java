@@ -190,6 +190,9 @@ public final class WorkerProcess implements AutoCloseable {
             metrics.getAppendOkCount());
     if (activityTracker != null) {
       activityTracker.addStatus(status, readClockMillis()).ifPresent(context.log::addActivity);
+      if (activityTracker.isOverdue(status, readClockMillis())) {
+        tasks.cancelTasks(WorkerStatus.Phase.RUNNING);
+      }
     }
     statusListener.accept(status);
   }

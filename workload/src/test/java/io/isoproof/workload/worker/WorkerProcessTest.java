@@ -18,6 +18,7 @@ import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -46,6 +47,8 @@ class WorkerProcessTest {
 
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
+  private WorkerRequest.Start startRequest = new WorkerRequest.Start(0);
+  private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
   private WorkerProcess process;
 
@@ -77,6 +80,21 @@ class WorkerProcessTest {
     assertThat(writer.getCompletions()).hasSize((int) plugin.transactionCount.get());
     assertThat(writer.endedInvocations.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, writer.invocationCount.get()).boxed().toList());
+  }
+
+  @Test
+  void workloadEndsAtItsDurationWithoutARequest() throws Exception {
+    startRequest = new WorkerRequest.Start(0, 57_000, 0, 60_000);
+    startWorkload(2, 1);
+
+    waitUntil(
+        () ->
+            lastStatus != null
+                && lastStatus.okCount() > 0
+                && lastStatus.phase() == WorkerStatus.Phase.IDLE);
+
+    runProbe();
+    exitProcess();
   }
 
   @Test
@@ -273,8 +291,11 @@ class WorkerProcessTest {
               writer.listener = listener;
               return writer;
             },
-            status -> lastResult = status.lastResult());
-    process.submitRequest(new WorkerRequest.Start(0));
+            status -> {
+              lastResult = status.lastResult();
+              lastStatus = status;
+            });
+    process.submitRequest(startRequest);
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
   }
 
