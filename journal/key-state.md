@@ -71,7 +71,7 @@ then off-heap, it peaks at 212 MiB.
 
 ## Predicted edges stay
 
-The plan was to remove them. But a key with two unread appends gets a new edge from the sweep whatever the checker does. With a
+Removing them would simplify the checker. But a key with two unread appends gets a new edge from the sweep whatever the checker does. With a
 fifth of the retirement reads missing, that is an estimated 30 edges into each old page, so the sweep would rebuild and search the
 whole graph. Counted at 30 million, it queued changes for all 1,832 pages. The cost of prediction was in undoing it, so that went
 instead:
