@@ -219,7 +219,9 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
             .filter(FaultRecord::effective)
             .map(fault -> (long) fault.id())
             .collect(Collectors.toSet());
-    return !run.isStoppedByUser()
+    // The observed commits are those of all clusters together.
+    return run.databases.size() == 1
+        && !run.isStoppedByUser()
         && run.commitSeconds.cardinality() >= 0.8 * run.configuration.duration().toSeconds()
         && (faultIds.isEmpty()
             || 2

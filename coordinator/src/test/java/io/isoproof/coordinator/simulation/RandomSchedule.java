@@ -24,9 +24,15 @@ final class RandomSchedule implements AutoCloseable {
   final List<String> labels = new ArrayList<>();
 
   private final long seed;
+  private final int clusterCount;
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
+    this(seed, 1);
+  }
+
+  RandomSchedule(long seed, int clusterCount) {
+    this.clusterCount = clusterCount;
     this.seed = seed;
     simulator = new Simulator(seed);
     SimulatedFleet.Layout layout = simulator.drawElement(List.of(SimulatedFleet.Layout.values()));
@@ -43,7 +49,11 @@ final class RandomSchedule implements AutoCloseable {
             : simulator.drawElement(List.of(DatabaseDefect.values()));
     TestConfiguration configuration =
         SimulatedRun.createConfiguration(
-            seed, simulator.drawInteger(16, 24), simulator.drawInteger(1, 3), drawFaults(defect));
+            seed,
+            simulator.drawInteger(16, 24),
+            clusterCount * simulator.drawInteger(1, 3),
+            drawFaults(defect),
+            clusterCount);
     simulator.addTrace(
         "%s fleet, database defect %s, duration %s"
             .formatted(fleet.layout, defect, configuration.duration()));

@@ -24,6 +24,12 @@ final class SimulatedControlClient implements ControlClient {
     }
   }
 
+  /**
+   * Operations complete one at a time, so that a failure can fall between any two. A longer backlog
+   * completes at once, because the real stream has many batches in flight.
+   */
+  private static final int MAX_SEQUENTIAL_OPERATION_COUNT = 8;
+
   private final SimulatedProcess coordinator;
   private final Simulator simulator;
   private final SimulatedRun run;
@@ -105,7 +111,9 @@ final class SimulatedControlClient implements ControlClient {
             .completeExceptionally(
                 new RecordingException(RecordingException.Reason.FENCED, "a later epoch exists"));
       } else {
-        operations.remove().runOperation();
+        do {
+          operations.remove().runOperation();
+        } while (operations.size() > MAX_SEQUENTIAL_OPERATION_COUNT);
       }
     } else if (epoch > 0 && !fenced && recorders.canReachAny(coordinator)) {
       recorders.setMinorityRecords(

@@ -19,15 +19,19 @@ import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.Operation;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.generator.KeySpace;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -396,5 +400,42 @@ class CheckOutcomeTest {
 
   private static JepsenHistory readHistory(byte[] text) throws IOException {
     return JepsenHistory.readStream(new ByteArrayInputStream(text), new JepsenOptions(null, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c1n1, c1n2, INVALID", "c1n1, c2n1, INVALID", "c2n1, c2n2, UNKNOWN"})
+  void interruptionExcusesOnlyTheAnomaliesOfItsOwnCluster(
+      String firstNode, String secondNode, RunOutcome.Kind expectedKind) {
+    RunLog log =
+        new RunLog(
+            List.of(
+                new ControlRecord.CoordinatorStarted(
+                    0,
+                    1,
+                    "run",
+                    FakePlugin.createConfiguration("database.clusters=2"),
+                    new Placement(List.of(), List.of()),
+                    List.of()),
+                new ControlRecord.DatabaseInterrupted(
+                    0, List.of(firstNode, secondNode), false, "stopped")));
+    List<Operation> operations =
+        List.of(new Operation.Read(Long.toString(KeySpace.computeFirstKey(1)), List.of()));
+    var read =
+        new ProofTransaction(
+            0, "0:0", 0, Outcome.OK, true, operations, new Timing(0, 0, 0, 0, 1), null, null, null);
+    var proof = new Proof(AnomalyType.G1A, null, List.of(read), List.of(), List.of());
+    var result =
+        new CheckResult(
+            Verdict.INVALID,
+            "Checked.",
+            List.of(),
+            Map.of(proof.type(), List.of(proof)),
+            Map.of(),
+            null,
+            Map.of(),
+            List.of(),
+            null);
+
+    assertThat(CheckOutcome.decideOutcome(result, log).kind()).isEqualTo(expectedKind);
   }
 }
