@@ -45,6 +45,7 @@ Whole runs of 7 minutes with faults, one each: 800 workers on four 4-core machin
 
 | Run | Transactions; keys | Heal | Settle | Sweep | Rereads | Seal | Check | Total |
 |---|---|---|---|---|---|---|---|---|
+| Lists | 33.2 million; 1.32 million | 0.2 | 2.3 | 5.8 | 0.6 | 0.1 | 1.1 | 10.2 |
 | Digests | 33.4 million; 1.33 million | 0.2 | 2.3 | 1.5 | 0.6 | 0.2 | 2.8 | 7.5 |
 | Digests, `appends-per-key: 2` | 26.1 million; 14.5 million | 0.2 | 3.4 | 3.2 | 1.5 | 0.2 | 2.1 | 10.6 |
 
@@ -61,5 +62,5 @@ These were changed together, and not timed one by one.
 
 ## What remains
 
-- The last check takes 2 to 3 s on one core, and was not profiled.
+- The last check takes 2 to 3 s on one core, against 1.1 s after the slower sweep with lists. It was not profiled.
 - Runs with several clusters record every list, because all keys of a later cluster fall into few ranges.
