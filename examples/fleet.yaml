@@ -20,7 +20,6 @@ workload:
   workers: 400
   processes: 4
   rate: 50000
-  lookahead: 8
 
 recording:
   recorders: 5

@@ -68,7 +68,7 @@ public final class RecordingCostBenchmark implements Callable<Integer> {
   @Option(
       names = "--lookaheads",
       split = ",",
-      description = "The lookaheads to compare. Default: ${DEFAULT-VALUE}.")
+      description = "The lookaheads to compare; -1 is adaptive. Default: ${DEFAULT-VALUE}.")
   int[] lookaheads = {WorkloadOptions.createStandard(RateMeter.WORKER_COUNT).lookahead()};
 
   @Option(

@@ -228,7 +228,7 @@ public final class TestFileParser {
                 100,
                 distribution.getDefaultSkew()),
             section.getInteger("appends-per-key", 1, 10_000, standard.appendsPerKey()),
-            section.getInteger("lookahead", 0, 16, standard.lookahead()),
+            section.getInteger("lookahead", 0, WorkloadOptions.MAX_LOOKAHEAD, standard.lookahead()),
             parseTransactionTimeout(section, Duration.ofMillis(standard.timeoutMillis()))
                 .toMillis()));
   }

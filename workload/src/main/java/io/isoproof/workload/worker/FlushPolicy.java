@@ -1,56 +1,36 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.history.batch.ClockSampler;
 import java.time.Duration;
 
-/**
- * How often one worker process sends batches. Recorders are limited by the run's message rate, not
- * by its bytes, so each process sends less often in a run with more processes.
- *
- * @param interval the time between batches that no worker waits for
- * @param maxUnacknowledgedBatchCount further events wait for an acknowledgement
- */
-record FlushPolicy(Duration interval, int maxUnacknowledgedBatchCount) {
-  private static final Duration MAX_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration MIN_CLOCK_SAMPLE_INTERVAL = Duration.ofMillis(500);
+/** How often one worker process sends batches. */
+final class FlushPolicy {
+  /** The time between batches that have only clock samples. */
+  static final Duration CLOCK_SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  /** Further events wait for an acknowledgement, so overload does not raise the message rate. */
+  static final int MAX_UNACKNOWLEDGED_BATCH_COUNT = 4;
+
+  /**
+   * Each batch yields a clock sample, so a longer interval would widen real-time intervals. The
+   * additional 1 ms keeps timer jitter from making the sampler skip a batch.
+   */
+  private static final long MAX_INTERVAL_NANOS =
+      1_000 * ClockSampler.SAMPLE_INTERVAL_MICROS + 1_000_000;
 
   /** A deeper lookahead hides a longer wait, and so allows fewer and larger batches. */
   private static final long INTERVAL_NANOS_PER_LOOKAHEAD = 1_000_000;
 
-  /** Keeps the run near 2,200 timer-driven batches a second. */
+  /** Keeps a run without relays near 2,200 timer-driven batches a second. */
   private static final long INTERVAL_NANOS_PER_PROCESS = 450_000;
 
-  /** Keeps a large run near 1,000 a second (journal/fleet-scale.md). */
-  private static final long LARGE_RUN_INTERVAL_NANOS_PER_PROCESS = 1_000_000;
+  private FlushPolicy() {}
 
-  private static final int LARGE_RUN_PROCESS_COUNT = 50;
-
-  /**
-   * Slow recorders make workers wait, and each waiting worker requests a batch. Without a run-wide
-   * bound, overload would thus raise the message rate.
-   */
-  private static final int RUN_WIDE_UNACKNOWLEDGED_BATCH_COUNT = 64;
-
-  private static final int MAX_UNACKNOWLEDGED_BATCH_COUNT = 4;
-  private static final int INTERVALS_PER_CLOCK_FLUSH = 8;
-
-  static FlushPolicy forRun(int processCount, int lookahead) {
-    long nanosPerProcess =
-        processCount < LARGE_RUN_PROCESS_COUNT
-            ? INTERVAL_NANOS_PER_PROCESS
-            : LARGE_RUN_INTERVAL_NANOS_PER_PROCESS;
-    long intervalNanos =
-        Math.clamp(
-            nanosPerProcess * processCount,
-            INTERVAL_NANOS_PER_LOOKAHEAD * Math.max(1, lookahead),
-            MAX_INTERVAL.toNanos());
-    return new FlushPolicy(
-        Duration.ofNanos(intervalNanos),
-        Math.clamp(
-            RUN_WIDE_UNACKNOWLEDGED_BATCH_COUNT / processCount, 1, MAX_UNACKNOWLEDGED_BATCH_COUNT));
-  }
-
-  /** Returns the time between batches that have only clock samples. */
-  Duration getClockSampleInterval() {
-    return MIN_CLOCK_SAMPLE_INTERVAL.plus(interval.multipliedBy(INTERVALS_PER_CLOCK_FLUSH));
+  /** Returns the time between batches that no worker waits for. */
+  static Duration computeInterval(int processCount, int minLookahead) {
+    return Duration.ofNanos(
+        Math.max(
+            INTERVAL_NANOS_PER_LOOKAHEAD * Math.max(1, minLookahead),
+            Math.min(INTERVAL_NANOS_PER_PROCESS * processCount, MAX_INTERVAL_NANOS)));
   }
 }

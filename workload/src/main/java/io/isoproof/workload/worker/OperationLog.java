@@ -1,5 +1,6 @@
 package io.isoproof.workload.worker;
 
+import java.time.Duration;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
@@ -36,10 +37,11 @@ import java.util.function.Function;
 final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private record SentBatch(long sequence, List<CountDownLatch> latches, long completionCount) {}
+  private record SentBatch(long sequence, List<CountDownLatch> latches, long completionCount, long sendNanos) {}
 
   private final int streamId;
-  private final int maxUnacknowledgedBatchCount;
+  private final long flushIntervalNanos;
+  private final LatencyEstimator acknowledgementLatency = new LatencyEstimator();
   private final Consumer<Throwable> failureHandler;
   private final BatchEncoder encoder = new BatchEncoder();
   private final ClockSampler clockSampler = new ClockSampler(encoder);
@@ -56,14 +58,15 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private long lastPolledSequence = -1;
   private volatile long recordedCompletionCount;
   private volatile long invocationTotal;
+  private volatile long recordingNanos;
 
   OperationLog(
       int streamId,
-      int maxUnacknowledgedBatchCount,
+      Duration flushInterval,
       Function<StreamWriter.Listener, StreamWriter> writerFactory,
       Consumer<Throwable> failureHandler) {
     this.streamId = streamId;
-    this.maxUnacknowledgedBatchCount = maxUnacknowledgedBatchCount;
+    flushIntervalNanos = flushInterval.toNanos();
     this.failureHandler = failureHandler;
     writer = writerFactory.apply(this);
   }
@@ -76,6 +79,11 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   /** Returns the highest run-wide total of recorded invocations that a recorder reported. */
   long getInvocationTotal() {
     return invocationTotal;
+  }
+
+  /** Returns a time within which most invocations are sent and acknowledged. */
+  long getRecordingNanos() {
+    return recordingNanos;
   }
 
   long getRecordedCompletionCount() {
@@ -154,6 +162,8 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     while (!sentBatches.isEmpty() && sentBatches.getFirst().sequence() < batchCount) {
       SentBatch batch = sentBatches.removeFirst();
       recordedCompletionCount = batch.completionCount();
+      acknowledgementLatency.addSample(System.nanoTime() - batch.sendNanos());
+      recordingNanos = flushIntervalNanos + acknowledgementLatency.getUpperBoundNanos();
       batch.latches().forEach(CountDownLatch::countDown);
     }
     flushIfRequested();
@@ -201,7 +211,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   private synchronized void flushIfRequested() {
     // The flag is cleared before the queue is drained, so no event of a requester stays behind.
-    if (sentBatches.size() < maxUnacknowledgedBatchCount && flushRequested.getAndSet(false)) {
+    if (sentBatches.size() < FlushPolicy.MAX_UNACKNOWLEDGED_BATCH_COUNT && flushRequested.getAndSet(false)) {
       for (Runnable event = pendingEvents.poll(); event != null; event = pendingEvents.poll()) {
         if (encoder.getByteCount() >= MAX_BATCH_BYTES) {
           sendBatch();
@@ -215,7 +225,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private void sendBatch() {
     int invocationCount = encoder.getInvocationCount();
     long sequence = writer.append(encoder.finishBatch(), invocationCount);
-    sentBatches.add(new SentBatch(sequence, openBatchLatches, completionCount));
+    sentBatches.add(new SentBatch(sequence, openBatchLatches, completionCount, System.nanoTime()));
     openBatchLatches = new ArrayList<>();
   }
 

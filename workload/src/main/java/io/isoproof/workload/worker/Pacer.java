@@ -30,6 +30,11 @@ final class Pacer {
     previousStartNanos = scheduledNanos;
   }
 
+  /** Returns the mean interval of a worker that is behind its schedule, or 0 without a limit. */
+  long getCatchUpIntervalNanos() {
+    return (long) (meanIntervalNanos / 2);
+  }
+
   /** Returns the time at which the next transaction starts: {@code nowNanos} or later. */
   long scheduleNextStart(long nowNanos) {
     long intervalNanos = (long) (meanIntervalNanos * (0.5 + random.nextDouble()));

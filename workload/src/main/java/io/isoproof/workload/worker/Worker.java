@@ -33,7 +33,8 @@ final class Worker {
   private final RandomGenerator random;
   private final Pacer pacer;
   private final RetiredKeys retiredKeys;
-  private final int lookahead;
+  private final LookaheadRange lookaheadRange;
+  private final LatencyEstimator transactionTime = new LatencyEstimator();
   private final ArrayDeque<Invocation> invocations = new ArrayDeque<>();
   private final Set<List<MicroOperation>> retirementReads =
       Collections.newSetFromMap(new IdentityHashMap<>(2));
@@ -48,10 +49,10 @@ final class Worker {
     this.isCancelled = isCancelled;
     WorkerParameters parameters = context.parameters;
     int totalWorkerCount = parameters.totalWorkerCount();
-    lookahead = parameters.workload().lookahead();
+    lookaheadRange = LookaheadRange.forWorkload(parameters.workload(), context.keySpace, totalWorkerCount);
     random = context.createRandom(session.getProcessId());
     pacer = new Pacer(parameters.totalRate() / totalWorkerCount, random, originNanos);
-    long openInvocationCount = (long) totalWorkerCount * (lookahead + 1);
+    long openInvocationCount = (long) totalWorkerCount * (lookaheadRange.maximum() + 1);
     retiredKeys =
         new RetiredKeys(
             context.keySpace,
@@ -83,15 +84,20 @@ final class Worker {
         cancelInvocations();
         continue;
       }
+      int lookahead = lookaheadRange.selectLookahead(context.log.getRecordingNanos(), transactionTime.getMeanNanos());
       while (invocations.size() <= lookahead) {
         invocations.add(context.log.addInvocation(generateOperations(), SweepKind.NONE));
       }
       if (waitUntil(pacer.scheduleNextStart(System.nanoTime()))) {
         Invocation invocation = invocations.remove();
+        // The wait is no part of the transaction's time: it would lower the lookahead that ends it.
+        context.log.awaitRecorded(invocation);
+        long startNanos = System.nanoTime();
         // Only the workload's appends count toward coverage, not those of the final probe.
         if (runInvocation(invocation) == Outcome.OK && invocation.hasAppend()) {
           context.metrics.countAppendCommit();
         }
+        transactionTime.addSample(Math.max(System.nanoTime() - startNanos, pacer.getCatchUpIntervalNanos()));
       }
     }
     cancelInvocations();

@@ -49,19 +49,16 @@ public final class WorkerProcess implements AutoCloseable {
     this.statusListener = statusListener;
     WorkerParameters parameters = configuration.parameters();
     StampClock clock = new StampClock(parameters.clockFault());
-    FlushPolicy flushPolicy =
-        FlushPolicy.forRun(
-            parameters.totalWorkerCount() / parameters.workerCount(),
-            parameters.workload().lookahead());
+    Duration flushInterval = FlushPolicy.computeInterval(parameters.totalWorkerCount() / parameters.workerCount(), LookaheadRange.getMinimum(parameters.workload()));
     OperationLog log =
         new OperationLog(
             parameters.streamId(),
-            flushPolicy.maxUnacknowledgedBatchCount(),
+            flushInterval,
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
     context = new WorkerContext(configuration, plugin, clock, log);
-    timer.schedulePeriodically(log::flushOperations, flushPolicy.interval());
-    timer.schedulePeriodically(log::flushClockSamples, flushPolicy.getClockSampleInterval());
+    timer.schedulePeriodically(log::flushOperations, flushInterval);
+    timer.schedulePeriodically(log::flushClockSamples, FlushPolicy.CLOCK_SAMPLE_INTERVAL);
     timer.schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
     timer.schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
     Thread.ofPlatform()

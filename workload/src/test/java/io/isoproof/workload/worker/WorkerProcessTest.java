@@ -59,7 +59,7 @@ class WorkerProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 2, WorkloadOptions.ADAPTIVE_LOOKAHEAD})
   void runsOnlyRecordedInvocationsAndEndsEachOnceAcrossALossOfMajority(int lookahead)
       throws Exception {
     AtomicBoolean ranUnrecorded = new AtomicBoolean();
