@@ -47,6 +47,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 StreamWriter.open(
                     configuration.recorders(),
                     configuration.parameters().streamId(),
+                    configuration.createRelayPlan(),
                     clock,
                     listener),
             status -> output.println(Json.MAPPER.valueToTree(status).toString()))) {

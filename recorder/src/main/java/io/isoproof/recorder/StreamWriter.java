@@ -45,7 +45,13 @@ public interface StreamWriter extends AutoCloseable {
    * @param streamId at least 0 for a worker process, and never used before in this run
    */
   static StreamWriter open(RecorderGroup group, int streamId, StampClock clock, Listener listener) {
-    return new NetworkStreamWriter(group, streamId, clock, listener);
+    return open(group, streamId, RelayPlan.NONE, clock, listener);
+  }
+
+  /** Opens a writer that uses relays, and hosts one until it is closed, as {@code plan} says. */
+  static StreamWriter open(
+      RecorderGroup group, int streamId, RelayPlan plan, StampClock clock, Listener listener) {
+    return new NetworkStreamWriter(group, streamId, plan, clock, listener);
   }
 
   /**

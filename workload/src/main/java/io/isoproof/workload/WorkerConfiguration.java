@@ -2,6 +2,7 @@ package io.isoproof.workload;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.RelayPlan;
 import java.util.List;
 
 /**
@@ -15,4 +16,9 @@ public record WorkerConfiguration(
     List<String> pluginJars,
     Cluster cluster,
     RecorderGroup recorders,
-    WorkerParameters parameters) {}
+    int relayPort,
+    WorkerParameters parameters) {
+  public RelayPlan createRelayPlan() {
+    return new RelayPlan(parameters.processIndex(), parameters.processCount(), relayPort);
+  }
+}

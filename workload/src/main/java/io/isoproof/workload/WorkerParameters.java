@@ -7,6 +7,7 @@ import io.isoproof.recorder.ClockFault;
  *
  * @param streamId the ID of this incarnation's stream. Never reuse one, and number them densely,
  *     because appended values contain it.
+ * @param processIndex this process's index among the run's {@code processCount} worker processes
  * @param firstWorkerIndex the run-wide index of this process's first worker. A replacement process
  *     keeps it.
  * @param workerCount the number of workers in this process
@@ -16,6 +17,8 @@ import io.isoproof.recorder.ClockFault;
  */
 public record WorkerParameters(
     int streamId,
+    int processIndex,
+    int processCount,
     int firstWorkerIndex,
     int workerCount,
     int totalWorkerCount,

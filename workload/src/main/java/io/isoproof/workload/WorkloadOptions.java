@@ -6,7 +6,8 @@ package io.isoproof.workload;
  * @param liveKeyCount the number of key slots, each of which has one live key at a time
  * @param appendsPerKey the mean number of append attempts after which a key retires
  * @param lookahead how many invocations a worker records ahead of the one that it runs. 0 waits for
- *     the recorders before each transaction. {@link #ADAPTIVE_LOOKAHEAD} follows the measured latencies.
+ *     the recorders before each transaction. {@link #ADAPTIVE_LOOKAHEAD} follows the measured
+ *     latencies.
  * @param timeoutMillis the limit for one transaction
  */
 public record WorkloadOptions(

@@ -108,6 +108,7 @@ final class LaunchPlanner {
             configuration.pluginJars(),
             settings.createCluster(request.parameters().clusterShare().clusterIndex()),
             createRecorderGroup(),
+            configuration.firstPort() + RecorderGroup.MAX_RECORDER_COUNT,
             request.parameters());
     return planJvm(
         Role.WORKER,

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name unique in the fleet, and the same after a restart
  * @param host the address at which other machines reach this one
- * @param firstPort the port of recorder 0. The other recorders' ports follow, then the nodes'.
+ * @param firstPort the port of recorder 0. The other recorders' ports follow, then a relay's, then
+ *     the nodes'.
  * @param nodeNamespaces whether each node gets a network namespace and an address of its own
  * @param roles the roles that the machine's configuration allows
  * @param freeDiskBytes as in {@link DiskSpace}, like {@code freeScratchBytes}

@@ -92,8 +92,11 @@ final class RateMeter {
         List.of(),
         cluster,
         recorders,
+        0,
         new WorkerParameters(
             streamId,
+            index,
+            WORKER_COUNT / workersPerStream,
             index * workersPerStream,
             workersPerStream,
             WORKER_COUNT,

@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.recording;
 
+import io.isoproof.recorder.RelayPlan;
 import java.time.Duration;
 
 /**
@@ -8,8 +9,9 @@ import java.time.Duration;
  * @param rate transactions a second over all streams, or {@link #UNLIMITED_RATE}
  * @param initialCount transactions that are recorded as fast as possible before {@code rate}
  *     applies
+ * @param direct whether even a large number of streams uses no relays
  */
-public record LoadOptions(int streamCount, long rate, long initialCount) {
+public record LoadOptions(int streamCount, long rate, long initialCount, boolean direct) {
   public static final long UNLIMITED_RATE = 0;
   private static final int WORKER_COUNT = 400;
   private static final int LIVE_KEYS_PER_WORKER = 25;
@@ -22,7 +24,7 @@ public record LoadOptions(int streamCount, long rate, long initialCount) {
   }
 
   public LoadOptions(int streamCount, long rate) {
-    this(streamCount, rate, 0);
+    this(streamCount, rate, 0, false);
   }
 
   int getWorkersPerStream() {
@@ -33,8 +35,12 @@ public record LoadOptions(int streamCount, long rate, long initialCount) {
     return LIVE_KEYS_PER_WORKER * getWorkersPerStream();
   }
 
-  /** Like worker processes: a batch every 6 ms, and at most 4,000 a second over all streams. */
+  RelayPlan createRelayPlan(int stream) {
+    return direct ? RelayPlan.NONE : new RelayPlan(stream, streamCount, 0);
+  }
+
+  /** Like worker processes with a lookahead of 6: a batch every 6 to 11 ms. */
   Duration getBatchInterval() {
-    return Duration.ofNanos(Math.max(6_000_000, 250_000L * streamCount));
+    return Duration.ofNanos(Math.clamp(450_000L * streamCount, 6_000_000, 11_000_000));
   }
 }

@@ -42,6 +42,9 @@ public final class RecordingBenchmark implements Callable<Integer> {
   @Option(names = "--streams", description = "The number of simulated worker processes.")
   private int streamCount = 8;
 
+  @Option(names = "--direct", description = "Uses no relays, however many streams there are.")
+  private boolean direct;
+
   @Option(names = "--seconds", description = "The measured duration.")
   private int measuredSeconds = 30;
 
@@ -148,7 +151,7 @@ public final class RecordingBenchmark implements Callable<Integer> {
       control.acquireEpoch(TIMEOUT).get();
       WorkerDigests.Total expected;
       try (RecordingLoad load =
-          new RecordingLoad(group, new LoadOptions(streamCount, rate, initialCount))) {
+          new RecordingLoad(group, new LoadOptions(streamCount, rate, initialCount, direct))) {
         load.awaitCompletions(initialCount);
         Thread.sleep(Duration.ofSeconds(warmupSeconds));
         measureLoad(load, control, failure);

@@ -53,7 +53,7 @@ final class StreamLoad implements StreamWriter.Listener {
     this.stream = stream;
     this.options = options;
     database = new SerialDatabase(stream, options.streamCount(), options.getLiveKeysPerStream());
-    writer = StreamWriter.open(group, stream, clock, this);
+    writer = StreamWriter.open(group, stream, options.createRelayPlan(stream), clock, this);
   }
 
   /** Invokes until {@code isStopped}, then completes the open invocations. */

@@ -197,8 +197,11 @@ public final class SweepBenchmark implements Callable<Integer> {
                   List.of(),
                   cluster,
                   recorders,
+                  0,
                   new WorkerParameters(
                       streamId,
+                      streamId,
+                      WORKER_COUNT / WORKERS_PER_PROCESS,
                       streamId * WORKERS_PER_PROCESS,
                       WORKERS_PER_PROCESS,
                       WORKER_COUNT,

@@ -124,6 +124,8 @@ final class WorkerSlot {
         name,
         new WorkerParameters(
             streamId,
+            index,
+            workload.processCount(),
             firstWorkerIndex,
             workerCount,
             workload.workerCount(),

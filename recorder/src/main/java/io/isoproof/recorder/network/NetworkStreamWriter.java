@@ -5,18 +5,25 @@ import io.isoproof.history.codec.ByteReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.RelayPlan;
 import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.recorder.writer.BufferLimits;
 import io.isoproof.recorder.writer.QuorumWriter;
+import io.isoproof.recorder.writer.RelayRouter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +34,7 @@ public final class NetworkStreamWriter implements StreamWriter {
 
   private final ProtocolLoop loop;
   private final QuorumWriter writer;
+  private final @Nullable RelayServer relayServer;
   private final Listener listener;
   private final LatencyTracker latencies = new LatencyTracker();
   private final StampClock clock;
@@ -35,7 +43,7 @@ public final class NetworkStreamWriter implements StreamWriter {
   private long acknowledgedCount;
 
   public NetworkStreamWriter(
-      RecorderGroup group, int streamId, StampClock clock, Listener listener) {
+      RecorderGroup group, int streamId, RelayPlan relayPlan, StampClock clock, Listener listener) {
     if (StreamIds.isControl(streamId)) {
       throw new IllegalArgumentException("streamId must be at least 0, got " + streamId);
     }
@@ -43,15 +51,32 @@ public final class NetworkStreamWriter implements StreamWriter {
     this.clock = clock;
     loop = new ProtocolLoop(group);
     InjectedDelays delays = new InjectedDelays(loop, clock.getFault());
-    writer =
-        new QuorumWriter(
-            streamId,
-            loop.getLinks().stream().map(delays::delaySending).toList(),
-            BufferLimits.DEFAULT,
-            Environment.createSystem(clock),
-            new WriterEvents());
+    Function<List<? extends Endpoint>, QuorumWriter> writerFactory =
+        endpoints ->
+            new QuorumWriter(
+                streamId,
+                endpoints.stream().map(delays::delaySending).toList(),
+                BufferLimits.DEFAULT,
+                Environment.createSystem(clock),
+                new WriterEvents());
+    StateMachine machine;
+    if (relayPlan.usesRelays()) {
+      RelayRouter router =
+          new RelayRouter(
+              loop.getLinks(),
+              new RelayLinks(loop, streamId),
+              relayPlan.getDirectInterval(),
+              System::nanoTime,
+              writerFactory);
+      writer = router.getWriter();
+      machine = router;
+    } else {
+      writer = writerFactory.apply(loop.getLinks());
+      machine = writer;
+    }
+    relayServer = relayPlan.hostsRelay() ? new RelayServer(group, relayPlan) : null;
     var _ = loop.getFailure().thenAccept(this::reportFailure);
-    loop.start(delays.delayReceiving(writer));
+    loop.start(delays.delayReceiving(machine));
   }
 
   @Override
@@ -84,6 +109,9 @@ public final class NetworkStreamWriter implements StreamWriter {
   @Override
   public void close() {
     loop.close();
+    if (relayServer != null) {
+      relayServer.close();
+    }
   }
 
   private synchronized void recordAcknowledgement(long batchCount) {

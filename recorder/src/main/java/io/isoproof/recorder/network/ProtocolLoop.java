@@ -65,7 +65,11 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
     protocol =
         new Protocol(
             "recorder/" + group.runId(),
-            List.of(GetStatus.class, GetWorkerStreamLengths.class, GetStoredSamples.class),
+            List.of(
+                GetStatus.class,
+                GetWorkerStreamLengths.class,
+                GetStoredSamples.class,
+                ListRelays.class),
             IDLE_TIMEOUT);
     RecorderPlacement placement = group.parsePlacement();
     links =
@@ -97,6 +101,13 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
 
   List<RecorderLink> getLinks() {
     return links;
+  }
+
+  /** Connects to a relay, whose messages go to the machine. Runs on the event loop. */
+  RecorderLink openLink(String address) {
+    RecorderLink link = new RecorderLink(address, eventLoop, this::connect);
+    link.connect();
+    return link;
   }
 
   /** Completes with the first exception that the machine throws, after which it is not called. */
@@ -140,6 +151,11 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
                 .join();
           }
         });
+  }
+
+  /** Like {@link #listen}, but serves no requests. Returns the bound port. */
+  int listenForFrames(InetSocketAddress address) throws IOException {
+    return transport.listen(address, protocol, this).getAddress().getPort();
   }
 
   /** Runs {@code event} on the event loop, unless it is closed. Any thread may call this. */

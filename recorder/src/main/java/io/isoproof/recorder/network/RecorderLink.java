@@ -6,9 +6,11 @@ import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
 import io.isoproof.transport.Request;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -16,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A connection to one recorder that is reopened whenever it is lost. Owned by the event loop. */
+/**
+ * A connection to one recorder or relay that is reopened whenever it is lost. Owned by the event
+ * loop.
+ */
 final class RecorderLink implements Endpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecorderLink.class);
   private static final long MIN_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -58,6 +63,17 @@ final class RecorderLink implements Endpoint {
 
   boolean isConnected() {
     return connection != null && connection.isOpen();
+  }
+
+  Optional<InetAddress> findLocalAddress() {
+    return Optional.ofNullable(connection)
+        .filter(Connection::isOpen)
+        .map(open -> ((InetSocketAddress) open.getChannel().localAddress()).getAddress());
+  }
+
+  /** Closes the connection, or the one being opened. The link must not be used afterwards. */
+  void close() {
+    var _ = attempt.thenAccept(Connection::close);
   }
 
   /** Leads to {@code newAddress} from now on. */
@@ -109,7 +125,8 @@ final class RecorderLink implements Endpoint {
             : Math.min(MAX_RECONNECT_INTERVAL_NANOS, reconnectIntervalNanos * 5 / 4);
     if (failure != null && !(failure.getCause() instanceof SocketException) && !refusalLogged) {
       refusalLogged = true;
-      LOGGER.warn("Cannot connect to the recorder at {}: {}", address, failure.getMessage());
+      LOGGER.warn(
+          "Cannot connect to the recorder or relay at {}: {}", address, failure.getMessage());
     }
   }
 }

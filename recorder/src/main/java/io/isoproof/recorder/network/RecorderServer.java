@@ -12,6 +12,7 @@ import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.relay.RelayDirectory;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.FileDisk;
 import io.isoproof.recorder.storage.RecorderStore;
@@ -106,6 +107,7 @@ public final class RecorderServer implements AutoCloseable {
     loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFile);
     loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> logStateChange(replica.getStatus()));
     GetStoredSamples.Reply storedSamples = new GetStoredSamples.Reply(store.listStoredSamples());
+    RelayDirectory relays = new RelayDirectory(System::nanoTime);
     loop.listen(
         location.address(),
         request ->
@@ -118,6 +120,8 @@ public final class RecorderServer implements AutoCloseable {
                       replica.getVector().listIncarnations(),
                       replica.isActive(),
                       replica.getWorkerStreamLengths());
+              case ListRelays query ->
+                  new ListRelays.Reply(relays.exchangeAddresses(query.announcedAddress()));
               case GetStoredSamples _ -> storedSamples;
               default -> throw new IllegalArgumentException("unsupported request " + request);
             });

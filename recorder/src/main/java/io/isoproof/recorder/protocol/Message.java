@@ -20,7 +20,12 @@ public sealed interface Message {
       int attempt,
       long invocationCount,
       long sendStamp)
-      implements Message {}
+      implements Message {
+    public Append withAttempt(int newAttempt) {
+      return new Append(
+          vector, stream, firstSequence, batches, newAttempt, invocationCount, sendStamp);
+    }
+  }
 
   /**
    * Active recorder to writer: the reply to an {@link Append}.
@@ -40,6 +45,28 @@ public sealed interface Message {
       long arrivalReading,
       long replyReading)
       implements Message {}
+
+  /**
+   * Writer to relay: forward {@code append} to each of {@code targets}.
+   *
+   * @param route the relay's index among the writer's relays; echoed
+   */
+  record RelayRequest(int route, Append append, List<Target> targets) implements Message {
+    /** A recorder, and the {@link Append#attempt} of its copy. */
+    public record Target(int recorder, int attempt) {}
+  }
+
+  /** Relay to recorder: the appends of many streams. */
+  record MergedAppends(List<Append> appends) implements Message {}
+
+  /** Active recorder to relay: the replies to {@link MergedAppends} of one group commit. */
+  record MergedAcknowledgements(List<StreamReply> replies) implements Message {
+    /** The acknowledgement for the writer of {@code stream}. */
+    public record StreamReply(int stream, Acknowledgement acknowledgement) {}
+  }
+
+  /** Relay to writer: the recorders' acknowledgements, unchanged. */
+  record RelayReply(int route, List<Acknowledgement> acknowledgements) implements Message {}
 
   /** What a recorder did with an {@link Append}. */
   enum AppendResult {

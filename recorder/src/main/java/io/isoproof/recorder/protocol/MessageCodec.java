@@ -7,7 +7,11 @@ import io.isoproof.recorder.protocol.Message.Append;
 import io.isoproof.recorder.protocol.Message.ControlRequest;
 import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.Message.MergedAcknowledgements;
+import io.isoproof.recorder.protocol.Message.MergedAppends;
 import io.isoproof.recorder.protocol.Message.PlacementGossip;
+import io.isoproof.recorder.protocol.Message.RelayReply;
+import io.isoproof.recorder.protocol.Message.RelayRequest;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -20,6 +24,10 @@ public final class MessageCodec {
   private static final int CONTROL_REQUEST = 4;
   private static final int FETCH = 5;
   private static final int FETCH_REPLY = 6;
+  private static final int RELAY_REQUEST = 7;
+  private static final int MERGED_APPENDS = 8;
+  private static final int MERGED_ACKNOWLEDGEMENTS = 9;
+  private static final int RELAY_REPLY = 10;
   private static final int PLACEMENT_GOSSIP = 16;
   private static final List<Message.AppendResult> RESULTS_BY_CODE =
       List.of(Message.AppendResult.STORED, Message.AppendResult.GAP, Message.AppendResult.FENCED);
@@ -31,6 +39,24 @@ public final class MessageCodec {
     switch (message) {
       case Append append -> writeAppend(writer.writeInt(APPEND), append);
       case Acknowledgement reply -> writeAcknowledgement(writer.writeInt(ACKNOWLEDGEMENT), reply);
+      case RelayRequest request -> writeRelayRequest(writer.writeInt(RELAY_REQUEST), request);
+      case MergedAppends merged ->
+          writer
+              .writeInt(MERGED_APPENDS)
+              .writeList(merged.appends(), append -> writeAppend(writer, append));
+      case MergedAcknowledgements merged ->
+          writer
+              .writeInt(MERGED_ACKNOWLEDGEMENTS)
+              .writeList(
+                  merged.replies(),
+                  reply ->
+                      writeAcknowledgement(
+                          writer.writeInt(reply.stream()), reply.acknowledgement()));
+      case RelayReply reply ->
+          writer
+              .writeInt(RELAY_REPLY)
+              .writeInt(reply.route())
+              .writeList(reply.acknowledgements(), each -> writeAcknowledgement(writer, each));
       case Summary summary -> writeSummary(writer.writeInt(SUMMARY), summary);
       case ControlRequest request -> writer.writeInt(CONTROL_REQUEST).writeGroup(request.group());
       case PlacementGossip gossip ->
@@ -57,6 +83,14 @@ public final class MessageCodec {
         switch (type) {
           case APPEND -> readAppend(reader);
           case ACKNOWLEDGEMENT -> readAcknowledgement(reader);
+          case RELAY_REQUEST -> readRelayRequest(reader);
+          case MERGED_APPENDS -> new MergedAppends(reader.readList(() -> readAppend(reader)));
+          case MERGED_ACKNOWLEDGEMENTS ->
+              new MergedAcknowledgements(reader.readList(() -> readStreamReply(reader)));
+          case RELAY_REPLY ->
+              new RelayReply(
+                  reader.readIndex(Integer.MAX_VALUE),
+                  reader.readList(() -> readAcknowledgement(reader)));
           case SUMMARY -> readSummary(reader);
           case CONTROL_REQUEST -> new ControlRequest(reader.readGroup());
           case PLACEMENT_GOSSIP -> new PlacementGossip(reader.readPlacement());
@@ -116,6 +150,24 @@ public final class MessageCodec {
         reader.readLong(),
         reader.readLong(),
         reader.readLong());
+  }
+
+  private static void writeRelayRequest(WireWriter writer, RelayRequest request) {
+    writeAppend(writer.writeInt(request.route()), request.append());
+    writer.writeList(
+        request.targets(), target -> writer.writeInt(target.recorder()).writeInt(target.attempt()));
+  }
+
+  private static RelayRequest readRelayRequest(WireReader reader) {
+    return new RelayRequest(
+        reader.readIndex(Integer.MAX_VALUE),
+        readAppend(reader),
+        reader.readList(
+            () -> new RelayRequest.Target(reader.readRecorderIndex(), reader.readInt())));
+  }
+
+  private static MergedAcknowledgements.StreamReply readStreamReply(WireReader reader) {
+    return new MergedAcknowledgements.StreamReply(reader.readInt(), readAcknowledgement(reader));
   }
 
   private static void writeSummary(WireWriter writer, Summary summary) {

@@ -14,6 +14,8 @@ import io.isoproof.recorder.protocol.Message.Append;
 import io.isoproof.recorder.protocol.Message.ControlRequest;
 import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
+import io.isoproof.recorder.protocol.Message.MergedAcknowledgements;
+import io.isoproof.recorder.protocol.Message.MergedAcknowledgements.StreamReply;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.protocol.SealedLengths;
@@ -21,6 +23,7 @@ import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +39,8 @@ public final class Replica implements StateMachine {
   private static final long COUNT_SAVE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
   private record PendingReply(
-      Endpoint writer,
+      Endpoint sender,
+      boolean relayed,
       Message.AppendResult result,
       int attempt,
       long sendStamp,
@@ -90,12 +94,18 @@ public final class Replica implements StateMachine {
   @Override
   public void onMessage(Message message, Endpoint sender) {
     switch (message) {
-      case Append append -> onAppend(append, sender);
+      case Append append -> onAppend(append, sender, /* relayed= */ false);
+      case Message.MergedAppends merged ->
+          merged.appends().forEach(append -> onAppend(append, sender, /* relayed= */ true));
       case Summary summary -> onSummary(summary);
       case ControlRequest request -> onControlRequest(request, sender);
       case Fetch fetch -> storage.read(fetch, sender::send);
       case FetchReply reply -> catchUp.onReply(reply, this::updateProgress);
-      case Acknowledgement _, Message.PlacementGossip _ -> {}
+      case Acknowledgement _,
+          MergedAcknowledgements _,
+          Message.RelayRequest _,
+          Message.RelayReply _,
+          Message.PlacementGossip _ -> {}
     }
   }
 
@@ -112,8 +122,7 @@ public final class Replica implements StateMachine {
   public void flush() {
     storage.sync();
     saveStateIfChanged();
-    pendingReplies.forEach(this::sendAcknowledgement);
-    pendingReplies.clear();
+    sendAcknowledgements();
     if (!summaryRecipients.isEmpty()) {
       Summary summary = createSummary();
       summaryRecipients.forEach(recipient -> recipient.send(summary));
@@ -174,7 +183,7 @@ public final class Replica implements StateMachine {
     return confirmed ? progress : State.WAITING_FOR_PEERS;
   }
 
-  private void onAppend(Append append, Endpoint writer) {
+  private void onAppend(Append append, Endpoint sender, boolean relayed) {
     if (!append.vector().equals(group.vector())) {
       mergeGroup(group.withVector(append.vector()));
     }
@@ -184,7 +193,12 @@ public final class Replica implements StateMachine {
       pendingReplies.put(
           append.stream(),
           new PendingReply(
-              writer, storeBatches(append), append.attempt(), append.sendStamp(), arrivalReading));
+              sender,
+              relayed,
+              storeBatches(append),
+              append.attempt(),
+              append.sendStamp(),
+              arrivalReading));
     }
   }
 
@@ -300,20 +314,35 @@ public final class Replica implements StateMachine {
     }
   }
 
-  private void sendAcknowledgement(int stream, PendingReply pending) {
-    Acknowledgement acknowledgement =
-        new Acknowledgement(
-            index,
-            group.vector(),
-            pending.result(),
-            storage.getLength(stream),
-            pending.attempt(),
-            invocations.getTotal(),
-            writers.getCount(),
-            pending.sendStamp(),
-            pending.arrivalReading(),
-            environment.readStamp());
-    pending.writer().send(acknowledgement);
+  private void sendAcknowledgements() {
+    Map<Endpoint, List<StreamReply>> repliesByRelay = new LinkedHashMap<>();
+    pendingReplies.forEach(
+        (stream, pending) -> {
+          Acknowledgement acknowledgement = createAcknowledgement(stream, pending);
+          if (pending.relayed()) {
+            repliesByRelay
+                .computeIfAbsent(pending.sender(), _ -> new ArrayList<>())
+                .add(new StreamReply(stream, acknowledgement));
+          } else {
+            pending.sender().send(acknowledgement);
+          }
+        });
+    pendingReplies.clear();
+    repliesByRelay.forEach((relay, replies) -> relay.send(new MergedAcknowledgements(replies)));
+  }
+
+  private Acknowledgement createAcknowledgement(int stream, PendingReply pending) {
+    return new Acknowledgement(
+        index,
+        group.vector(),
+        pending.result(),
+        storage.getLength(stream),
+        pending.attempt(),
+        invocations.getTotal(),
+        writers.getCount(),
+        pending.sendStamp(),
+        pending.arrivalReading(),
+        environment.readStamp());
   }
 
   private Summary createSummary() {

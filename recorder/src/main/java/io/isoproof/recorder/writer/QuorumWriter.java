@@ -41,6 +41,7 @@ public final class QuorumWriter implements StateMachine {
   private long recordedInvocationCount;
   private long invocationTotal;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
+  private long probeNanosPerWriter = PROBE_INTERVAL_NANOS_PER_WRITER;
   private boolean failed;
 
   public QuorumWriter(
@@ -69,6 +70,16 @@ public final class QuorumWriter implements StateMachine {
   /** Returns the memory occupied by batches, recorded or not. */
   public long getRetainedBytes() {
     return batches.countBytes(0, batches.getEndSequence());
+  }
+
+  /** Keeps the probe interval at its minimum, however many writers the run has. */
+  void disableProbeBackOff() {
+    probeNanosPerWriter = 0;
+  }
+
+  /** Makes the next {@link #flush} repeat the batches that no majority has confirmed. */
+  void resendUnrecorded() {
+    recorders.forEach(recorder -> recorder.rewindTo(recordedLength));
   }
 
   @Override
@@ -151,7 +162,7 @@ public final class QuorumWriter implements StateMachine {
             environment.readStamp()));
     invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
     probeIntervalNanos =
-        Math.max(MIN_PROBE_INTERVAL_NANOS, reply.writerCount() * PROBE_INTERVAL_NANOS_PER_WRITER);
+        Math.max(MIN_PROBE_INTERVAL_NANOS, reply.writerCount() * probeNanosPerWriter);
     answeredRecorders.set(reply.recorder());
     discardVotesOfRestartedRecorders(reply.vector());
     if (incarnation == vector.getIncarnation(reply.recorder())) {

@@ -23,6 +23,12 @@ final class RecorderProgress {
     this.sendNanos = sendNanos;
   }
 
+  /** Treats the unconfirmed batches from {@code sequence} on as not sent. */
+  void rewindTo(long sequence) {
+    attempt++;
+    nextSequence = Math.min(nextSequence, Math.max(sequence, confirmedLength));
+  }
+
   /** Applies a reply of the latest known incarnation. */
   void update(Acknowledgement reply) {
     confirmedLength = Math.max(confirmedLength, reply.length());

@@ -67,6 +67,16 @@ enum PlantedDefect {
   /** {@link #VOTE_BEFORE_CATCH_UP} on replacement machines only. */
   REPLACEMENT_VOTES_BEFORE_CATCH_UP,
 
+  /** A relay reports the greatest length in a reply for each recorder in it. */
+  RELAY_ALTERS_ACKNOWLEDGEMENTS {
+    @Override
+    Message alterRelayReply(Message.RelayReply reply) {
+      long length =
+          reply.acknowledgements().stream().mapToLong(Acknowledgement::length).max().orElseThrow();
+      return mapAcknowledgements(reply, each -> copyAcknowledgement(each, each.vector(), length));
+    }
+  },
+
   /** A reader counts the batches that recorders copy from each other after sealing began. */
   READER_IGNORES_FENCE {
     @Override
@@ -88,6 +98,11 @@ enum PlantedDefect {
     return summary;
   }
 
+  /** Applied to each message that a relay sends to a worker. */
+  Message alterRelayReply(Message.RelayReply reply) {
+    return reply;
+  }
+
   /** Applied each time a recorder starts. */
   Storage wrapStorage(Storage storage) {
     return storage;
@@ -103,18 +118,36 @@ enum PlantedDefect {
   }
 
   private static Message hideIncarnations(Message message, LongPredicate isHidden) {
-    Acknowledgement reply = (Acknowledgement) message;
+    return mapAcknowledgements(
+        message,
+        reply -> copyAcknowledgement(reply, filterVector(reply, isHidden), reply.length()));
+  }
+
+  private static Message mapAcknowledgements(
+      Message message, UnaryOperator<Acknowledgement> mapper) {
+    return message instanceof Message.RelayReply reply
+        ? new Message.RelayReply(
+            reply.route(), reply.acknowledgements().stream().map(mapper).toList())
+        : mapper.apply((Acknowledgement) message);
+  }
+
+  private static CrashVector filterVector(Acknowledgement reply, LongPredicate isHidden) {
     long[] incarnations = new long[reply.vector().size()];
     for (int index = 0; index < incarnations.length; index++) {
       long incarnation = reply.vector().getIncarnation(index);
       incarnations[index] =
           index != reply.recorder() && isHidden.test(incarnation) ? 0 : incarnation;
     }
+    return TestVectors.createVector(incarnations);
+  }
+
+  private static Acknowledgement copyAcknowledgement(
+      Acknowledgement reply, CrashVector vector, long length) {
     return new Acknowledgement(
         reply.recorder(),
-        TestVectors.createVector(incarnations),
+        vector,
         reply.result(),
-        reply.length(),
+        length,
         reply.attempt(),
         reply.invocationTotal(),
         reply.writerCount(),

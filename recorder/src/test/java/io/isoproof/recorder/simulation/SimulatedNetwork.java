@@ -5,6 +5,7 @@ import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.MessageCodec;
 import io.isoproof.recorder.protocol.PlacementTracker;
 import io.isoproof.recorder.protocol.RecorderPlacement;
+import io.isoproof.recorder.writer.RelayRouter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -107,6 +108,25 @@ final class SimulatedNetwork {
         process.scheduleWithin(1, () -> process.getPlacementTracker().announcePlacement(latest));
       }
     }
+  }
+
+  /** Returns a writer's routes. A relay behind a cut link still seems connected. */
+  RelayRouter.Relays connectRelays(SimulatedProcess source, List<SimulatedRelay> relays) {
+    return new RelayRouter.Relays() {
+      @Override
+      public boolean isConnected(int route) {
+        return getProcess(route).isRunning();
+      }
+
+      @Override
+      public void sendRequest(Message.RelayRequest request) {
+        send(new Link(source.id, getProcess(request.route()).id), request);
+      }
+
+      private SimulatedProcess getProcess(int route) {
+        return relays.get((source.id + route) % relays.size()).process;
+      }
+    };
   }
 
   void cutBothWays(int firstId, int secondId) {

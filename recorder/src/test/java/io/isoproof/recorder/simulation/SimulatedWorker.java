@@ -9,11 +9,15 @@ import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.writer.BufferLimits;
 import io.isoproof.recorder.writer.QuorumWriter;
+import io.isoproof.recorder.writer.RelayRouter;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 
 /** A worker process that appends batches through the real {@link QuorumWriter}. */
 final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
@@ -24,6 +28,7 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
   private final PlantedDefect defect;
   private final SimulatedProcess process;
   private final QuorumWriter writer;
+  private final StateMachine machine;
   private long appendedCount;
   private long acknowledgedCount;
   private boolean stopped;
@@ -32,6 +37,7 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
       int stream,
       Scheduler scheduler,
       SimulatedNetwork network,
+      List<SimulatedRelay> relays,
       ClientRecord clientRecord,
       PlantedDefect defect) {
     this.stream = stream;
@@ -41,13 +47,24 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
     BufferLimits limits =
         scheduler.drawElement(
             List.of(new BufferLimits(1, 0), new BufferLimits(300, 500), BufferLimits.DEFAULT));
-    writer =
-        new QuorumWriter(
-            stream,
-            network.getRecorderEndpoints(process),
-            limits,
-            process.createEnvironment(),
-            this);
+    Environment environment = process.createEnvironment();
+    List<Endpoint> recorders = network.getRecorderEndpoints(process);
+    Function<List<? extends Endpoint>, QuorumWriter> writerFactory =
+        endpoints -> new QuorumWriter(stream, endpoints, limits, environment, this);
+    if (relays.isEmpty()) {
+      writer = writerFactory.apply(recorders);
+      machine = writer;
+    } else {
+      RelayRouter router =
+          new RelayRouter(
+              recorders,
+              network.connectRelays(process, relays),
+              Duration.ofMillis(25),
+              environment.timer(),
+              writerFactory);
+      writer = router.getWriter();
+      machine = router;
+    }
     process.start(this);
   }
 
@@ -70,17 +87,17 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
       clientRecord.addSent(batch);
       writer.append(batch.payload(), 1);
     }
-    writer.onTick();
+    machine.onTick();
   }
 
   @Override
   public void onMessage(Message message, Endpoint sender) {
-    writer.onMessage(defect.alterReply(message), sender);
+    machine.onMessage(defect.alterReply(message), sender);
   }
 
   @Override
   public void flush() {
-    writer.flush();
+    machine.flush();
   }
 
   @Override

@@ -34,6 +34,7 @@ final class Simulation {
     CUT_LINKS,
     SLOW_LINKS,
     PAUSE,
+    RELAY_CRASH,
     REPLACED_RECORDER,
     REPLACED_WORKER,
     SECOND_COORDINATOR,
@@ -49,6 +50,7 @@ final class Simulation {
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   private final List<SimulatedReader> readers = new ArrayList<>();
+  private final List<SimulatedRelay> relays = new ArrayList<>();
   private long faultCount;
 
   Simulation(long seed, PlantedDefect defect) {
@@ -61,6 +63,10 @@ final class Simulation {
   }
 
   Result run() {
+    int relayCount = scheduler.drawElement(List.of(0, 0, 0, 1, 2, 4));
+    while (relays.size() < relayCount) {
+      relays.add(new SimulatedRelay(scheduler, network, defect));
+    }
     startWorker();
     startWorker();
     startCoordinator();
@@ -131,6 +137,8 @@ final class Simulation {
       case CORRUPTION -> loseDataIfMinority(recorder, recorder::corruptDisk);
       case CUT_LINKS -> network.cutRandomLinks();
       case SLOW_LINKS -> network.slowRandomLinks();
+      case RELAY_CRASH ->
+          relays.stream().filter(_ -> scheduler.drawChance(0.5)).forEach(SimulatedRelay::crash);
       case PAUSE -> pauseTemporarily(network.drawProcess());
       case REPLACED_RECORDER -> loseDataIfMinority(recorder, () -> replaceRecorder(recorder));
       case REPLACED_WORKER -> {
@@ -189,7 +197,8 @@ final class Simulation {
   }
 
   private void startWorker() {
-    workers.add(new SimulatedWorker(workers.size(), scheduler, network, clientRecord, defect));
+    workers.add(
+        new SimulatedWorker(workers.size(), scheduler, network, relays, clientRecord, defect));
   }
 
   /** Leaves up to two predecessors running. */

@@ -189,7 +189,7 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
         new AgentRequest.StartWorker(
             "w1",
             new WorkerParameters(
-                0, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
+                0, 0, 1, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
   }
 
   List<WorkerStatus> listWorkerStatuses() {

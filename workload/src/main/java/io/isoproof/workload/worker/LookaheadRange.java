@@ -1,7 +1,7 @@
 package io.isoproof.workload.worker;
 
-import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.generator.KeySpace;
 
 /** The lookaheads from which a worker chooses. An explicit lookahead is a range of one. */
 record LookaheadRange(int minimum, int maximum) {
@@ -11,7 +11,9 @@ record LookaheadRange(int minimum, int maximum) {
   private static final int LOOKAHEADS_PER_KEY_LIFETIME = 8;
 
   static int getMinimum(WorkloadOptions options) {
-    return options.lookahead() == WorkloadOptions.ADAPTIVE_LOOKAHEAD ? MIN_ADAPTIVE_LOOKAHEAD : options.lookahead();
+    return options.lookahead() == WorkloadOptions.ADAPTIVE_LOOKAHEAD
+        ? MIN_ADAPTIVE_LOOKAHEAD
+        : options.lookahead();
   }
 
   static LookaheadRange forWorkload(WorkloadOptions options, KeySpace keySpace, int workerCount) {

@@ -1,6 +1,5 @@
 package io.isoproof.workload.worker;
 
-import java.time.Duration;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
@@ -14,6 +13,7 @@ import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
 import io.isoproof.workload.WorkerActivity;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +37,12 @@ import java.util.function.Function;
 final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private record SentBatch(long sequence, List<CountDownLatch> latches, long completionCount, long sendNanos) {}
+  private record SentBatch(
+      long sequence, List<CountDownLatch> latches, long completionCount, long sendNanos) {}
 
   private final int streamId;
   private final long flushIntervalNanos;
+  private final int sampledRecorderCount;
   private final LatencyEstimator acknowledgementLatency = new LatencyEstimator();
   private final Consumer<Throwable> failureHandler;
   private final BatchEncoder encoder = new BatchEncoder();
@@ -63,10 +65,12 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   OperationLog(
       int streamId,
       Duration flushInterval,
+      int sampledRecorderCount,
       Function<StreamWriter.Listener, StreamWriter> writerFactory,
       Consumer<Throwable> failureHandler) {
     this.streamId = streamId;
     flushIntervalNanos = flushInterval.toNanos();
+    this.sampledRecorderCount = sampledRecorderCount;
     this.failureHandler = failureHandler;
     writer = writerFactory.apply(this);
   }
@@ -171,6 +175,9 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   @Override
   public synchronized void onRoundTrip(RoundTrip trip) {
+    if (trip.recorderIndex() >= sampledRecorderCount) {
+      return;
+    }
     clockSampler.offerSample(
         new ClockSample(
             streamId,
@@ -211,7 +218,8 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   private synchronized void flushIfRequested() {
     // The flag is cleared before the queue is drained, so no event of a requester stays behind.
-    if (sentBatches.size() < FlushPolicy.MAX_UNACKNOWLEDGED_BATCH_COUNT && flushRequested.getAndSet(false)) {
+    if (sentBatches.size() < FlushPolicy.MAX_UNACKNOWLEDGED_BATCH_COUNT
+        && flushRequested.getAndSet(false)) {
       for (Runnable event = pendingEvents.poll(); event != null; event = pendingEvents.poll()) {
         if (encoder.getByteCount() >= MAX_BATCH_BYTES) {
           sendBatch();

@@ -49,7 +49,8 @@ final class Worker {
     this.isCancelled = isCancelled;
     WorkerParameters parameters = context.parameters;
     int totalWorkerCount = parameters.totalWorkerCount();
-    lookaheadRange = LookaheadRange.forWorkload(parameters.workload(), context.keySpace, totalWorkerCount);
+    lookaheadRange =
+        LookaheadRange.forWorkload(parameters.workload(), context.keySpace, totalWorkerCount);
     random = context.createRandom(session.getProcessId());
     pacer = new Pacer(parameters.totalRate() / totalWorkerCount, random, originNanos);
     long openInvocationCount = (long) totalWorkerCount * (lookaheadRange.maximum() + 1);
@@ -84,7 +85,9 @@ final class Worker {
         cancelInvocations();
         continue;
       }
-      int lookahead = lookaheadRange.selectLookahead(context.log.getRecordingNanos(), transactionTime.getMeanNanos());
+      int lookahead =
+          lookaheadRange.selectLookahead(
+              context.log.getRecordingNanos(), transactionTime.getMeanNanos());
       while (invocations.size() <= lookahead) {
         invocations.add(context.log.addInvocation(generateOperations(), SweepKind.NONE));
       }
@@ -97,7 +100,8 @@ final class Worker {
         if (runInvocation(invocation) == Outcome.OK && invocation.hasAppend()) {
           context.metrics.countAppendCommit();
         }
-        transactionTime.addSample(Math.max(System.nanoTime() - startNanos, pacer.getCatchUpIntervalNanos()));
+        transactionTime.addSample(
+            Math.max(System.nanoTime() - startNanos, pacer.getCatchUpIntervalNanos()));
       }
     }
     cancelInvocations();

@@ -4,6 +4,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.history.Outcome;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.protocol.Quorums;
 import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.Histograms;
@@ -49,11 +50,14 @@ public final class WorkerProcess implements AutoCloseable {
     this.statusListener = statusListener;
     WorkerParameters parameters = configuration.parameters();
     StampClock clock = new StampClock(parameters.clockFault());
-    Duration flushInterval = FlushPolicy.computeInterval(parameters.totalWorkerCount() / parameters.workerCount(), LookaheadRange.getMinimum(parameters.workload()));
+    Duration flushInterval =
+        FlushPolicy.computeInterval(
+            parameters.processCount(), LookaheadRange.getMinimum(parameters.workload()));
     OperationLog log =
         new OperationLog(
             parameters.streamId(),
             flushInterval,
+            countSampledRecorders(configuration),
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
     context = new WorkerContext(configuration, plugin, clock, log);
@@ -90,6 +94,17 @@ public final class WorkerProcess implements AutoCloseable {
     timer.close();
     context.log.close();
     DatabaseHandles.closeDatabase(context.database);
+  }
+
+  /**
+   * A large run samples the clocks of the first majority only. Every majority overlaps it, so a
+   * process that records always has a sampled clock.
+   */
+  private static int countSampledRecorders(WorkerConfiguration configuration) {
+    int recorderCount = configuration.recorders().addresses().size();
+    return configuration.createRelayPlan().usesRelays()
+        ? Quorums.getMajoritySize(recorderCount)
+        : recorderCount;
   }
 
   private void runTasks() {

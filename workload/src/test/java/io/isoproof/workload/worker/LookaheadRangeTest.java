@@ -1,9 +1,9 @@
 package io.isoproof.workload.worker;
 
-import io.isoproof.workload.generator.KeySpace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,20 +15,17 @@ final class LookaheadRangeTest {
   @ParameterizedTest
   @CsvSource({"4, 0, 2", "4, 100, 2", "21, 5, 5", "5000, 5, 16"})
   void coversTheRecordingLatencyByDefault(long recording, long transaction, int expected) {
-    assertThat(createRange(STANDARD).selectLookahead(recording, transaction))
-        .isEqualTo(expected);
+    assertThat(createRange(STANDARD).selectLookahead(recording, transaction)).isEqualTo(expected);
   }
 
   @Test
   void keepsAnExplicitLookahead() {
-    assertThat(createRange(STANDARD.withLookahead(0)).selectLookahead(50, 1))
-        .isZero();
+    assertThat(createRange(STANDARD.withLookahead(0)).selectLookahead(50, 1)).isZero();
   }
 
   @Test
   void doesNotGrowWhenKeysRetireQuickly() {
-    assertThat(createRange(WorkloadOptions.createStandard(1)).maximum())
-        .isEqualTo(2);
+    assertThat(createRange(WorkloadOptions.createStandard(1)).maximum()).isEqualTo(2);
   }
 
   @Test

@@ -282,7 +282,9 @@ class WorkerProcessTest {
             List.of(),
             cluster,
             new RecorderGroup("run", List.of("127.0.0.1:3"), null),
-            new WorkerParameters(0, 0, WORKER_COUNT, WORKER_COUNT, 0, 1, options, ClockFault.NONE));
+            0,
+            new WorkerParameters(
+                0, 0, 1, 0, WORKER_COUNT, WORKER_COUNT, 0, 1, options, ClockFault.NONE));
     process =
         new WorkerProcess(
             configuration,
