@@ -14,11 +14,14 @@ public record RelayPlan(int processIndex, int processCount, int port) {
 
   private static final int MAX_DIRECT_PROCESS_COUNT = 24;
 
-  /** All relays together send each recorder 2,500 frames a second. */
-  private static final Duration FORWARD_INTERVAL_PER_RELAY = Duration.ofNanos(400_000);
+  /** All relays together send each recorder 1,000 frames a second. */
+  private static final Duration FORWARD_INTERVAL_PER_RELAY = Duration.ofMillis(1);
 
-  /** Without any relay, all writers together send each recorder 4,000 frames a second. */
-  private static final Duration DIRECT_INTERVAL_PER_PROCESS = Duration.ofNanos(250_000);
+  /** A longer delay would widen real-time intervals enough to hide reads that are 50 ms stale. */
+  private static final Duration MAX_FORWARD_INTERVAL = Duration.ofMillis(16);
+
+  /** Without any relay, all writers together send each recorder 1,000 frames a second. */
+  private static final Duration DIRECT_INTERVAL_PER_PROCESS = Duration.ofMillis(1);
 
   /** Returns the number of relays in a run of {@code processCount} worker processes. */
   public static int countRelays(int processCount) {
@@ -36,7 +39,8 @@ public record RelayPlan(int processIndex, int processCount, int port) {
 
   /** Returns the time between a relay's frames to one recorder. */
   public Duration getForwardInterval() {
-    return FORWARD_INTERVAL_PER_RELAY.multipliedBy(countRelays(processCount));
+    Duration interval = FORWARD_INTERVAL_PER_RELAY.multipliedBy(countRelays(processCount));
+    return interval.compareTo(MAX_FORWARD_INTERVAL) < 0 ? interval : MAX_FORWARD_INTERVAL;
   }
 
   /** Returns the least time between the frames of a writer that reaches no relay. */

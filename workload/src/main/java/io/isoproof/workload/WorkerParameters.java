@@ -29,8 +29,7 @@ public record WorkerParameters(
     ClusterShare clusterShare) {
   /** Creates the parameters for a run with one cluster. */
   public WorkerParameters(
-      int streamId,
-      int firstWorkerIndex,
+      int streamId, int processIndex, int processCount, int firstWorkerIndex,
       int workerCount,
       int totalWorkerCount,
       double totalRate,
@@ -38,7 +37,7 @@ public record WorkerParameters(
       WorkloadOptions workload,
       ClockFault clockFault) {
     this(
-        streamId,
+        streamId, processIndex, processCount,
         firstWorkerIndex,
         workerCount,
         totalWorkerCount,

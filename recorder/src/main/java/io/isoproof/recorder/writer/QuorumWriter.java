@@ -72,6 +72,10 @@ public final class QuorumWriter implements StateMachine {
     return batches.countBytes(0, batches.getEndSequence());
   }
 
+  long countUnrecordedBytes() {
+    return batches.countBytes(recordedLength, batches.getEndSequence());
+  }
+
   /** Keeps the probe interval at its minimum, however many writers the run has. */
   void disableProbeBackOff() {
     probeNanosPerWriter = 0;

@@ -1,5 +1,6 @@
 package io.isoproof.recorder.writer;
 
+import org.jspecify.annotations.Nullable;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
@@ -20,16 +21,19 @@ import java.util.stream.IntStream;
 /**
  * Carries the messages of a {@link QuorumWriter} over its first route that works: three relays in
  * order of preference, and then the direct connections. Owned by one thread.
+ *
+ * <p>A timeout sends only probes, and batches move to a route that answers them. Resending at each
+ * timeout would multiply the load of recorders that are merely slow (journal/relays.md).
  */
 public final class RelayRouter implements StateMachine {
   public static final int RELAY_ROUTE_COUNT = 3;
   private static final int DIRECT_ROUTE = RELAY_ROUTE_COUNT;
 
-  /** Three silent relays in a row cost less than 500 ms, including the tick interval. */
-  private static final long RELAY_TIMEOUT_NANOS = Duration.ofMillis(120).toNanos();
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(120).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final long DIRECT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  /** What each writer can send in one direct interval, if all share 16 MB a second. */
+  private static final int BYTES_PER_DIRECT_INTERVAL = 16_000;
 
   /** The connections to a writer's relays, by route. A route's relay may change at any time. */
   public interface Relays {
@@ -51,6 +55,7 @@ public final class RelayRouter implements StateMachine {
 
   private final Map<Integer, BitSet> probeRepliesByRoute = new HashMap<>();
   private int route;
+  private @Nullable Append probe;
   private long probeNanos;
   private long directSendNanos;
 
@@ -70,8 +75,8 @@ public final class RelayRouter implements StateMachine {
     this.relays = relays;
     this.timer = timer;
     directIntervalNanos = directInterval.toNanos();
-    probeNanos = timer.getAsLong();
-    directSendNanos = probeNanos - directIntervalNanos;
+    probeNanos = timer.getAsLong() - directIntervalNanos;
+    directSendNanos = probeNanos;
     writer =
         writerFactory.apply(
             IntStream.range(0, recorders.size())
@@ -87,24 +92,19 @@ public final class RelayRouter implements StateMachine {
   @Override
   public void onMessage(Message message, Endpoint sender) {
     if (message instanceof Acknowledgement acknowledgement) {
-      unansweredNanosByRecorder.remove(acknowledgement.recorder());
-      writer.onMessage(acknowledgement, sender);
+      onAcknowledgement(DIRECT_ROUTE, acknowledgement, sender);
     } else if (message instanceof Message.RelayReply reply) {
-      reply.acknowledgements().forEach(acknowledgement -> onMessage(acknowledgement, sender));
-      if (reply.route() < route && timer.getAsLong() - probeNanos < RELAY_TIMEOUT_NANOS) {
-        BitSet answered = probeRepliesByRoute.computeIfAbsent(reply.route(), _ -> new BitSet());
-        reply.acknowledgements().forEach(each -> answered.set(each.recorder()));
-        if (answered.cardinality() >= Quorums.getMajoritySize(recorders.size())) {
-          selectRoute(reply.route());
-        }
-      }
+      reply.acknowledgements().forEach(each -> onAcknowledgement(reply.route(), each, sender));
     }
   }
 
   @Override
   public void onTick() {
-    if (!isUsable(route) || isMajorityOverdue()) {
-      selectRoute(route == DIRECT_ROUTE ? 0 : route + 1);
+    if (!isUsable(route)) {
+      selectRoute(0);
+    }
+    if (probe != null && timer.getAsLong() - probeNanos >= PROBE_INTERVAL_NANOS) {
+      probeOtherRoutes(probe);
     }
     if (canSend()) {
       writer.onTick();
@@ -122,32 +122,50 @@ public final class RelayRouter implements StateMachine {
   }
 
   private boolean canSend() {
-    return route != DIRECT_ROUTE || timer.getAsLong() - directSendNanos >= directIntervalNanos;
+    return route != DIRECT_ROUTE || isDirectSendDue();
+  }
+
+  private boolean isDirectSendDue() {
+    return timer.getAsLong() - directSendNanos >= directIntervalNanos;
   }
 
   private boolean isUsable(int candidate) {
     return candidate == DIRECT_ROUTE || relays.isConnected(candidate);
   }
 
-  private boolean isMajorityOverdue() {
-    long timeoutNanos = route == DIRECT_ROUTE ? DIRECT_TIMEOUT_NANOS : RELAY_TIMEOUT_NANOS;
+  private void onAcknowledgement(int source, Acknowledgement acknowledgement, Endpoint sender) {
+    writer.onMessage(acknowledgement, sender);
+    if (source == route) {
+      unansweredNanosByRecorder.remove(acknowledgement.recorder());
+      return;
+    }
+    BitSet answered = probeRepliesByRoute.computeIfAbsent(source, _ -> new BitSet());
+    answered.set(acknowledgement.recorder());
+    boolean isPreferred = source < route && timer.getAsLong() - probeNanos < MIN_TIMEOUT_NANOS;
+    if (answered.cardinality() >= Quorums.getMajoritySize(recorders.size())
+        && (isPreferred || isOverdueSince(probeNanos))) {
+      selectRoute(source);
+    }
+  }
+
+  /** Returns whether the route still lacks a majority of replies that were due at {@code nanos}. */
+  private boolean isOverdueSince(long nanos) {
+    long timeoutNanos = MIN_TIMEOUT_NANOS + directIntervalNanos / BYTES_PER_DIRECT_INTERVAL * writer.countUnrecordedBytes();
     long overdueCount =
         unansweredNanosByRecorder.values().stream()
-            .filter(sendNanos -> timer.getAsLong() - sendNanos >= timeoutNanos)
+            .filter(sendNanos -> nanos - sendNanos >= timeoutNanos)
             .count();
     return recorders.size() - overdueCount < Quorums.getMajoritySize(recorders.size());
   }
 
   private void selectRoute(int firstCandidate) {
-    int previousRoute = route;
     route = firstCandidate;
     while (!isUsable(route)) {
       route++;
     }
     unansweredNanosByRecorder.clear();
-    if (route != previousRoute) {
-      writer.resendUnrecorded();
-    }
+    probeRepliesByRoute.clear();
+    writer.resendUnrecorded();
   }
 
   private void sendAppend(int recorder, Append append) {
@@ -158,9 +176,8 @@ public final class RelayRouter implements StateMachine {
     } else {
       getOrAddRequest(append).targets().add(new RelayRequest.Target(recorder, append.attempt()));
     }
-    if (timer.getAsLong() - probeNanos >= PROBE_INTERVAL_NANOS) {
-      probePreferredRoutes(append);
-    }
+    // At sequence number 0, no recorder reports a gap.
+    probe = new Append(append.vector(), append.stream(), 0, List.of(), 0, 0, append.sendStamp());
   }
 
   /** Appends of the same batches share the earliest send stamp, which precedes them all. */
@@ -176,18 +193,25 @@ public final class RelayRouter implements StateMachine {
     return requests.getLast();
   }
 
-  /** The probe starts at sequence number 0, so that no recorder reports a gap. */
-  private void probePreferredRoutes(Append latest) {
-    probeNanos = timer.getAsLong();
+  /** Probes the preferred relays; after a timeout all relays; and then the recorders too. */
+  private void probeOtherRoutes(Append append) {
+    long nowNanos = timer.getAsLong();
+    int endRoute = isOverdueSince(nowNanos) ? RELAY_ROUTE_COUNT : route;
+    if (endRoute == 0) {
+      return;
+    }
+    if (route != DIRECT_ROUTE && isOverdueSince(probeNanos) && isDirectSendDue()) {
+      directSendNanos = nowNanos;
+      recorders.forEach(recorder -> recorder.send(append));
+    }
+    probeNanos = nowNanos;
     probeRepliesByRoute.clear();
-    Append probe =
-        new Append(latest.vector(), latest.stream(), 0, List.of(), 0, 0, latest.sendStamp());
     List<RelayRequest.Target> targets =
         IntStream.range(0, recorders.size())
             .mapToObj(recorder -> new RelayRequest.Target(recorder, 0))
             .toList();
-    for (int preferred = 0; preferred < route; preferred++) {
-      relays.sendRequest(new RelayRequest(preferred, probe, targets));
-    }
+    IntStream.range(0, endRoute)
+        .filter(other -> other != route)
+        .forEach(other -> relays.sendRequest(new RelayRequest(other, append, targets)));
   }
 }

@@ -72,6 +72,17 @@ final class RelayTest {
   }
 
   @Test
+  void resendsNoBatchWhileNoRouteAnswers() {
+    runFor(1_000);
+    recorders.forEach(recorder -> recorder.replying = false);
+
+    runFor(3_000);
+
+    RecorderHost recorder = recorders.getFirst();
+    assertThat(recorder.batchCount).isEqualTo(recorder.lengths.values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  @Test
   void limitsTheRateOfDirectFrames() {
     relays.forEach(relay -> relay.silent = true);
     runFor(1_000);
@@ -154,25 +165,32 @@ final class RelayTest {
     private final int index;
     private final Map<Integer, Long> lengths = new HashMap<>();
 
+    private boolean replying = true;
+    private long batchCount;
+
     RecorderHost(int index) {
       this.index = index;
     }
 
     @Override
     void receiveMessage(Message message, Endpoint sender) {
-      sender.send(
+      Message reply =
           message instanceof Message.MergedAppends merged
               ? new MergedAcknowledgements(
                   merged.appends().stream()
                       .map(append -> new StreamReply(append.stream(), storeAppend(append)))
                       .toList())
-              : storeAppend((Append) message));
+              : storeAppend((Append) message);
+      if (replying) {
+        sender.send(reply);
+      }
     }
 
     @Override
     void runTimers() {}
 
     private Acknowledgement storeAppend(Append append) {
+      batchCount += append.batches().size();
       boolean hasGap = append.firstSequence() > lengths.getOrDefault(append.stream(), 0L);
       long end = hasGap ? 0 : append.firstSequence() + append.batches().size();
       long length = lengths.merge(append.stream(), end, Math::max);
