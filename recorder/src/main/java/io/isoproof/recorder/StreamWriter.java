@@ -22,7 +22,7 @@ public interface StreamWriter extends AutoCloseable {
 
     /**
      * A recorder replied. Called for every reply, before the acknowledgement that it completes. An
-     * idle writer probes each recorder every 100 ms, or less often in runs of over 200 writers.
+     * idle writer probes each recorder every 100 ms, or less often among many without relays.
      */
     default void onRoundTrip(RoundTrip roundTrip) {}
 

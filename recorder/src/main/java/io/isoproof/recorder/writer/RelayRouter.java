@@ -50,8 +50,8 @@ public final class RelayRouter implements StateMachine {
   private final QuorumWriter writer;
   private final List<RelayRequest> requests = new ArrayList<>();
 
-  /** The time of the first message that each recorder was sent since its last reply. */
-  private final Map<Integer, Long> unansweredNanosByRecorder = new HashMap<>();
+  /** The deadline of the first message that each recorder was sent since its last reply. */
+  private final Map<Integer, Long> deadlineNanosByRecorder = new HashMap<>();
 
   private final Map<Integer, BitSet> probeRepliesByRoute = new HashMap<>();
   private int route;
@@ -136,7 +136,7 @@ public final class RelayRouter implements StateMachine {
   private void onAcknowledgement(int source, Acknowledgement acknowledgement, Endpoint sender) {
     writer.onMessage(acknowledgement, sender);
     if (source == route) {
-      unansweredNanosByRecorder.remove(acknowledgement.recorder());
+      deadlineNanosByRecorder.remove(acknowledgement.recorder());
       return;
     }
     BitSet answered = probeRepliesByRoute.computeIfAbsent(source, _ -> new BitSet());
@@ -150,10 +150,9 @@ public final class RelayRouter implements StateMachine {
 
   /** Returns whether the route still lacks a majority of replies that were due at {@code nanos}. */
   private boolean isOverdueSince(long nanos) {
-    long timeoutNanos = MIN_TIMEOUT_NANOS + directIntervalNanos / BYTES_PER_DIRECT_INTERVAL * writer.countUnrecordedBytes();
     long overdueCount =
-        unansweredNanosByRecorder.values().stream()
-            .filter(sendNanos -> nanos - sendNanos >= timeoutNanos)
+        deadlineNanosByRecorder.values().stream()
+            .filter(deadlineNanos -> nanos - deadlineNanos >= 0)
             .count();
     return recorders.size() - overdueCount < Quorums.getMajoritySize(recorders.size());
   }
@@ -163,13 +162,14 @@ public final class RelayRouter implements StateMachine {
     while (!isUsable(route)) {
       route++;
     }
-    unansweredNanosByRecorder.clear();
+    deadlineNanosByRecorder.clear();
     probeRepliesByRoute.clear();
     writer.resendUnrecorded();
   }
 
   private void sendAppend(int recorder, Append append) {
-    unansweredNanosByRecorder.putIfAbsent(recorder, timer.getAsLong());
+    long timeoutNanos = MIN_TIMEOUT_NANOS + directIntervalNanos / BYTES_PER_DIRECT_INTERVAL * writer.countUnrecordedBytes();
+    deadlineNanosByRecorder.putIfAbsent(recorder, timer.getAsLong() + timeoutNanos);
     if (route == DIRECT_ROUTE) {
       directSendNanos = timer.getAsLong();
       recorders.get(recorder).send(append);
