@@ -29,7 +29,10 @@ public record WorkerParameters(
     ClusterShare clusterShare) {
   /** Creates the parameters for a run with one cluster. */
   public WorkerParameters(
-      int streamId, int processIndex, int processCount, int firstWorkerIndex,
+      int streamId,
+      int processIndex,
+      int processCount,
+      int firstWorkerIndex,
       int workerCount,
       int totalWorkerCount,
       double totalRate,
@@ -37,7 +40,9 @@ public record WorkerParameters(
       WorkloadOptions workload,
       ClockFault clockFault) {
     this(
-        streamId, processIndex, processCount,
+        streamId,
+        processIndex,
+        processCount,
         firstWorkerIndex,
         workerCount,
         totalWorkerCount,

@@ -1,6 +1,5 @@
 package io.isoproof.recorder.writer;
 
-import org.jspecify.annotations.Nullable;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the messages of a {@link QuorumWriter} over its first route that works: three relays in
@@ -168,7 +168,9 @@ public final class RelayRouter implements StateMachine {
   }
 
   private void sendAppend(int recorder, Append append) {
-    long timeoutNanos = MIN_TIMEOUT_NANOS + directIntervalNanos / BYTES_PER_DIRECT_INTERVAL * writer.countUnrecordedBytes();
+    long timeoutNanos =
+        MIN_TIMEOUT_NANOS
+            + directIntervalNanos / BYTES_PER_DIRECT_INTERVAL * writer.countUnrecordedBytes();
     deadlineNanosByRecorder.putIfAbsent(recorder, timer.getAsLong() + timeoutNanos);
     if (route == DIRECT_ROUTE) {
       directSendNanos = timer.getAsLong();

@@ -79,7 +79,8 @@ final class RelayTest {
     runFor(3_000);
 
     RecorderHost recorder = recorders.getFirst();
-    assertThat(recorder.batchCount).isEqualTo(recorder.lengths.values().stream().mapToLong(Long::longValue).sum());
+    assertThat(recorder.batchCount)
+        .isEqualTo(recorder.lengths.values().stream().mapToLong(Long::longValue).sum());
   }
 
   @Test

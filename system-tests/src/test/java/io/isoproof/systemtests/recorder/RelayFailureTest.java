@@ -33,7 +33,8 @@ final class RelayFailureTest implements StreamWriter.Listener {
   @Test
   void writerFindsRelaysOverTlsAndResendsThroughAnotherWhenItsRelayStops() throws Exception {
     LaunchOptions launch =
-        new LaunchOptions(JvmRole.RECORDER.listOptions(), LaunchOptions.generateCredentials(directory), null);
+        new LaunchOptions(
+            JvmRole.RECORDER.listOptions(), LaunchOptions.generateCredentials(directory), null);
     try (RecorderProcesses recorders = new RecorderProcesses(directory, 3, 1L << 30, launch);
         StreamWriter writer = openWriter(recorders.getGroup(), PROCESS_COUNT - 1)) {
       try (var _ = openWriter(recorders.getGroup(), 0)) {
@@ -49,14 +50,18 @@ final class RelayFailureTest implements StreamWriter.Listener {
     }
   }
 
+  /** The staleness exceeds the clock-skew bound of 25 processes on a busy machine. */
   @Test
   @ExtendedTest
   void runLosesNothingAndProvesStaleReadsWhileRelaysCrashAndHang() throws Exception {
     String testFile =
         """
         duration: 15s
-        database: {plugin: reference, nodes: 1, options: {bug: stale-read}}
-        workload: {workers: 50, processes: 25, live-keys: 100, rate: 1000}
+        database:
+          plugin: reference
+          nodes: 1
+          options: {bug: stale-read, staleness-ms: 1000, bug-probability: 0.01}
+        workload: {workers: 50, processes: 25, rate: 1000}
         faults:
           schedule:
             - {at: 5s, duration: 2s, kind: crash, role: worker, target: w1}
