@@ -39,25 +39,11 @@ import org.slf4j.LoggerFactory;
 
 /** The incarnations of one named process on this machine. */
 final class LinuxProcess implements ProcessControl {
-  /**
-   * The latest start of the process.
-   *
-   * @param stopCommand the command that stops a service, or empty to send {@code stopSignal}
-   * @param displayedCommand the start command as shell text, without secrets
-   */
-  record Incarnation(
-      ProcessTree tree,
-      Signal stopSignal,
-      List<String> stopCommand,
-      String workingDirectory,
-      String displayedCommand) {}
-
   /** The part of a record file that locates the process. The rest is a {@link ProcessRecord}. */
   record StoredIncarnation(StartProcess request, Incarnation incarnation) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcess.class);
   private static final int LOG_TAIL_LENGTH = 600;
-  private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
   private final LaunchPlanner planner;
   private final Path logFile;
@@ -149,41 +135,10 @@ final class LinuxProcess implements ProcessControl {
   private void launchService(
       NodeCommand.Service command, LaunchPlan plan, Consumer<Incarnation> incarnationStore)
       throws IOException {
-    Commands.runWithLog(command.startCommand(), plan.workingDirectory(), logFile);
-    ProcessTree tree =
-        ProcessTree.identify(awaitServicePid(command, plan), UUID.randomUUID().toString());
+    ProcessTree tree = new ServiceStart(name, command, plan.workingDirectory()).startService(logFile);
     incarnationStore.accept(
         createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
     planner.refreshSenders();
-  }
-
-  /** A daemon may write its PID file only after the start command has returned. */
-  private long awaitServicePid(NodeCommand.Service command, LaunchPlan plan) throws IOException {
-    ProcessBuilder builder =
-        new ProcessBuilder(command.processIdCommand()).directory(plan.workingDirectory().toFile());
-    StringBuilder output = new StringBuilder();
-    Polling.Condition printsLivePid =
-        () -> {
-          output.setLength(0);
-          try {
-            output.append(Commands.runCommand(builder, ""));
-          } catch (IOException e) {
-            output.append(e.getMessage());
-          }
-          return output.toString().matches("[0-9]{1,9}")
-              && ProcessEntry.find(Long.parseLong(output.toString()))
-                  .filter(ProcessEntry::isAlive)
-                  .isPresent();
-        };
-    if (!Polling.waitUntil(SERVICE_PID_TIMEOUT, printsLivePid)) {
-      throw new IOException(
-          "The process ID command of "
-              + name
-              + " printed '"
-              + output
-              + "', which is no running process");
-    }
-    return Long.parseLong(output.toString());
   }
 
   private Incarnation createIncarnation(
@@ -307,83 +262,8 @@ final class LinuxProcess implements ProcessControl {
   }
 
   @Override
-  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
-      throws IOException {
-    ProcessTree tree = getTree();
-    List<ProcessEntry> members = tree.findMembers();
-    if (members.isEmpty()) {
-      return true;
-    }
-    tree.resume();
-    List<ProcessEntry> servers = findServers();
-    List<ProcessEntry> root =
-        members.stream().filter(member -> member.pid() == tree.pid()).toList();
-    // Any member of a node that does not listen yet may be its server.
-    boolean isServerUnknown =
-        servers.isEmpty() && role == Role.NODE && getIncarnation().stopCommand().isEmpty();
-    List<ProcessEntry> targets = isServerUnknown ? members : servers;
-    long deadlineNanos = requestExit(role, targets, timeout, onExitRequested);
-    awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
-    boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
-    tree.kill();
-    ProcessTree.killProcesses(members); // Includes children that left the session.
-    return exited;
-  }
-
-  /** Returns the reading of {@link System#nanoTime} until which the processes may take to exit. */
-  private long requestExit(
-      Role role, List<ProcessEntry> servers, Duration timeout, Runnable onExitRequested)
-      throws IOException {
-    Incarnation incarnation = getIncarnation();
-    ChildProcess current = child;
-    long startNanos = System.nanoTime();
-    if (current != null && role == Role.WORKER) {
-      current.closeInput();
-    } else if (incarnation.stopCommand().isEmpty()) {
-      onExitRequested.run();
-      signalServersThenRoot(servers, startNanos + timeout.toNanos() / 2);
-      return startNanos + timeout.toNanos();
-    } else {
-      try {
-        Commands.runWithLog(
-            incarnation.stopCommand(), Path.of(incarnation.workingDirectory()), logFile, timeout);
-      } catch (IOException e) {
-        LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
-      }
-    }
-    onExitRequested.run();
-    return startNanos + timeout.toNanos();
-  }
-
-  /**
-   * A wrapper that gets the signal first exits without its server, or kills it. So the root gets it
-   * only after the servers have exited, or at {@code deadlineNanos}. A server's children get it
-   * only if they outlive that server.
-   */
-  private void signalServersThenRoot(List<ProcessEntry> servers, long deadlineNanos)
-      throws IOException {
-    Signal signal = getIncarnation().stopSignal();
-    Set<Long> serverPids = servers.stream().map(ProcessEntry::pid).collect(Collectors.toSet());
-    Map<Boolean, List<ProcessEntry>> byIsChild =
-        servers.stream()
-            .collect(Collectors.partitioningBy(server -> serverPids.contains(server.parentPid())));
-    for (boolean isChild : List.of(false, true)) {
-      List<ProcessEntry> group = byIsChild.getOrDefault(isChild, List.of());
-      ProcessTree.sendSignal(signal, group);
-      if (!awaitExits(group, deadlineNanos)) {
-        break;
-      }
-    }
-    if (!serverPids.contains(getTree().pid())) {
-      getTree().signalRoot(signal);
-    }
-  }
-
-  private static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)
-      throws IOException {
-    return Polling.waitUntil(
-        Duration.ofNanos(deadlineNanos - System.nanoTime()),
-        () -> processes.stream().noneMatch(ProcessEntry::isAlive));
+  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
+    return new CleanStop(name, getIncarnation(), child, this::findServers, logFile).stopProcess(role, timeout, onExitRequested);
   }
 
   @Override

@@ -1,0 +1,127 @@
+package io.isoproof.agent.process;
+import java.util.function.Supplier;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.Signal;
+import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.transport.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks one incarnation to exit, and kills what remains of it.
+ *
+ * @param child null unless this agent incarnation started the process
+ * @param serverFinder returns the processes that serve a node's clients
+ */
+record CleanStop(String name, Incarnation incarnation, @Nullable ChildProcess child, Supplier<List<ProcessEntry>> serverFinder, Path logFile) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CleanStop.class);
+
+  /** See {@link ProcessControl#stopProcess}. */
+  boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
+      throws IOException {
+    ProcessTree tree = incarnation.tree();
+    List<ProcessEntry> members = tree.findMembers();
+    if (members.isEmpty()) {
+      return true;
+    }
+    tree.resume();
+    List<ProcessEntry> servers = serverFinder.get();
+    List<ProcessEntry> root =
+        members.stream().filter(member -> member.pid() == tree.pid()).toList();
+    // Any member of a node that does not listen yet may be its server.
+    boolean isServerUnknown =
+        servers.isEmpty() && role == Role.NODE && incarnation.stopCommand().isEmpty();
+    List<ProcessEntry> targets = isServerUnknown ? members : servers;
+    long deadlineNanos = requestExit(role, targets, timeout, onExitRequested);
+    awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
+    boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
+    tree.kill();
+    ProcessTree.killProcesses(members); // Includes children that left the session.
+    return exited;
+  }
+
+  /** Returns the reading of {@link System#nanoTime} until which the processes may take to exit. */
+  private long requestExit(
+      Role role, List<ProcessEntry> servers, Duration timeout, Runnable onExitRequested)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    if (child != null && role == Role.WORKER) {
+      child.closeInput();
+    } else if (incarnation.stopCommand().isEmpty()) {
+      onExitRequested.run();
+      signalServersThenRoot(servers, startNanos + timeout.toNanos() / 2);
+      return startNanos + timeout.toNanos();
+    } else {
+      try {
+        Commands.runWithLog(
+            incarnation.stopCommand(), Path.of(incarnation.workingDirectory()), logFile, timeout);
+      } catch (IOException e) {
+        LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
+      }
+    }
+    onExitRequested.run();
+    return startNanos + timeout.toNanos();
+  }
+
+  /**
+   * A wrapper that gets the signal first exits without its server, or kills it. So the root gets it
+   * only after the servers have exited, or at {@code deadlineNanos}. A server's children get it
+   * only if they outlive that server.
+   */
+  private void signalServersThenRoot(List<ProcessEntry> servers, long deadlineNanos)
+      throws IOException {
+    Signal signal = incarnation.stopSignal();
+    Set<Long> serverPids = servers.stream().map(ProcessEntry::pid).collect(Collectors.toSet());
+    Map<Boolean, List<ProcessEntry>> byIsChild =
+        servers.stream()
+            .collect(Collectors.partitioningBy(server -> serverPids.contains(server.parentPid())));
+    for (boolean isChild : List.of(false, true)) {
+      List<ProcessEntry> group = byIsChild.getOrDefault(isChild, List.of());
+      ProcessTree.sendSignal(signal, group);
+      if (!awaitExits(group, deadlineNanos)) {
+        break;
+      }
+    }
+    if (!serverPids.contains(incarnation.tree().pid())) {
+      incarnation.tree().signalRoot(signal);
+    }
+  }
+
+  private static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)
+      throws IOException {
+    return Polling.waitUntil(
+        Duration.ofNanos(deadlineNanos - System.nanoTime()),
+        () -> processes.stream().noneMatch(ProcessEntry::isAlive));
+  }
+}
