@@ -1,4 +1,5 @@
 package io.isoproof.agent;
+import io.isoproof.agent.config.AgentConfiguration;
 
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.ProcessEntry;

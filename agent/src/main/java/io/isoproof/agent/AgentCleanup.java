@@ -1,4 +1,5 @@
 package io.isoproof.agent;
+import io.isoproof.agent.config.AgentConfiguration;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;

@@ -1,4 +1,5 @@
 package io.isoproof.agent;
+import io.isoproof.agent.config.AgentConfiguration;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;

@@ -1,4 +1,7 @@
 package io.isoproof.agent;
+import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.protocol.DiskSpace;
+import java.io.File;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.isoproof.agent.network.Network;
@@ -42,7 +45,7 @@ public record Machine(
       AgentDescription.Availability availability)
       throws IOException {
     DiskSpace space =
-        DiskSpace.measureSpace(
+        measureDiskSpace(
             configuration, Files.createDirectories(Path.of(configuration.directory())));
     return new AgentDescription(
         configuration.name(),
@@ -60,5 +63,22 @@ public record Machine(
         activeRun,
         epoch,
         availability);
+  }
+
+  /** Measures the space of an agent whose runs are on the file system of {@code directory}. */
+  public static DiskSpace measureDiskSpace(AgentConfiguration configuration, Path directory)
+      throws IOException {
+    String scratchDirectory = configuration.scratchDirectory();
+    long freeBytes =
+        directory.toFile().getUsableSpace() + new Retention(configuration).measureExpiredBytes();
+    if (scratchDirectory == null
+        || readDeviceId(Path.of(scratchDirectory)).equals(readDeviceId(directory))) {
+      return new DiskSpace(freeBytes, null);
+    }
+    return new DiskSpace(freeBytes, new File(scratchDirectory).getUsableSpace());
+  }
+
+  private static Object readDeviceId(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:dev");
   }
 }

@@ -1,4 +1,6 @@
 package io.isoproof.agent;
+import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.config.RunDirectory;
 
 import io.isoproof.agent.os.DurableFiles;
 import java.io.IOException;

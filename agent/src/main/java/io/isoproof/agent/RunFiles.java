@@ -1,4 +1,5 @@
 package io.isoproof.agent;
+import io.isoproof.agent.config.RunDirectory;
 
 import io.isoproof.agent.protocol.AgentRequest.ReadFile;
 import io.isoproof.agent.protocol.RunFile;

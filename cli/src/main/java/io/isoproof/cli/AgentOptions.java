@@ -1,6 +1,6 @@
 package io.isoproof.cli;
 
-import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.config.AgentConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.isoproof.cli;
 
-import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.doctor.Doctor;
 import io.isoproof.agent.doctor.Finding;
 import io.isoproof.agent.protocol.Role;

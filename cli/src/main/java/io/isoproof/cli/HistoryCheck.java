@@ -5,7 +5,7 @@ import io.isoproof.checker.Checker;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.report.CheckReport;
-import io.isoproof.report.ReportDirectory;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextReport;
 import io.isoproof.run.config.TestConfiguration;

@@ -1,7 +1,7 @@
 package io.isoproof.cli;
 
 import io.isoproof.history.run.RunHistory;
-import io.isoproof.report.ReportDirectory;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -20,7 +20,7 @@ import io.isoproof.proof.Proof;
 import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.CheckReport;
-import io.isoproof.report.ReportWarmUp;
+import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.log.RunLog;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -42,7 +42,7 @@ public record CheckReport(
         Set.of());
   }
 
-  CheckReport withReservedPaths(Set<String> paths) {
+  public CheckReport withReservedPaths(Set<String> paths) {
     return new CheckReport(historyPath, outcome, runLog, skewBound, paths);
   }
 
@@ -109,7 +109,7 @@ public record CheckReport(
         ProofFile.PERMITTED_DIRECTORY, result().permittedProofs(), reservedPaths);
   }
 
-  List<ProofFile> listAllProofFiles() {
+  public List<ProofFile> listAllProofFiles() {
     return Stream.concat(listProofFiles().stream(), listPermittedProofFiles().stream()).toList();
   }
 

@@ -23,8 +23,8 @@ import javax.xml.stream.XMLStreamWriter;
  * Formats a report as a JUnit test suite that passes exactly when the exit code is 0. An invalid
  * history and a failed health check are failures; an unknown verdict and a stuck fault are errors.
  */
-final class JunitXml {
-  static final String FILE_NAME = "junit.xml";
+public final class JunitXml {
+  public static final String FILE_NAME = "junit.xml";
   private static final Pattern PROBLEM_ELEMENT = Pattern.compile("<(failure|error) ");
 
   private enum Status {
@@ -38,7 +38,7 @@ final class JunitXml {
 
   private JunitXml() {}
 
-  static String formatReport(CheckReport report) {
+  public static String formatReport(CheckReport report) {
     List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report)));
     if (report.isRun()) {
       testCases.add(createFaultCase(report.runLog().getStuckFaults()));
@@ -57,7 +57,7 @@ final class JunitXml {
   }
 
   /** Returns the suite of a command that has no report. */
-  static String formatError(String message) {
+  public static String formatError(String message) {
     return formatSuite(
         "isoproof",
         Map.of(),
@@ -65,7 +65,7 @@ final class JunitXml {
   }
 
   /** Returns whether {@code file} exists and has a failure or an error. */
-  static boolean hasProblem(Path file) throws IOException {
+  public static boolean hasProblem(Path file) throws IOException {
     return Files.exists(file) && PROBLEM_ELEMENT.matcher(Files.readString(file)).find();
   }
 

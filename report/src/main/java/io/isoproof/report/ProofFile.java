@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 
 /** A proof and the path of its file, relative to the output directory. */
 public record ProofFile(String path, Proof proof) {
-  static final String DIRECTORY = "proofs";
-  static final String PERMITTED_DIRECTORY = "permitted-proofs";
+  public static final String DIRECTORY = "proofs";
+  public static final String PERMITTED_DIRECTORY = "permitted-proofs";
 
   static List<ProofFile> assignPaths(
       String directory, Map<AnomalyType, List<Proof>> proofsByType, Set<String> reservedPaths) {
@@ -45,12 +45,12 @@ public record ProofFile(String path, Proof proof) {
         : command;
   }
 
-  String computeDigest() {
+  public String computeDigest() {
     return computeDigest(ProofJson.toJsonTree(proof));
   }
 
   /** Returns the SHA-256 of {@code document} without its white space. */
-  static String computeDigest(JsonNode document) {
+  public static String computeDigest(JsonNode document) {
     try {
       return HexFormat.of()
           .formatHex(

@@ -24,7 +24,7 @@ import java.util.Map;
  */
 public final class ResultsJson {
   public static final String FILE_NAME = "results.json";
-  static final String PROOF_FILES_FIELD = "proof-files";
+  public static final String PROOF_FILES_FIELD = "proof-files";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()

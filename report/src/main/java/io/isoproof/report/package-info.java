@@ -1,4 +1,4 @@
-/** Writes the result of a check as text, JSON, JUnit XML and proof files. */
+/** Formats the result of a check as text, JSON, JUnit XML and proof files. */
 @NullMarked
 package io.isoproof.report;
 

@@ -1,4 +1,5 @@
 package io.isoproof.report;
+import io.isoproof.report.output.ReportDirectory;
 
 import static io.isoproof.report.RunFixture.READ_SKEW;
 import static io.isoproof.report.RunFixture.SERIAL;

@@ -1,4 +1,5 @@
 package io.isoproof.report;
+import io.isoproof.report.output.ReportDirectory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

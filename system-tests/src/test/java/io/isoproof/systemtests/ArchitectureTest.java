@@ -1,4 +1,5 @@
 package io.isoproof.systemtests;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
@@ -64,6 +65,12 @@ class ArchitectureTest {
                                 + "|ControlClient\\.open|openTransport|readMachineTimes|readSecret)\\(.*"
                                 + "|.*Random\\.<init>\\(\\)|.*Future\\.(get|join)\\(.*")))
         .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"agent", "coordinator", "report", "run"})
+  void moduleHasNoPackageCycle(String module) {
+    slices().matching("io.isoproof.(**)").should().beFreeOfCycles().check(CLASSES.that(resideInAPackage("io.isoproof." + module + "..")));
   }
 
   @Test

@@ -6,8 +6,8 @@ import static io.isoproof.agent.doctor.Finding.runCheck;
 
 import io.isoproof.agent.Agent;
 import io.isoproof.agent.AgentCleanup;
-import io.isoproof.agent.AgentConfiguration;
-import io.isoproof.agent.DiskSpace;
+import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.protocol.DiskSpace;
 import io.isoproof.agent.Machine;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.PrivateNamespace;
@@ -133,7 +133,7 @@ public record Doctor(
     if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
       throw new IOException(existing + " is not a writable directory");
     }
-    DiskSpace space = DiskSpace.measureSpace(configuration, existing);
+    DiskSpace space = Machine.measureDiskSpace(configuration, existing);
     String summary = formatGigabytes(space.freeBytes()) + " free for " + directory;
     if (space.freeScratchBytes() != null) {
       summary +=

@@ -1,6 +1,6 @@
 package io.isoproof.agent.network;
 
-import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.Capability;

@@ -1,7 +1,7 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.AgentConfiguration;
-import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;

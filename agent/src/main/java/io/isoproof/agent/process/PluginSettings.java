@@ -1,6 +1,6 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.AgentConfiguration;
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;

@@ -1,6 +1,5 @@
 package io.isoproof.agent.protocol;
 
-import io.isoproof.agent.DiskSpace;
 import io.isoproof.api.Node;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.isoproof.coordinator.fleet;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;

@@ -3,7 +3,7 @@ package io.isoproof.run.state;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.isoproof.agent.RunDirectory;
+import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.outcome.RunOutcome;

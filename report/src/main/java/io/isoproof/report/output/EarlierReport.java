@@ -1,4 +1,9 @@
-package io.isoproof.report;
+package io.isoproof.report.output;
+import io.isoproof.report.CheckReport;
+import io.isoproof.report.ResultsJson;
+import io.isoproof.report.JunitXml;
+import io.isoproof.report.ProofFile;
+
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,4 +1,10 @@
-package io.isoproof.report;
+package io.isoproof.report.output;
+import io.isoproof.report.CheckReport;
+import io.isoproof.report.ResultsJson;
+import io.isoproof.report.JunitXml;
+import io.isoproof.report.ProofFile;
+import io.isoproof.report.TextFiles;
+
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;

@@ -1,4 +1,5 @@
-package io.isoproof.agent;
+package io.isoproof.agent.config;
+
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,5 @@
-package io.isoproof.agent;
+package io.isoproof.agent.config;
+
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -158,7 +159,7 @@ public record AgentConfiguration(
     };
   }
 
-  void writeFile(Path file) throws IOException {
+  public void writeFile(Path file) throws IOException {
     YAML.writeValue(file.toFile(), this);
   }
 

@@ -1,11 +1,12 @@
-package io.isoproof.agent;
+package io.isoproof.agent.config;
+
 
 import java.nio.file.Path;
 
 /** The layout of one run's files on one machine. */
 public record RunDirectory(Path root) {
-  static final String AGENTS = "agents";
-  static final String NODES = "nodes";
+  public static final String AGENTS = "agents";
+  public static final String NODES = "nodes";
 
   /** Rejects a {@code value} that is unsafe as a file name. */
   public static void checkName(String parameter, String value) {

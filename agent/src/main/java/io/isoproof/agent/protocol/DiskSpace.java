@@ -1,0 +1,22 @@
+package io.isoproof.agent.protocol;
+
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk space that a machine has for a new run.
+ *
+ * @param freeBytes for the run's files, including what retention deletes when the run starts
+ * @param freeScratchBytes for the live checker, or null if it shares {@code freeBytes}
+ */
+public record DiskSpace(long freeBytes, @Nullable Long freeScratchBytes) {
+  public boolean canHold(long historyBytes, long scratchBytes) {
+    return historyBytes <= freeBytes
+        && scratchBytes <= Objects.requireNonNullElse(freeScratchBytes, freeBytes - historyBytes);
+  }
+}
