@@ -24,7 +24,7 @@ public record HistoryChunk(List<StreamRange> ranges, List<Batch> batches, byte[]
         segment.length == 0 ? batches : Segments.decode(segment), ranges);
   }
 
-  boolean isWholeSegment() {
+  boolean isCompleteSegment() {
     return segment.length > 0 && Segments.readRanges(segment).equals(ranges);
   }
 }

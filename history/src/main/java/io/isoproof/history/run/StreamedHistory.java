@@ -111,7 +111,7 @@ public final class StreamedHistory extends BlockHistory {
   }
 
   private static EncodedChunk encodeChunk(HistoryChunk chunk) {
-    if (chunk.isWholeSegment()) {
+    if (chunk.isCompleteSegment()) {
       return new EncodedChunk(
           chunk.segment(), Segment.ofArray(chunk.segment()).readControlRecords());
     }

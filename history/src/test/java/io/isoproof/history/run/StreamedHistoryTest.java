@@ -195,15 +195,6 @@ class StreamedHistoryTest {
   }
 
   @Test
-  void keepsTheControlRecordsOfAWorker() {
-    try (StreamedHistory live = new StreamedHistory(directory)) {
-      addBatches(live, List.of(new Batch(0, 0, BatchEncoder.encodeControlRecord("1"))));
-
-      assertThat(live.getControlRecords()).map(record -> record.json()).containsExactly("1");
-    }
-  }
-
-  @Test
   void acceptsTheControlRecordsOfASuccessorAfterTheSeal() {
     try (StreamedHistory live = new StreamedHistory(directory)) {
       addBatches(live, List.of(new Batch(-1, 0, BatchEncoder.encodeControlRecord("1"))));

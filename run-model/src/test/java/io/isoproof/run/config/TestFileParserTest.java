@@ -92,7 +92,7 @@ class TestFileParserTest {
       database: {attach: 'a:1'};faults: {random: crash}     | 2: faults.random: faults need nodes that agents start
       duration: 9d;faults: {interval: 1ms, duration: 1ms}   | 2: faults.interval: the run would have more than
       """)
-  void mistakeIsReportedWithItsLine(String lines, String expectedMessage) {
+  void errorIsReportedWithItsLine(String lines, String expectedMessage) {
     assertThatThrownBy(() -> parseText(lines.replace(';', '\n')))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("test.yaml:" + expectedMessage);

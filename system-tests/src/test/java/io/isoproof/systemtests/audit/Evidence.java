@@ -69,17 +69,17 @@ final class Evidence {
   /** Verifies P1 for the sealed run: on a majority of the disks, each alone has the history. */
   void verifyMajorityOfCopies() throws Exception {
     Set<String> expectedIds = collectIds(entries);
-    List<String> wholeCopies = new ArrayList<>();
+    List<String> completeCopies = new ArrayList<>();
     for (String name : recorderNames.reversed()) {
-      if (wholeCopies.size() <= recorderNames.size() / 2) {
+      if (completeCopies.size() <= recorderNames.size() / 2) {
         List<HistoryEntry> copy = HistoryEntry.readEntries(copyRecorders(List.of(name)));
         assertNoViolation("P2 on " + name, new HistoryAudit(calls, copy).findWrongCompletions());
         if (collectIds(copy).equals(expectedIds)) {
-          wholeCopies.add(name);
+          completeCopies.add(name);
         }
       }
     }
-    assertThat(wholeCopies).as("P1: whole copies").hasSizeGreaterThan(recorderNames.size() / 2);
+    assertThat(completeCopies).as("P1: whole copies").hasSizeGreaterThan(recorderNames.size() / 2);
   }
 
   void verifySweep() {
