@@ -1,6 +1,6 @@
 package io.isoproof.agent;
-import io.isoproof.agent.config.AgentConfiguration;
 
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;

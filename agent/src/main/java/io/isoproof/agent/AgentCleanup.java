@@ -1,9 +1,9 @@
 package io.isoproof.agent;
-import io.isoproof.agent.config.AgentConfiguration;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.network.NftablesFilter;

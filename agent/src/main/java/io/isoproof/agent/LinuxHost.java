@@ -1,7 +1,7 @@
 package io.isoproof.agent;
+
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
-
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;

@@ -1,6 +1,6 @@
 package io.isoproof.agent;
-import io.isoproof.agent.config.AgentConfiguration;
 
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;

@@ -1,7 +1,7 @@
 package io.isoproof.agent;
+
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
-
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Heartbeat;

@@ -1,14 +1,14 @@
 package io.isoproof.agent;
-import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.protocol.DiskSpace;
-import java.io.File;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.DiskSpace;
 import io.isoproof.agent.protocol.RunAssignment;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

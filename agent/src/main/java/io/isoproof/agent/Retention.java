@@ -1,7 +1,7 @@
 package io.isoproof.agent;
+
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
-
 import io.isoproof.agent.os.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.isoproof.agent;
-import io.isoproof.agent.config.RunDirectory;
 
+import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.protocol.AgentRequest.ReadFile;
 import io.isoproof.agent.protocol.RunFile;
 import java.io.IOException;

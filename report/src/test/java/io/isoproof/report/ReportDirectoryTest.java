@@ -1,5 +1,4 @@
 package io.isoproof.report;
-import io.isoproof.report.output.ReportDirectory;
 
 import static io.isoproof.report.RunFixture.READ_SKEW;
 import static io.isoproof.report.RunFixture.SERIAL;
@@ -12,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.proof.verify.ProofVerifier;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;

@@ -1,5 +1,4 @@
 package io.isoproof.report;
-import io.isoproof.report.output.ReportDirectory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import io.isoproof.checker.Checker;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;

@@ -1,9 +1,9 @@
 package io.isoproof.systemtests;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -70,7 +70,11 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(strings = {"agent", "coordinator", "report", "run"})
   void moduleHasNoPackageCycle(String module) {
-    slices().matching("io.isoproof.(**)").should().beFreeOfCycles().check(CLASSES.that(resideInAPackage("io.isoproof." + module + "..")));
+    slices()
+        .matching("io.isoproof.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage("io.isoproof." + module + "..")));
   }
 
   @Test

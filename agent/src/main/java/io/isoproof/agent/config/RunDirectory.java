@@ -1,6 +1,5 @@
 package io.isoproof.agent.config;
 
-
 import java.nio.file.Path;
 
 /** The layout of one run's files on one machine. */

@@ -6,9 +6,8 @@ import static io.isoproof.agent.doctor.Finding.runCheck;
 
 import io.isoproof.agent.Agent;
 import io.isoproof.agent.AgentCleanup;
-import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.protocol.DiskSpace;
 import io.isoproof.agent.Machine;
+import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
@@ -16,6 +15,7 @@ import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.DiskSpace;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.ConnectionHandler;
 import io.isoproof.transport.Credentials;

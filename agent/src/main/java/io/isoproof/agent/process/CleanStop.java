@@ -1,37 +1,19 @@
 package io.isoproof.agent.process;
-import java.util.function.Supplier;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
-import io.isoproof.agent.protocol.AgentRequest.StartProcess;
-import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
-import io.isoproof.agent.service.ProcessRecord;
-import io.isoproof.api.NodeCommand;
-import io.isoproof.transport.Json;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +26,16 @@ import org.slf4j.LoggerFactory;
  * @param child null unless this agent incarnation started the process
  * @param serverFinder returns the processes that serve a node's clients
  */
-record CleanStop(String name, Incarnation incarnation, @Nullable ChildProcess child, Supplier<List<ProcessEntry>> serverFinder, Path logFile) {
+record CleanStop(
+    String name,
+    Incarnation incarnation,
+    @Nullable ChildProcess child,
+    Supplier<List<ProcessEntry>> serverFinder,
+    Path logFile) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CleanStop.class);
 
   /** See {@link ProcessControl#stopProcess}. */
-  boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
-      throws IOException {
+  boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
     ProcessTree tree = incarnation.tree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {

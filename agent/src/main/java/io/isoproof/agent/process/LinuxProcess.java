@@ -24,15 +24,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,7 +131,8 @@ final class LinuxProcess implements ProcessControl {
   private void launchService(
       NodeCommand.Service command, LaunchPlan plan, Consumer<Incarnation> incarnationStore)
       throws IOException {
-    ProcessTree tree = new ServiceStart(name, command, plan.workingDirectory()).startService(logFile);
+    ProcessTree tree =
+        new ServiceStart(name, command, plan.workingDirectory()).startService(logFile);
     incarnationStore.accept(
         createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
     planner.refreshSenders();
@@ -262,8 +259,10 @@ final class LinuxProcess implements ProcessControl {
   }
 
   @Override
-  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
-    return new CleanStop(name, getIncarnation(), child, this::findServers, logFile).stopProcess(role, timeout, onExitRequested);
+  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
+      throws IOException {
+    return new CleanStop(name, getIncarnation(), child, this::findServers, logFile)
+        .stopProcess(role, timeout, onExitRequested);
   }
 
   @Override

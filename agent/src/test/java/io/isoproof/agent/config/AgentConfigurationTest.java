@@ -1,6 +1,5 @@
 package io.isoproof.agent.config;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,13 +1,12 @@
 package io.isoproof.report.output;
-import io.isoproof.report.CheckReport;
-import io.isoproof.report.ResultsJson;
-import io.isoproof.report.JunitXml;
-import io.isoproof.report.ProofFile;
-
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.isoproof.report.CheckReport;
+import io.isoproof.report.JunitXml;
+import io.isoproof.report.ProofFile;
+import io.isoproof.report.ResultsJson;
 import io.isoproof.report.html.HtmlReport;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,13 +1,12 @@
 package io.isoproof.report.output;
-import io.isoproof.report.CheckReport;
-import io.isoproof.report.ResultsJson;
-import io.isoproof.report.JunitXml;
-import io.isoproof.report.ProofFile;
-import io.isoproof.report.TextFiles;
-
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;
+import io.isoproof.report.CheckReport;
+import io.isoproof.report.JunitXml;
+import io.isoproof.report.ProofFile;
+import io.isoproof.report.ResultsJson;
+import io.isoproof.report.TextFiles;
 import io.isoproof.report.html.HtmlReport;
 import io.isoproof.report.html.RunIndex;
 import java.io.IOException;

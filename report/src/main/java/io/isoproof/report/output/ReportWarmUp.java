@@ -1,13 +1,11 @@
 package io.isoproof.report.output;
-import io.isoproof.report.TextReport;
-import io.isoproof.report.CheckReport;
-import io.isoproof.report.ResultsJson;
-import io.isoproof.report.Formats;
-import io.isoproof.report.JunitXml;
-
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
+import io.isoproof.report.CheckReport;
+import io.isoproof.report.JunitXml;
+import io.isoproof.report.ResultsJson;
+import io.isoproof.report.TextReport;
 import io.isoproof.report.html.HtmlReport;
 import java.nio.file.Path;
 import java.util.List;
