@@ -32,6 +32,17 @@ final class NamespaceTopology implements Topology {
   private static final Logger LOGGER = LoggerFactory.getLogger(NamespaceTopology.class);
   private static final int MTU = 65_535;
 
+  /**
+   * Clears settings that a new namespace inherits from the machine. {@code rp_filter} would turn a
+   * one-way routing rule into a two-way one, and {@code arp_ignore} would keep the nodes from
+   * resolving the gateway.
+   */
+  private static final List<String> RESET_SETTINGS_COMMAND =
+      List.of(
+          "sh",
+          "-ec",
+          "cd /proc/sys/net/ipv4/conf; for file in */rp_filter */arp_ignore; do echo 0 >$file; done");
+
   private final RunAssignment run;
   private final Path directory;
   private final Map<String, String> workerAddresses = new ConcurrentHashMap<>();
@@ -43,11 +54,8 @@ final class NamespaceTopology implements Topology {
         List.of(
             "address replace " + GATEWAY_ADDRESS + "/32 dev lo",
             "address replace " + CLIENT_ADDRESS + "/32 dev lo"));
-    Path settings = Path.of("/proc/sys/net/ipv4");
-    Files.writeString(settings.resolve("ip_forward"), "1");
-    // Reverse-path filtering would turn a one-way routing rule into a two-way one.
-    Files.writeString(settings.resolve("conf/all/rp_filter"), "0");
-    Files.writeString(settings.resolve("conf/default/rp_filter"), "0");
+    Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
+    Commands.runCommand(RESET_SETTINGS_COMMAND);
     try {
       retainLinks(stateDirectory);
     } catch (IOException e) {
@@ -74,7 +82,8 @@ final class NamespaceTopology implements Topology {
     if (!Files.exists(file)) {
       Files.createFile(file);
     }
-    Commands.runCommand(List.of("unshare", "--net=" + file, "true"));
+    Commands.runCommand(
+        Commands.concatenate(List.of("unshare", "--net=" + file), RESET_SETTINGS_COMMAND));
     IpCommand.deleteLink(device);
     IpCommand.runBatch(
         createEnterPrefix(node.name()),
