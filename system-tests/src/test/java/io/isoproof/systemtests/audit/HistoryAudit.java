@@ -100,7 +100,10 @@ final class HistoryAudit {
     return violations;
   }
 
-  /** P2: a worker keeps its process, and so its order, until a call is indeterminate. */
+  /**
+   * P2: a worker keeps its process, and so its order, until a call is indeterminate or its sweep
+   * moves to another node.
+   */
   List<String> findLostProcessOrder() {
     List<String> violations = new ArrayList<>();
     for (List<ClientCall> workerCalls : groupCallsByWorker()) {
@@ -110,6 +113,7 @@ final class HistoryAudit {
         if (previous != null
             && entry != null
             && !previous.outcome().equals("info")
+            && !(previous.sweep() && entry.sweep() && !previous.node().equals(entry.node()))
             && previous.process() != entry.process()) {
           violations.add("one worker changes process between " + previous + " and " + entry);
         }

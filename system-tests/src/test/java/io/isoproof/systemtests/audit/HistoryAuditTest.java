@@ -142,7 +142,15 @@ class HistoryAuditTest {
     entries.set(
         3,
         new HistoryEntry(
-            "sweep", afterTimeout.formatId(), 3, "ok", true, afterTimeout.operations(), 6, 7));
+            "sweep",
+            afterTimeout.formatId(),
+            3,
+            "ok",
+            true,
+            "n1",
+            afterTimeout.operations(),
+            6,
+            7));
   }
 
   private HistoryAudit createAudit() {
@@ -157,6 +165,7 @@ class HistoryAuditTest {
         process,
         call.outcome(),
         false,
+        "n1",
         call.operations(),
         invocationLine,
         completionLine);
@@ -164,6 +173,14 @@ class HistoryAuditTest {
 
   private static HistoryEntry createUnpairedEntry(ClientCall call, String outcome) {
     return new HistoryEntry(
-        "unpaired", null, -1, outcome, false, Operation.removeResults(call.operations()), 0, 99);
+        "unpaired",
+        null,
+        -1,
+        outcome,
+        false,
+        "n1",
+        Operation.removeResults(call.operations()),
+        0,
+        99);
   }
 }

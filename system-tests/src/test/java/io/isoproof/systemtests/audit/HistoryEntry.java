@@ -26,6 +26,7 @@ record HistoryEntry(
     long process,
     String outcome,
     boolean sweep,
+    String node,
     List<Operation> operations,
     int invocationLine,
     int completionLine) {
@@ -71,6 +72,7 @@ record HistoryEntry(
         process,
         line.get("type").asText(),
         line.has("isoproof"),
+        line.path("node").asText(),
         line.get("value")
             .valueStream()
             .map(fields -> Operation.parseOperation(fields.get(0), fields.get(1), fields.get(2)))
