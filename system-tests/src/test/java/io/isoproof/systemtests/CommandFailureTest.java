@@ -40,6 +40,7 @@ class CommandFailureTest {
           "$0" export valid.edn >/dev/full                                         | 254
           "$0" run --dry-run >/dev/full                                            | 254
           f=$(printf "\\303\\251"); cp valid.edn $f; LC_ALL=C "$0" check -d $f.d $f | 0
+          f=$(printf "\\303\\251"); cp valid.edn $f; LC_ALL= LANG=C.UTF-8 LC_TIME=xx "$0" check $f | 0
           """)
   void environmentGivesTheExpectedExitCode(String script, int expectedExitCode) throws Exception {
     runScript(script, expectedExitCode);
@@ -59,6 +60,15 @@ class CommandFailureTest {
     runScript("\"$0\" check " + arguments + " -d out", 254);
 
     assertThat(Files.readString(directory.resolve("out/junit.xml"))).contains("errors=\"1\"");
+  }
+
+  @Test
+  void jvmThatCannotStartLeavesNoPassingSuite() throws Exception {
+    runScript("\"$0\" check valid.edn -d out", 0);
+    runScript("JAVA_TOOL_OPTIONS=-XX:+NoSuchOption \"$0\" check valid.edn --directory=out", 255);
+
+    assertThat(Files.readString(directory.resolve("out/junit.xml"))).contains("errors=\"1\"");
+    assertThat(directory.resolve("out/results.json")).doesNotExist();
   }
 
   @Test
