@@ -2,6 +2,7 @@ package io.isoproof.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.run.log.FaultRecord;
@@ -48,6 +49,21 @@ class RunCommandTest {
             IsoproofProcess.runCommand(directory, "run", nightly, "--dry-run", "--replay", file)
                 .standardOutput())
         .isEqualTo(schedule);
+  }
+
+  @Test
+  void runThatSighupEndsIsJudgedOnItsWholePlan() throws Exception {
+    assumeFalse(ignoresSighup(), "A child inherits an ignored SIGHUP, as under nohup");
+    try (TestRun run = new TestRun(directory.resolve("run"), SINGLE_NODE_RUN)) {
+      run.awaitCommits();
+      TestRun.sendSignal("HUP", List.of(run.getLauncher()));
+
+      assertThat(run.awaitExit(2).standardOutput()).contains("of the planned 3600s");
+    }
+  }
+
+  private static boolean ignoresSighup() throws Exception {
+    return new ProcessBuilder("sh", "-c", "kill -HUP $$").start().waitFor() == 0;
   }
 
   @Test
