@@ -26,6 +26,7 @@ public final class ActivityTracker {
   private long lastRecordMillis;
   private long lastTransactionCount;
   private long lastAppendOkCount;
+  private long lastReadOkCount;
   private long pendingAppendOkCount;
   private boolean tracking;
 
@@ -49,20 +50,28 @@ public final class ActivityTracker {
         && clockMillis - originClockMillis >= durationMillis;
   }
 
-  /** Returns the record that is due, if any. */
-  public Optional<WorkerActivity> addStatus(WorkerStatus status, long clockMillis) {
+  /**
+   * Returns the record that is due, if any.
+   *
+   * @param readOkCount the process's committed transactions of the workload that have a read
+   */
+  public Optional<WorkerActivity> addStatus(
+      WorkerStatus status, long readOkCount, long clockMillis) {
     if (!tracking) {
       return Optional.empty();
     }
     tracking = status.phase() == WorkerStatus.Phase.RUNNING;
     long nowMillis = clockMillis - originClockMillis;
     if (nowMillis - lastStatusMillis <= MAX_STATUS_INTERVAL_MILLIS) {
-      findLevel(status).ifPresent(level -> addPeriod(nowMillis, level));
+      boolean lacksReads =
+          status.appendOkCount() > lastAppendOkCount && readOkCount == lastReadOkCount;
+      findLevel(status).ifPresent(level -> addPeriod(nowMillis, level, lacksReads));
       pendingAppendOkCount += status.appendOkCount() - lastAppendOkCount;
     }
     lastStatusMillis = nowMillis;
     lastTransactionCount = status.countTransactions();
     lastAppendOkCount = status.appendOkCount();
+    lastReadOkCount = readOkCount;
     if (periods.isEmpty()
         || (tracking
             && nowMillis - lastRecordMillis < (nowMillis - startMillis) * RECORD_SPAN_FRACTION)) {
@@ -85,13 +94,17 @@ public final class ActivityTracker {
     return status.recordingStalled() ? Optional.empty() : Optional.of(Level.RUNNING);
   }
 
-  private void addPeriod(long endMillis, Level level) {
+  private void addPeriod(long endMillis, Level level, boolean lacksReads) {
     boolean extendsLast =
         !periods.isEmpty()
             && periods.getLast().level() == level
+            && periods.getLast().lacksReads() == lacksReads
             && periods.getLast().endMillis() == lastStatusMillis;
     periods.add(
         new Period(
-            extendsLast ? periods.removeLast().startMillis() : lastStatusMillis, endMillis, level));
+            extendsLast ? periods.removeLast().startMillis() : lastStatusMillis,
+            endMillis,
+            level,
+            lacksReads));
   }
 }

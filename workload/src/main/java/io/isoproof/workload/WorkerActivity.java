@@ -20,8 +20,12 @@ public record WorkerActivity(List<Period> periods, long appendOkCount) {
     APPENDS_COMMITTED
   }
 
-  /** A half-open range of times, measured from the start of the workload. */
-  public record Period(long startMillis, long endMillis, Level level) {}
+  /**
+   * A half-open range of times, measured from the start of the workload.
+   *
+   * @param lacksReads whether appends committed, but no transaction with a read did
+   */
+  public record Period(long startMillis, long endMillis, Level level, boolean lacksReads) {}
 
   public String encodeJson() {
     return Json.MAPPER.valueToTree(this).toString();

@@ -21,7 +21,7 @@ class ActivityTrackerTest {
         new WorkerStatus(
             0, phase, null, okCount, 0, 0, 0, 0, 0, "", "", null, stalled, appendOkCount);
     tracker
-        .addStatus(status, second * 1000L)
+        .addStatus(status, okCount - appendOkCount, second * 1000L)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));
   }
 
@@ -37,10 +37,10 @@ class ActivityTrackerTest {
     assertThat(records)
         .flatMap(WorkerActivity::periods)
         .containsExactly(
-            new Period(5_000, 6_000, Level.RUNNING),
-            new Period(6_000, 7_000, Level.TRANSACTIONS_ENDED),
-            new Period(7_000, 8_000, Level.APPENDS_COMMITTED),
-            new Period(25_000, 26_000, Level.APPENDS_COMMITTED));
+            new Period(5_000, 6_000, Level.RUNNING, false),
+            new Period(6_000, 7_000, Level.TRANSACTIONS_ENDED, false),
+            new Period(7_000, 8_000, Level.APPENDS_COMMITTED, false),
+            new Period(25_000, 26_000, Level.APPENDS_COMMITTED, true));
     assertThat(records.stream().mapToLong(WorkerActivity::appendOkCount).sum()).isEqualTo(3);
   }
 

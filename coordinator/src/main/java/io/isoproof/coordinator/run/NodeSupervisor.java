@@ -150,6 +150,18 @@ final class NodeSupervisor {
    */
   Optional<String> awaitReadiness(
       Duration timeout, Predicate<String> exempt, BooleanSupplier abortCondition) {
+    List<String> pending = awaitUnreadyNodes(timeout, exempt, abortCondition);
+    return pending.stream()
+        .findFirst()
+        .map(
+            name ->
+                "%d database nodes did not accept connections, such as %s"
+                    .formatted(pending.size(), getProbe(name).describeFailure()));
+  }
+
+  /** Waits as {@link #awaitReadiness} does, and returns the nodes that are not ready. */
+  List<String> awaitUnreadyNodes(
+      Duration timeout, Predicate<String> exempt, BooleanSupplier abortCondition) {
     long startMillis = context.getClockMillis();
     List<String> pending = new ArrayList<>(probesByName.keySet());
     context
@@ -171,12 +183,7 @@ final class NodeSupervisor {
               return pending.isEmpty() || abortCondition.getAsBoolean();
             },
             timeout);
-    return pending.stream()
-        .findFirst()
-        .map(
-            name ->
-                "%d database nodes did not accept connections, such as %s"
-                    .formatted(pending.size(), getProbe(name).describeFailure()));
+    return pending;
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,6 +76,14 @@ final class SweepSample {
   List<Integer> listConvergingNodes() {
     return listNodes(
         node -> readKeyCounts[node] > 0 && !failures.containsKey(node) && !isExempt(node));
+  }
+
+  /** Returns the eligible nodes that have neither answered the sweep nor failed, by name. */
+  Map<String, Integer> findUnsampledNodes() {
+    return listNodes(
+            node -> readKeyCounts[node] == 0 && !failures.containsKey(node) && !isExempt(node))
+        .stream()
+        .collect(Collectors.toMap(nodeNames::get, node -> node));
   }
 
   /** Returns {@code nodes}, or all nodes if it is empty: every key must be read somewhere. */

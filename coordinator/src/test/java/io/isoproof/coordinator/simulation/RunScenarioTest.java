@@ -93,6 +93,22 @@ class RunScenarioTest {
   }
 
   @Test
+  void nodeThatHangsWithoutAFaultIsUnhealthyWithoutPinnedReads() {
+    startRun(DatabaseDefect.NONE);
+    run.database.pinsReads = false;
+    run.scheduleInPhase(RunPhase.RUNNING, 5_000, run.database::hangDefectiveNode);
+
+    assertThat(
+            awaitOutcome(RunOutcome.Kind.UNHEALTHY)
+                .findConvergence()
+                .orElseThrow()
+                .nodes()
+                .getLast()
+                .failure())
+        .contains("is not ready");
+  }
+
+  @Test
   void readinessDeadlineDoesNotRunWhileAnotherFaultPreventsAQuorum() {
     startRun(DatabaseDefect.NONE, createCrash(1, 3, "n1"), createCrash(2, 26, "n2", "n3"));
 

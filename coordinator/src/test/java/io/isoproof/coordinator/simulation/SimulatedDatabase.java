@@ -20,7 +20,7 @@ final class SimulatedDatabase {
   /** A database node. */
   final class NodeProcess extends SimulatedProcess {
     private final int index;
-    private final boolean failsToStart;
+    private boolean failsToStart;
 
     private NodeProcess(SimulatedMachine machine, String name, int index, boolean failsToStart) {
       super(machine, name);
@@ -66,6 +66,7 @@ final class SimulatedDatabase {
   }
 
   final DatabaseDefect defect;
+  boolean pinsReads = true;
   private final SimulatedRun run;
   private final NodeProcess[] nodes = new NodeProcess[NODE_COUNT];
   private final int[][] lengths = new int[NODE_COUNT][KEY_COUNT];
@@ -122,6 +123,10 @@ final class SimulatedDatabase {
     defectOccurred |= failsToStart && run.getPhase().compareTo(RunPhase.SWEEPING) < 0;
     nodes[index] = new NodeProcess(machine, name, index, failsToStart);
     return nodes[index];
+  }
+
+  void hangDefectiveNode() {
+    nodes[DEFECTIVE_NODE_INDEX].failsToStart = true;
   }
 
   void deleteData(String nodeName) {

@@ -172,7 +172,9 @@ final class SimulatedWorker extends SimulatedProcess {
       }
     }
     List<Integer> unreadNodes =
-        sweep.nodeIndexes().stream().filter(index -> !keyCountsByNode.containsKey(index)).toList();
+        sweep.nodeIndexes().stream()
+            .filter(index -> run.database.pinsReads && !keyCountsByNode.containsKey(index))
+            .toList();
     return keyCountsByNode.isEmpty() && !sweep.retry()
         ? null
         : new TaskResult(
@@ -235,7 +237,7 @@ final class SimulatedWorker extends SimulatedProcess {
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status, simulator.getNowMillis());
       activityTracker
-          .addStatus(status, simulator.getNowMillis())
+          .addStatus(status, status.okCount(), simulator.getNowMillis())
           .ifPresent(
               activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
     }

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /**
  * How much of its plan one cluster was tested with.
  *
- * @param committingWindowCount the windows in which an append committed
+ * @param committingWindowCount the windows in which appends and reads committed
  * @param plannedFaultCount the planned faults of database nodes
  * @param effectiveFaultCount those that took effect while workers ran
  * @param appendOkCount the committed transactions of the workload that have an append
@@ -44,6 +44,7 @@ public record Coverage(
     long dueMillis =
         duration.computeJudgedMillis() - (duration.stoppedByUser() ? MIN_OBSERVED_MILLIS : 0);
     long timeoutMillis = configuration.workload().options().timeoutMillis();
+    boolean plansReads = configuration.workload().options().readFraction() > 0;
     long plannedCount = 0;
     long effectiveCount = 0;
     for (ScheduledFault fault : schedule) {
@@ -59,6 +60,7 @@ public record Coverage(
         windows.size(),
         windows.stream()
             .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
+            .filter(window -> !(plansReads && timeline.lacksReads(window)))
             .count(),
         plannedCount,
         effectiveCount,
@@ -109,7 +111,7 @@ public record Coverage(
     String logAdvice = " Look for errors in logs/ and nodes/.";
     if (!isMajority(committingWindowCount, windowCount)) {
       shortfalls.add(
-          "Appends committed in only %d of the plan's %d windows.%s"
+          "Appends committed in only %d of the plan's %d windows. One without a committed read does not count.%s"
               .formatted(committingWindowCount, windowCount, logAdvice));
     } else if (appendOkCount < MIN_APPEND_OK_COUNT) {
       shortfalls.add(

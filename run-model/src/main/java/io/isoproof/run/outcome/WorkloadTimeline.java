@@ -20,6 +20,8 @@ final class WorkloadTimeline {
   /** The times at which the activity had at least each level. */
   private final Map<Level, IntervalSet> timesByLevel = new EnumMap<>(Level.class);
 
+  private final IntervalSet timesWithReads = new IntervalSet();
+  private final IntervalSet timesWithoutReads = new IntervalSet();
   private final long workloadMillis;
   private final long appendOkCount;
 
@@ -68,6 +70,12 @@ final class WorkloadTimeline {
     return getTimes(level).measureOverlapMillis(interval) > 0;
   }
 
+  /** Returns whether the workers recorded appends in {@code interval}, and never with a read. */
+  boolean lacksReads(Interval interval) {
+    return timesWithoutReads.measureOverlapMillis(interval) > 0
+        && timesWithReads.measureOverlapMillis(interval) == 0;
+  }
+
   /** Returns the longest time for which workers ran between two commits of an append. */
   long computeLongestOutageMillis() {
     return getTimes(Level.APPENDS_COMMITTED).listGaps(workloadMillis).stream()
@@ -77,6 +85,10 @@ final class WorkloadTimeline {
   }
 
   private void addPeriod(WorkerActivity.Period period) {
+    if (period.level() == Level.APPENDS_COMMITTED) {
+      (period.lacksReads() ? timesWithoutReads : timesWithReads)
+          .addInterval(period.startMillis(), period.endMillis());
+    }
     for (Level level : EnumSet.range(Level.RUNNING, period.level())) {
       addInterval(period.startMillis(), period.endMillis(), level);
     }

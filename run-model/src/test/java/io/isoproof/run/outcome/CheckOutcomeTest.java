@@ -107,6 +107,19 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void windowWithoutACommittedReadCountsOnlyIfNoReadIsPlanned() {
+    LoggedRun run = new LoggedRun();
+    run.readsCommit = second -> second % 3 == 0;
+    verifyPass(run);
+    run.readsCommit = second -> second < 3;
+    verifyOutcome(run, 2, "without a committed read");
+
+    LoggedRun appendOnlyRun = new LoggedRun("workload.read-fraction=0");
+    appendOnlyRun.readsCommit = _ -> false;
+    verifyPass(appendOnlyRun);
+  }
+
+  @Test
   void firstOutcomeThatAppliesDecides() {
     LoggedRun run = new LoggedRun();
     verifyPass(run);

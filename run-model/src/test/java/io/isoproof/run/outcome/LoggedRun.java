@@ -25,6 +25,7 @@ final class LoggedRun {
   IntPredicate workersRun = _ -> true;
 
   IntPredicate transactionsEnd = _ -> true;
+  IntPredicate readsCommit = _ -> true;
   IntPredicate appendsCommit = _ -> true;
   IntPredicate coordinatorRuns = _ -> true;
   IntPredicate agentsReport = _ -> true;
@@ -115,7 +116,8 @@ final class LoggedRun {
             new WorkerActivity.Period(
                 second * 1000L,
                 (second + 1) * 1000L,
-                appendOkCount > 0 ? Level.APPENDS_COMMITTED : level)),
+                appendOkCount > 0 ? Level.APPENDS_COMMITTED : level,
+                !readsCommit.test(second))),
         appendOkCount);
   }
 

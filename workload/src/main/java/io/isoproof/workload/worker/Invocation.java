@@ -23,9 +23,9 @@ final class Invocation {
     this.sweepKind = sweepKind;
   }
 
-  boolean hasAppend() {
+  boolean hasOperation(Class<? extends MicroOperation> kind) {
     for (MicroOperation operation : operations) {
-      if (operation instanceof MicroOperation.Append) {
+      if (kind.isInstance(operation)) {
         return true;
       }
     }

@@ -96,9 +96,9 @@ final class Worker {
         // The wait is no part of the transaction's time: it would lower the lookahead that ends it.
         context.log.awaitRecorded(invocation);
         long startNanos = System.nanoTime();
-        // Only the workload's appends count toward coverage, not those of the final probe.
-        if (runInvocation(invocation) == Outcome.OK && invocation.hasAppend()) {
-          context.metrics.countAppendCommit();
+        // Only the workload's commits count toward coverage, not those of the final probe.
+        if (runInvocation(invocation) == Outcome.OK) {
+          context.metrics.countWorkloadCommit(invocation);
         }
         transactionTime.addSample(
             Math.max(System.nanoTime() - startNanos, pacer.getCatchUpIntervalNanos()));

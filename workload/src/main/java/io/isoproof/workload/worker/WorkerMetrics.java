@@ -1,5 +1,6 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.workload.Histograms;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ final class WorkerMetrics {
 
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
   private final AtomicLong appendOkCount = new AtomicLong();
+  private final AtomicLong readOkCount = new AtomicLong();
   private final AtomicLong sweptKeyCount = new AtomicLong();
 
   /** Has a fixed range: concurrent resizing can leave a histogram that cannot be decoded. */
@@ -29,8 +31,17 @@ final class WorkerMetrics {
     latencies.recordValue(Math.min(latencyMicros, MAX_LATENCY_MICROS));
   }
 
-  void countAppendCommit() {
-    appendOkCount.incrementAndGet();
+  void countWorkloadCommit(Invocation invocation) {
+    if (invocation.hasOperation(MicroOperation.Append.class)) {
+      appendOkCount.incrementAndGet();
+    }
+    if (invocation.hasOperation(MicroOperation.Read.class)) {
+      readOkCount.incrementAndGet();
+    }
+  }
+
+  long getReadOkCount() {
+    return readOkCount.get();
   }
 
   long getAppendOkCount() {

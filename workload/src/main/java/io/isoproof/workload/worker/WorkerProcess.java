@@ -201,7 +201,9 @@ public final class WorkerProcess implements AutoCloseable {
             context.log.pollStall(),
             metrics.getAppendOkCount());
     if (activityTracker != null) {
-      activityTracker.addStatus(status, readClockMillis()).ifPresent(context.log::addActivity);
+      activityTracker
+          .addStatus(status, metrics.getReadOkCount(), readClockMillis())
+          .ifPresent(context.log::addActivity);
       if (activityTracker.isOverdue(status, readClockMillis())) {
         tasks.cancelTasks(WorkerStatus.Phase.RUNNING);
       }
