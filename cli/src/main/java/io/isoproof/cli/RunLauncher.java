@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import sun.misc.Signal;
 
 /** What the commands that act on a run directory share. */
 final class RunLauncher {
@@ -66,7 +65,7 @@ final class RunLauncher {
                   }
                 }));
     // A lost terminal is no request of the user, so the run is judged on its whole plan.
-    Signal.handle(new Signal("HUP"), _ -> requestEnd(files, false));
+    HangupSignal.setHandler(() -> requestEnd(files, false));
     int result = ExitCode.INTERNAL_ERROR;
     // Metrics are served from here, because a private namespace's loopback is unreachable.
     try (var _ = metricsPort == 0 ? null : new MetricsEndpoint(metricsPort, files)) {
