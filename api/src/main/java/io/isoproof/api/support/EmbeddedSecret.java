@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 public record EmbeddedSecret(String name, String value) {
   /** The end of a parameter's name. A name such as {@code password-file} does not match. */
   private static final String NAME_SUFFIX =
-      "(?:password[0-9]?|passwd|passphrase|[_-]pwd|secret|(?:secret|api|access)[_-]?key"
-          + "|(?:session|access|api)[_-]?token|sst[_-]auth|requirepass|masterauth)";
+      "(?:password[0-9]?|passwd|passphrase|[_-]pwd|secret|(?:secret|api|access|account)[_-]?key"
+          + "|(?:session|access|api|auth|bearer|refresh|security)[_-]?token|sst[_-]auth|requirepass|masterauth)";
 
   /**
    * Excludes switches, and references to a value: {@code $NAME}, {@code $(command)}, {@code %s}.

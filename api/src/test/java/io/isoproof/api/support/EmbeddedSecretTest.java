@@ -11,6 +11,8 @@ class EmbeddedSecretTest {
       strings = {
         "sslmode=require&sslpassword=0nly-me&sslkey=/key",
         "PASSWORD=0nly-me",
+        "authToken=0nly-me",
+        "AccountKey=0nly-me",
         "trustStorePassword=0nly-me",
         "credentialType=AWS-IAM&secretKey=0nly-me",
         "authMechanismProperties=AWS_SESSION_TOKEN:0nly-me",
