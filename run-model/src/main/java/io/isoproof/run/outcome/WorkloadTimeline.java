@@ -17,6 +17,9 @@ final class WorkloadTimeline {
   /** Workers report once a second, so a sample describes the time this much before its own. */
   static final long REPORT_DELAY_MILLIS = 1_000;
 
+  /** A longer sample follows a stall of the coordinator, and its counts have no known time. */
+  private static final long MAX_SAMPLE_INTERVAL_MILLIS = 4_000;
+
   /** The times at which the activity had at least each level. */
   private final Map<Level, IntervalSet> timesByLevel = new EnumMap<>(Level.class);
 
@@ -43,6 +46,9 @@ final class WorkloadTimeline {
       }
       MetricsSample.ClusterProgress progress = sample.clusters().get(clusterIndex);
       sampledCount += progress.appendOkCount();
+      if (sample.intervalMillis() > MAX_SAMPLE_INTERVAL_MILLIS && !activities.isEmpty()) {
+        continue;
+      }
       if (progress.runningProcessCount() > 0) {
         addInterval(startMillis, endMillis, Level.RUNNING);
       }

@@ -120,6 +120,15 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void sampleAfterAStallOfTheCoordinatorDoesNotCoverAnOutage() {
+    LoggedRun run = new LoggedRun("faults=none");
+    run.appendsCommit = second -> second < 5 || second >= 55;
+    run.coordinatorRuns = run.appendsCommit;
+    run.sampleIntervalMillis = second -> second == 55 ? 51_000 : 1_000;
+    verifyOutcome(run, 2, "Appends committed in only");
+  }
+
+  @Test
   void firstOutcomeThatAppliesDecides() {
     LoggedRun run = new LoggedRun();
     verifyPass(run);

@@ -14,6 +14,7 @@ import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,6 +26,7 @@ final class LoggedRun {
   IntPredicate workersRun = _ -> true;
 
   IntPredicate transactionsEnd = _ -> true;
+  IntToLongFunction sampleIntervalMillis = _ -> 1000;
   IntPredicate readsCommit = _ -> true;
   IntPredicate appendsCommit = _ -> true;
   IntPredicate coordinatorRuns = _ -> true;
@@ -127,7 +129,7 @@ final class LoggedRun {
     return new MetricsSample(
         endMillis,
         endMillis,
-        1000,
+        sampleIntervalMillis.applyAsLong(second),
         okCount,
         0,
         0,
