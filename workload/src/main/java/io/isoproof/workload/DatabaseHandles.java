@@ -3,6 +3,8 @@ package io.isoproof.workload;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import java.io.IOException;
+import java.util.concurrent.Callable;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +12,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Opens and closes a plugin's {@link Database} without hanging when the plugin does. */
+/** Opens and closes a plugin's {@link Database}, and calls its launcher, without hanging when the plugin does. */
 public final class DatabaseHandles {
-  /** Neither call waits for a node. */
+  /** None of these calls waits for a node. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private DatabaseHandles() {}
@@ -22,7 +24,7 @@ public final class DatabaseHandles {
     return openDatabase(() -> plugin.openDatabase(cluster), TIMEOUT);
   }
 
-  static Database openDatabase(Supplier<Database> call, Duration timeout) {
+  static Database openDatabase(Callable<Database> call, Duration timeout) {
     return callWithTimeout(call, timeout)
         .or(() -> callWithTimeout(call, timeout))
         .orElseThrow(
@@ -44,10 +46,23 @@ public final class DatabaseHandles {
             TIMEOUT);
   }
 
-  private static Optional<Database> callWithTimeout(Supplier<Database> call, Duration timeout) {
+  /** Returns the result of the node launcher's method {@code methodName}, and fails if it hangs. */
+  public static <T> T callLauncher(String methodName, Callable<T> call) throws IOException {
+    return callLauncher(methodName, call, TIMEOUT);
+  }
+
+  static <T> T callLauncher(String methodName, Callable<T> call, Duration timeout) throws IOException {
+    try {
+      return callWithTimeout(call, timeout).orElseThrow(() -> new IOException("the plugin's %s did not return within %d s".formatted(methodName, timeout.toSeconds())));
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
+  }
+
+  private static <T> Optional<T> callWithTimeout(Callable<T> call, Duration timeout) {
     try {
       return CompletableFuture.supplyAsync(
-              () -> Optional.of(call.get()), Thread.ofPlatform().daemon()::start)
+              () -> { try { return Optional.of(call.call()); } catch (Exception e) { throw new CompletionException(e); } }, Thread.ofPlatform().daemon()::start)
           .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     } catch (CompletionException e) {

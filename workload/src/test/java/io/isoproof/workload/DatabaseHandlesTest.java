@@ -1,6 +1,7 @@
 package io.isoproof.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.isoproof.api.Database;
 import java.time.Duration;
@@ -11,6 +12,14 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class DatabaseHandlesTest {
+  @Test
+  void launcherCallThatHangsFails() {
+    CompletableFuture<String> hungCall = new CompletableFuture<>();
+
+    assertThatIOException().isThrownBy(() -> DatabaseHandles.callLauncher("prepareStart", hungCall::join, Duration.ZERO)).withMessageContaining("prepareStart did not return");
+    hungCall.complete("");
+  }
+
   @Test
   void repeatsAnOpenCallThatHangs() {
     Database expected = (_, _) -> _ -> {};

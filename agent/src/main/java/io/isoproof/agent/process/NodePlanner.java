@@ -10,6 +10,7 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.workload.SecretRedactor;
+import io.isoproof.workload.DatabaseHandles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,8 +57,9 @@ final class NodePlanner {
         runInNodeDirectory(name, Commands.concatenate(prefix, command));
       }
     }
-    NodeCommand command =
-        launcher.prepareStart(toClusterNode(node), Files.createDirectories(directory), firstStart);
+    Files.createDirectories(directory);
+    // A first start may install programs, and has the run's startup timeout.
+    NodeCommand command = firstStart ? launcher.prepareStart(toClusterNode(node), directory, true) : DatabaseHandles.callLauncher("prepareStart", () -> launcher.prepareStart(toClusterNode(node), directory, false));
     assignOwner(directory, launcher);
     if (firstStart
         && command instanceof NodeCommand.Service service
@@ -139,7 +141,7 @@ final class NodePlanner {
     LogSearcher searcher = new LogSearcher(patterns, settings.createRedactor()::redactSecrets);
     List<String> matches = new ArrayList<>();
     searcher.findFirstMatch(runDirectory.resolveLog(name)).ifPresent(matches::add);
-    for (Path logFile : settings.createLauncher(name).getLogFiles(toClusterNode(node), directory)) {
+    for (Path logFile : DatabaseHandles.callLauncher("getLogFiles", () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
       searcher.findFirstMatch(directory.resolve(logFile)).ifPresent(matches::add);
     }
     return matches;
@@ -154,7 +156,7 @@ final class NodePlanner {
     Node node = settings.getPublicAssignment().getNode(name);
     SecretRedactor redactor = settings.createRedactor();
     redactor.redactFile(runDirectory.resolveLog(name));
-    for (Path logFile : settings.createLauncher(name).getLogFiles(toClusterNode(node), directory)) {
+    for (Path logFile : DatabaseHandles.callLauncher("getLogFiles", () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
       Path source = directory.resolve(logFile);
       if (Files.isRegularFile(source)) {
         Path target =
