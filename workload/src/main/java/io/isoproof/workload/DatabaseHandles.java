@@ -4,15 +4,17 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
-/** Opens and closes a plugin's {@link Database}, and calls its launcher, without hanging when the plugin does. */
+/**
+ * Opens and closes a plugin's {@link Database}, and calls its launcher, without hanging when the
+ * plugin does.
+ */
 public final class DatabaseHandles {
   /** None of these calls waits for a node. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -51,9 +53,15 @@ public final class DatabaseHandles {
     return callLauncher(methodName, call, TIMEOUT);
   }
 
-  static <T> T callLauncher(String methodName, Callable<T> call, Duration timeout) throws IOException {
+  static <T> T callLauncher(String methodName, Callable<T> call, Duration timeout)
+      throws IOException {
     try {
-      return callWithTimeout(call, timeout).orElseThrow(() -> new IOException("the plugin's %s did not return within %d s".formatted(methodName, timeout.toSeconds())));
+      return callWithTimeout(call, timeout)
+          .orElseThrow(
+              () ->
+                  new IOException(
+                      "the plugin's %s did not return within %d s"
+                          .formatted(methodName, timeout.toSeconds())));
     } catch (CompletionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }
@@ -62,7 +70,14 @@ public final class DatabaseHandles {
   private static <T> Optional<T> callWithTimeout(Callable<T> call, Duration timeout) {
     try {
       return CompletableFuture.supplyAsync(
-              () -> { try { return Optional.of(call.call()); } catch (Exception e) { throw new CompletionException(e); } }, Thread.ofPlatform().daemon()::start)
+              () -> {
+                try {
+                  return Optional.of(call.call());
+                } catch (Exception e) {
+                  throw new CompletionException(e);
+                }
+              },
+              Thread.ofPlatform().daemon()::start)
           .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     } catch (CompletionException e) {

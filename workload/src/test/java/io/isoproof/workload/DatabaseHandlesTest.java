@@ -16,7 +16,10 @@ class DatabaseHandlesTest {
   void launcherCallThatHangsFails() {
     CompletableFuture<String> hungCall = new CompletableFuture<>();
 
-    assertThatIOException().isThrownBy(() -> DatabaseHandles.callLauncher("prepareStart", hungCall::join, Duration.ZERO)).withMessageContaining("prepareStart did not return");
+    assertThatIOException()
+        .isThrownBy(
+            () -> DatabaseHandles.callLauncher("prepareStart", hungCall::join, Duration.ZERO))
+        .withMessageContaining("prepareStart did not return");
     hungCall.complete("");
   }
 

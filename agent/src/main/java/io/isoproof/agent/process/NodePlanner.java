@@ -9,8 +9,8 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
-import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.DatabaseHandles;
+import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +59,11 @@ final class NodePlanner {
     }
     Files.createDirectories(directory);
     // A first start may install programs, and has the run's startup timeout.
-    NodeCommand command = firstStart ? launcher.prepareStart(toClusterNode(node), directory, true) : DatabaseHandles.callLauncher("prepareStart", () -> launcher.prepareStart(toClusterNode(node), directory, false));
+    NodeCommand command =
+        firstStart
+            ? launcher.prepareStart(toClusterNode(node), directory, true)
+            : DatabaseHandles.callLauncher(
+                "prepareStart", () -> launcher.prepareStart(toClusterNode(node), directory, false));
     assignOwner(directory, launcher);
     if (firstStart
         && command instanceof NodeCommand.Service service
@@ -141,7 +145,10 @@ final class NodePlanner {
     LogSearcher searcher = new LogSearcher(patterns, settings.createRedactor()::redactSecrets);
     List<String> matches = new ArrayList<>();
     searcher.findFirstMatch(runDirectory.resolveLog(name)).ifPresent(matches::add);
-    for (Path logFile : DatabaseHandles.callLauncher("getLogFiles", () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
+    for (Path logFile :
+        DatabaseHandles.callLauncher(
+            "getLogFiles",
+            () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
       searcher.findFirstMatch(directory.resolve(logFile)).ifPresent(matches::add);
     }
     return matches;
@@ -156,7 +163,10 @@ final class NodePlanner {
     Node node = settings.getPublicAssignment().getNode(name);
     SecretRedactor redactor = settings.createRedactor();
     redactor.redactFile(runDirectory.resolveLog(name));
-    for (Path logFile : DatabaseHandles.callLauncher("getLogFiles", () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
+    for (Path logFile :
+        DatabaseHandles.callLauncher(
+            "getLogFiles",
+            () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
       Path source = directory.resolve(logFile);
       if (Files.isRegularFile(source)) {
         Path target =

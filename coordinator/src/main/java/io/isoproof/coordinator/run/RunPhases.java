@@ -1,7 +1,5 @@
 package io.isoproof.coordinator.run;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
@@ -315,7 +313,12 @@ final class RunPhases {
       failure = sweep.sweepKeys();
     }
     if (failure.isEmpty()) {
-      checkUnsampledNodes();
+      sweptClusters.checkUnsampledNodes(
+          names ->
+              nodes.awaitUnreadyNodes(
+                  context.getTimeouts().recovery(),
+                  name -> !names.contains(name) || isNodeExempt(name),
+                  () -> false));
     }
     long durationMillis = context.getClockMillis() - startMillis;
     boolean anySwept = failure.isEmpty();
@@ -327,22 +330,6 @@ final class RunPhases {
     timer.endPhase("sweep");
     endSweepStep("the final sweep", durationMillis, failure);
     return anySwept;
-  }
-
-  /** A standby may refuse the sweep's reads, but only a broken node fails its readiness check. */
-  private void checkUnsampledNodes() {
-    Map<String, Integer> indexByName = sweepSample.findUnsampledNodes();
-    if (!indexByName.isEmpty()) {
-      nodes
-          .awaitUnreadyNodes(
-              context.getTimeouts().recovery(),
-              name -> !indexByName.containsKey(name) || isNodeExempt(name),
-              () -> false)
-          .forEach(
-              name ->
-                  sweepSample.addFailure(requireNonNull(indexByName.get(name)), "is not ready"));
-      sweepSample.appendToLog();
-    }
   }
 
   private void rereadKeys() {

@@ -1,12 +1,17 @@
 package io.isoproof.coordinator.run;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -55,6 +60,28 @@ final class SweptClusters {
   /** Returns why the sweep lacks a cluster, if it does. */
   Optional<String> findExclusion() {
     return firstExclusion;
+  }
+
+  /**
+   * Fails the nodes that have answered no read and are not ready. A standby may refuse the sweep's
+   * reads, but only a broken node fails its readiness check.
+   */
+  void checkUnsampledNodes(Function<Set<String>, List<String>> awaitUnreadyNodes) {
+    Map<String, Runnable> failureByName = new HashMap<>();
+    for (int clusterIndex : listIncludedIndexes()) {
+      SweepSample sample = getSample(clusterIndex);
+      sample
+          .findUnsampledNodes()
+          .forEach(
+              (name, node) ->
+                  failureByName.put(name, () -> sample.addFailure(node, "is not ready")));
+    }
+    if (!failureByName.isEmpty()) {
+      awaitUnreadyNodes
+          .apply(failureByName.keySet())
+          .forEach(name -> requireNonNull(failureByName.get(name)).run());
+      appendToLog();
+    }
   }
 
   void appendToLog() {

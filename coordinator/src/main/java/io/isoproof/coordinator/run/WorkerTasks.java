@@ -6,10 +6,13 @@ import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +37,7 @@ final class WorkerTasks {
   private final RecorderSupervisor recorders;
   private final Map<Long, Task> pendingTasks = new LinkedHashMap<>();
   private final Map<WorkerSlot, Assignment> assignments = new LinkedHashMap<>();
+  private int finishedRoundCount;
 
   private record Task(
       int clusterIndex, WorkerRequest request, Consumer<TaskResult> resultListener) {}
@@ -78,6 +82,7 @@ final class WorkerTasks {
               return pendingTasks.isEmpty() || recorders.findRecordingFailure().isPresent();
             },
             timeout);
+    finishedRoundCount++;
     return pendingTasks.isEmpty()
         ? Optional.empty()
         : Optional.of(recorders.findRecordingFailure().orElseGet(timeoutReason));
@@ -124,7 +129,7 @@ final class WorkerTasks {
               requireNonNull(pendingTasks.get(taskId)).clusterIndex(), _ -> new ArrayDeque<>())
           .add(taskId);
     }
-    for (WorkerSlot process : workers.getProcesses()) {
+    for (WorkerSlot process : listProcessesInTurn(taskIdsByCluster.keySet())) {
       Deque<Long> taskIds = taskIdsByCluster.get(process.getClusterIndex());
       if (taskIds != null
           && !taskIds.isEmpty()
@@ -136,6 +141,20 @@ final class WorkerTasks {
     assignments.forEach(
         (process, assignment) ->
             process.sendRequest(requireNonNull(pendingTasks.get(assignment.taskId())).request()));
+  }
+
+  /**
+   * A repeated task goes to another process, because only its last one may lack a route to a node.
+   */
+  private List<WorkerSlot> listProcessesInTurn(Set<Integer> clusterIndexes) {
+    List<WorkerSlot> processes = new ArrayList<>();
+    for (int clusterIndex : clusterIndexes) {
+      List<WorkerSlot> clusterProcesses =
+          new ArrayList<>(workers.listClusterProcesses(clusterIndex));
+      Collections.rotate(clusterProcesses, -finishedRoundCount);
+      processes.addAll(clusterProcesses);
+    }
+    return processes;
   }
 
   /** Each further holder gets more time, because a slow database stalls a task on every process. */

@@ -109,6 +109,14 @@ class RunScenarioTest {
   }
 
   @Test
+  void nodeThatOneWorkerMachineCannotReachIsReadFromAnother() {
+    startRun(DatabaseDefect.NONE);
+    run.database.cutOffMachine = fleet.getMachine("worker-1");
+
+    awaitOutcome(RunOutcome.Kind.VALID);
+  }
+
+  @Test
   void readinessDeadlineDoesNotRunWhileAnotherFaultPreventsAQuorum() {
     startRun(DatabaseDefect.NONE, createCrash(1, 3, "n1"), createCrash(2, 26, "n2", "n3"));
 

@@ -67,6 +67,10 @@ final class SimulatedDatabase {
 
   final DatabaseDefect defect;
   boolean pinsReads = true;
+
+  /** The machine whose reads cannot reach the last node, or null. */
+  SimulatedMachine cutOffMachine;
+
   private final SimulatedRun run;
   private final NodeProcess[] nodes = new NodeProcess[NODE_COUNT];
   private final int[][] lengths = new int[NODE_COUNT][KEY_COUNT];
@@ -198,7 +202,9 @@ final class SimulatedDatabase {
 
   /** Returns the length of the list on one node, or {@link TaskResult#UNREAD}. */
   int readLength(SimulatedProcess client, int nodeIndex, int key) {
-    return client.canReach(nodes[nodeIndex]) && !nodes[nodeIndex].failsToStart
+    return client.canReach(nodes[nodeIndex])
+            && !nodes[nodeIndex].failsToStart
+            && !(nodeIndex == DEFECTIVE_NODE_INDEX && client.machine.equals(cutOffMachine))
         ? lengths[nodeIndex][key]
         : TaskResult.UNREAD;
   }
