@@ -1,6 +1,6 @@
 # What saturates on a fleet
 
-All runs used VMs whose traffic passes through a user-space tunnel, with round trips of 1 to 2 ms. Each packet costs far more CPU than on a real network, and some hosts stole up to 35% of a VM's time. The final figures are in docs/performance.md.
+All runs used VMs whose traffic passes through a user-space tunnel, with round trips of 1 to 2 ms. Each packet costs far more CPU than on a real network, and some hosts stole up to 35% of a VM's time. The final figures are in [past-measurements.md](past-measurements.md).
 
 ## 400 workers do not reach 50,000 a second there
 
