@@ -19,7 +19,7 @@ The rest of this section predates [compact keys](key-state.md).
 | `distant-cycle` | 2.0 s (1.9 to 2.1) | 2.0 GiB |
 | `long-cycle` | 2.2 s (2.2 to 2.3) | 2.2 GiB |
 | `stale-node` | 2.4 s (2.3 to 2.5) | 2.5 GiB |
-| `timeouts` ([plot](check-time-by-timeouts.svg)) | 2.5 s (2.4 to 2.5) | 2.3 GiB |
+| `timeouts` ([plot](../docs/check-time-by-timeouts.svg)) | 2.5 s (2.4 to 2.5) | 2.3 GiB |
 | `every-anomaly` | 2.7 s (2.6 to 2.7) | 2.6 GiB |
 | `sparse-keys` | 3.0 s (2.8 to 3.1) | 2.0 GiB |
 | `few-keys`: 10 keys, 8 workers | 3.2 s (2.9 to 3.4) | 2.5 GiB |
