@@ -29,10 +29,14 @@ record LogSearch(RunContext context) {
     }
     List<Placement.Location> nodes = context.getPlacement().nodes();
     SortedMap<String, List<String>> failuresByNode = new TreeMap<>();
+    SortedMap<String, String> errorsByNode = new TreeMap<>();
     Set<String> requestedNodes = new HashSet<>();
     Throttle requestThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
     Predicate<Placement.Location> isPending =
-        node -> !failuresByNode.containsKey(node.name()) && !context.isAgentLost(node.agent());
+        node ->
+            !failuresByNode.containsKey(node.name())
+                && !errorsByNode.containsKey(node.name())
+                && !context.isAgentLost(node.agent());
     context
         .loop()
         .runUntil(
@@ -40,7 +44,10 @@ record LogSearch(RunContext context) {
               if (requestThrottle.tryAcquire()) {
                 nodes.stream()
                     .filter(isPending)
-                    .forEach(node -> requestSearch(node, patterns, requestedNodes, failuresByNode));
+                    .forEach(
+                        node ->
+                            requestSearch(
+                                node, patterns, requestedNodes, failuresByNode, errorsByNode));
               }
               return nodes.stream().noneMatch(isPending);
             },
@@ -48,17 +55,18 @@ record LogSearch(RunContext context) {
     nodes.stream()
         .filter(isPending)
         .toList()
-        .forEach(
-            node -> failuresByNode.put(node.name(), List.of("the search of its logs timed out")));
+        .forEach(node -> errorsByNode.put(node.name(), "the search of its logs timed out"));
 
     List<String> failures = new ArrayList<>();
     failuresByNode.forEach(
         (node, lines) -> lines.forEach(line -> failures.add(node + ": " + line)));
+    List<String> errors = new ArrayList<>();
+    errorsByNode.forEach((node, error) -> errors.add(node + ": " + error));
     context
         .log()
         .appendRecord(
             new ControlRecord.LogsSearched(
-                context.getWallTimeMillis(), failuresByNode.size(), failures));
+                context.getWallTimeMillis(), failuresByNode.size(), failures, errors));
   }
 
   /** A request that a lost connection ends is repeated by a later call. */
@@ -66,7 +74,8 @@ record LogSearch(RunContext context) {
       Placement.Location node,
       List<String> patterns,
       Set<String> requestedNodes,
-      Map<String, List<String>> failuresByNode) {
+      Map<String, List<String>> failuresByNode,
+      Map<String, String> errorsByNode) {
     Optional<AgentSession> agent = context.fleet().findReadyAgent(node.agent());
     if (agent.isEmpty() || !requestedNodes.add(node.name())) {
       return;
@@ -79,11 +88,10 @@ record LogSearch(RunContext context) {
             error -> {
               requestedNodes.remove(node.name());
               if (error instanceof RequestFailedException) {
-                failuresByNode.put(
+                errorsByNode.put(
                     node.name(),
-                    List.of(
-                        "cannot search its logs: "
-                            + context.database().redactSecrets(EventLoop.describeError(error))));
+                    "cannot search its logs: "
+                        + context.database().redactSecrets(EventLoop.describeError(error)));
               }
             });
   }

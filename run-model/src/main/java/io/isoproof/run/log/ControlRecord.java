@@ -159,11 +159,16 @@ public sealed interface ControlRecord
   /**
    * The search of the nodes' logs for {@code health.log-patterns}.
    *
-   * @param nodeCount the nodes that were searched, which are those whose machine was reachable
-   * @param failures each node's first matching line, or why its logs could not be searched
+   * @param nodeCount the nodes that were searched
+   * @param failures each node's first matching line
+   * @param errors for each node whose logs could not be searched, the reason
    */
-  record LogsSearched(long timeMillis, int nodeCount, List<String> failures)
-      implements ControlRecord {}
+  record LogsSearched(long timeMillis, int nodeCount, List<String> failures, List<String> errors)
+      implements ControlRecord {
+    public LogsSearched {
+      errors = Objects.requireNonNullElse(errors, List.of());
+    }
+  }
 
   /**
    * The end of the final sweep.

@@ -108,6 +108,7 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         .ifPresentOrElse(
             doubts::add, () -> doubts.addAll(ClusterCoverage.listShortfalls(run.clusters())));
     findSweepFailure(configuration, log).ifPresent(doubts::add);
+    HealthChecks.findLogSearchDoubt(log).ifPresent(doubts::add);
     if (result.verdict() == Verdict.UNKNOWN || !doubts.isEmpty()) {
       String checkerReason = result.verdict() == Verdict.UNKNOWN ? result.reason() : "";
       return new CheckOutcome(

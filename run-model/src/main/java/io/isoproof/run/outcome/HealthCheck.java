@@ -10,7 +10,7 @@ import io.isoproof.run.schedule.Keywords;
  * @param detail what was observed, without a final period
  */
 public record HealthCheck(String name, Status status, String detail) {
-  /** A check is skipped if the run did not reach the step that it needs. */
+  /** A check is skipped if the run did not finish the step that it needs. */
   public enum Status {
     PASSED,
     FAILED,

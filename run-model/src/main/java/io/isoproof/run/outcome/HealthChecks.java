@@ -2,6 +2,7 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.ControlRecord.LogsSearched;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.TargetRole;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Evaluates the checks under {@code health} in a test file. */
@@ -83,28 +85,46 @@ final class HealthChecks {
     return log.findLogSearch()
         .map(
             search ->
-                createResult(
-                    name,
-                    search.failures(),
-                    "no line matches in the logs of " + search.nodeCount() + " nodes"))
+                isUndecided(search)
+                    ? new HealthCheck(
+                        name, HealthCheck.Status.SKIPPED, formatFailures(search.errors()))
+                    : createResult(
+                        name,
+                        search.failures(),
+                        "no line matches in the logs of " + search.nodeCount() + " nodes"))
         .orElse(
             new HealthCheck(
                 name, HealthCheck.Status.SKIPPED, "the run ended before the logs were searched"));
+  }
+
+  /** Returns why {@code log-patterns} is undecided: a search failed, and no other found a match. */
+  static Optional<String> findLogSearchDoubt(RunLog log) {
+    return log.findLogSearch()
+        .filter(HealthChecks::isUndecided)
+        .map(
+            search ->
+                "The health check log-patterns did not finish (%s)."
+                    .formatted(formatFailures(search.errors())));
+  }
+
+  private static boolean isUndecided(LogsSearched search) {
+    return search.failures().isEmpty() && !search.errors().isEmpty();
   }
 
   private static HealthCheck createResult(String name, List<String> failures, String passDetail) {
     if (failures.isEmpty()) {
       return new HealthCheck(name, HealthCheck.Status.PASSED, passDetail);
     }
+    return new HealthCheck(name, HealthCheck.Status.FAILED, formatFailures(failures));
+  }
+
+  private static String formatFailures(List<String> failures) {
     int omittedCount = failures.size() - MAX_QUOTED_FAILURE_COUNT;
-    return new HealthCheck(
-        name,
-        HealthCheck.Status.FAILED,
-        failures.stream()
-            .limit(MAX_QUOTED_FAILURE_COUNT)
-            .map(String::strip)
-            .collect(
-                Collectors.joining(
-                    "; ", "", omittedCount > 0 ? "; and " + omittedCount + " more" : "")));
+    return failures.stream()
+        .limit(MAX_QUOTED_FAILURE_COUNT)
+        .map(String::strip)
+        .collect(
+            Collectors.joining(
+                "; ", "", omittedCount > 0 ? "; and " + omittedCount + " more" : ""));
   }
 }

@@ -358,11 +358,25 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void failedLogSearchIsUnknownUnlessAnotherNodeHasAMatch() {
+    LoggedRun run = new LoggedRun("health.log-patterns=[PANIC]");
+    List<String> errors = List.of("n2: timeout");
+    verifyOutcome(
+        run.addRecord(new ControlRecord.LogsSearched(0, 2, List.of(), errors)),
+        2,
+        "log-patterns did not finish (n2: timeout)");
+    verifyOutcome(
+        run.addRecord(new ControlRecord.LogsSearched(0, 2, List.of("n1: PANIC"), errors)),
+        4,
+        "log-patterns failed");
+  }
+
+  @Test
   void matchingLogLineIsUnhealthy() {
     LoggedRun run = new LoggedRun("health.log-patterns=[PANIC]");
-    verifyPass(run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of())));
+    verifyPass(run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of(), List.of())));
     verifyOutcome(
-        run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of("n1.log:4: PANIC"))),
+        run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of("n1.log:4: PANIC"), List.of())),
         4,
         "log-patterns failed");
     assertThatThrownBy(() -> new LoggedRun("health.log-patterns=['(']"))
