@@ -12,4 +12,13 @@ public final class Texts {
     return text.substring(
         0, Character.isLowSurrogate(text.charAt(maxLength)) ? maxLength - 1 : maxLength);
   }
+
+  /** Like {@link #truncateText}, but keeps the end of {@code text}. */
+  public static String takeSuffix(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    int startIndex = text.length() - maxLength;
+    return text.substring(text.offsetByCodePoints(startIndex - 1, 1));
+  }
 }

@@ -12,4 +12,13 @@ class TextsTest {
     assertThat(Texts.truncateText(text, 3)).isEqualTo("a\ud83d\udca5");
     assertThat(Texts.truncateText(text, 4)).isEqualTo(text);
   }
+
+  @Test
+  void suffixKeepsSurrogatePairsIntact() {
+    String text = "a\ud83d\udca5b";
+    assertThat(Texts.takeSuffix(text, 1)).isEqualTo("b");
+    assertThat(Texts.takeSuffix(text, 2)).isEqualTo("b");
+    assertThat(Texts.takeSuffix(text, 3)).isEqualTo("\ud83d\udca5b");
+    assertThat(Texts.takeSuffix(text, 4)).isEqualTo(text);
+  }
 }

@@ -17,6 +17,7 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.api.NodeCommand;
+import io.isoproof.history.Texts;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -277,7 +278,7 @@ final class LinuxProcess implements ProcessControl {
     try (InputStream log = Files.newInputStream(logFile)) {
       log.skipNBytes(Math.max(0, Files.size(logFile) - 2 * LOG_TAIL_LENGTH));
       String text = planner.redactSecrets(new String(log.readAllBytes(), UTF_8)).strip();
-      String tail = text.substring(Math.max(0, text.length() - LOG_TAIL_LENGTH));
+      String tail = Texts.takeSuffix(text, LOG_TAIL_LENGTH);
       return tail.isEmpty() ? summary : summary + "; " + logFile + " ends with: " + tail;
     } catch (IOException _) {
       return summary;
