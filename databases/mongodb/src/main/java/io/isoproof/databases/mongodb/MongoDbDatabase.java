@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.Document;
 
@@ -109,10 +110,24 @@ final class MongoDbDatabase implements Database {
       }
       Document description = connections.describeNode(node);
       // Before setUp, a member has no configuration. Later, a restarted one has yet to load it.
-      return hasSteadyState(description) || (!formed && description.containsKey("isreplicaset"));
+      return hasSteadyState(description)
+          || (!formed
+              && description.containsKey("isreplicaset")
+              && topology
+                  .findReplicaSet(node)
+                  .filter(set -> isInitiated(set, connections::describeNode))
+                  .isEmpty());
     } catch (MongoSecurityException e) {
       throw CommonOptions.createLoginError(node, e);
     }
+  }
+
+  /** Asks the members, because {@link #setUp} may have run in an earlier coordinator. */
+  static boolean isInitiated(
+      Topology.ReplicaSet replicaSet, Function<Node, Document> describeNode) {
+    return !NodeProbe.selectNodes(
+            replicaSet.members(), member -> hasSteadyState(describeNode.apply(member)))
+        .isEmpty();
   }
 
   @Override
