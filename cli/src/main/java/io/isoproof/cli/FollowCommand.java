@@ -68,7 +68,9 @@ final class FollowCommand implements Callable<Integer> {
 
   private static void printProgress(RunFollower follower) {
     while (true) {
-      printMessage(new CheckerMessage.Progress(follower.getAnalyzedCount(), follower.isCutOff()));
+      printMessage(
+          new CheckerMessage.Progress(
+              follower.getAnalyzedCount(), follower.isCutOff(), follower.listAnomalyTypes()));
       LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());
     }
   }

@@ -26,11 +26,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -63,7 +63,7 @@ final class RunFollower {
   private final LiveCheck check;
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicReference<@Nullable CheckerMessage> pendingRequest = new AtomicReference<>();
-  private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
+  private final Set<AnomalyType> provenTypes = new CopyOnWriteArraySet<>();
   private @Nullable IncompleteKeys lastKeys;
   private volatile long analyzedCount;
   private volatile long readProgressNanos;
@@ -87,6 +87,10 @@ final class RunFollower {
 
   long getAnalyzedCount() {
     return analyzedCount;
+  }
+
+  List<String> listAnomalyTypes() {
+    return provenTypes.stream().map(AnomalyType::toString).toList();
   }
 
   boolean isCutOff() {

@@ -84,8 +84,10 @@ public sealed interface CheckerMessage {
    *
    * @param analyzedCount the number of transactions that are analyzed
    * @param cutOff whether the checker does not hear from a majority of the recorders
+   * @param anomalyTypes the types proven so far, for a coordinator that has taken over
    */
-  record Progress(long analyzedCount, boolean cutOff) implements CheckerMessage {}
+  record Progress(long analyzedCount, boolean cutOff, List<String> anomalyTypes)
+      implements CheckerMessage {}
 
   /** Output: the first proof of an anomaly type. */
   record AnomalyProven(String anomalyType) implements CheckerMessage {}

@@ -65,15 +65,22 @@ final class CheckerSupervisor {
     return pool.listReadyAgents().stream().findFirst();
   }
 
+  private void recordAnomaly(String type) {
+    if (anomalyTypes.add(type)) {
+      context.printMessage("anomaly proven: " + type);
+    }
+  }
+
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     for (JsonNode line : report.checkerOutput()) {
       CheckerMessage message = Json.MAPPER.convertValue(line, CheckerMessage.class);
-      if (message instanceof CheckerMessage.Progress(long analyzedCount, boolean cutOff)) {
+      if (message
+          instanceof CheckerMessage.Progress(long analyzedCount, boolean cutOff, var types)) {
+        types.forEach(this::recordAnomaly);
         pool.recordProgress(
             agent, analyzedCount, cutOff && recorders.hasMajority() && !context.log().isStalled());
-      } else if (message instanceof CheckerMessage.AnomalyProven(String type)
-          && anomalyTypes.add(type)) {
-        context.printMessage("anomaly proven: " + type);
+      } else if (message instanceof CheckerMessage.AnomalyProven(String type)) {
+        recordAnomaly(type);
       } else if (message instanceof CheckerMessage.IncompleteKeys page
           && page.requestId() == keyRequestId) {
         if (!hasGaplessKeys()) {

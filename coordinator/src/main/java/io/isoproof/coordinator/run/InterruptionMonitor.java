@@ -18,8 +18,11 @@ final class InterruptionMonitor {
   private final Map<Incarnation, Boolean> durabilityByIncarnation = new HashMap<>();
   private boolean dataExposed;
 
-  InterruptionMonitor(RunContext context) {
+  InterruptionMonitor(
+      RunContext context, List<ControlRecord.DatabaseInterrupted> loggedInterruptions) {
     this.context = context;
+    dataExposed =
+        loggedInterruptions.stream().anyMatch(ControlRecord.DatabaseInterrupted::dataExposed);
   }
 
   /** Logs what {@code isoproof heal} cannot rule out for nodes that have kept running. */
@@ -58,7 +61,7 @@ final class InterruptionMonitor {
   }
 
   private void logInterruption(List<String> stoppedNodes, String reason, Runnable onDurable) {
-    dataExposed = context.host().isFinishRequested();
+    dataExposed |= context.host().isFinishRequested();
     context.printMessage("unplanned interruption: " + reason);
     context
         .log()

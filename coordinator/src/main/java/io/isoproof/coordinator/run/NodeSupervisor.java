@@ -8,6 +8,8 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,11 +47,11 @@ final class NodeSupervisor {
   private final Map<String, Long> lastAnswerMillisByName = new HashMap<>();
   private boolean databaseSetUp;
 
-  NodeSupervisor(RunContext context, ExitMonitor exitMonitor, boolean databaseSetUp) {
+  NodeSupervisor(RunContext context, ExitMonitor exitMonitor, RunLog predecessorLog) {
     this.context = context;
     this.exitMonitor = exitMonitor;
-    this.databaseSetUp = databaseSetUp;
-    interruptions = new InterruptionMonitor(context);
+    databaseSetUp = predecessorLog.getLastPhase() != RunPhase.STARTING;
+    interruptions = new InterruptionMonitor(context, predecessorLog.getInterruptions());
     if (databaseSetUp) {
       interruptions.logResumption();
     }

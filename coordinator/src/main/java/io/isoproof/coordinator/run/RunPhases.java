@@ -62,7 +62,7 @@ final class RunPhases {
     phase = predecessorLog.getLastPhase();
     WorkloadMetrics metrics = new WorkloadMetrics();
     metrics.inheritRecordedTotal(predecessorLog.getSamples());
-    nodes = new NodeSupervisor(context, exitMonitor, phase != RunPhase.STARTING);
+    nodes = new NodeSupervisor(context, exitMonitor, predecessorLog);
     workers =
         new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());
     checker = new CheckerSupervisor(context, recorders, exitMonitor);

@@ -20,7 +20,9 @@ import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -363,5 +365,52 @@ class RunScenarioTest {
         .flatExtracting(record -> ((ControlRecord.RangesDigested) record).digests())
         .hasSize(4)
         .endsWith(RangeDigest.createEmpty(0), RangeDigest.createEmpty(1));
+  }
+
+  @Test
+  void successorReportsAnAnomalyProvenBeforeTheTakeover() {
+    startRun(DatabaseDefect.ANOMALY);
+    List<String> successorTypes = new ArrayList<>();
+    crashCoordinatorWhen(() -> !listPublishedAnomalyTypes(1).isEmpty());
+    run.scheduleInPhase(
+        RunPhase.CHECKING, 0, () -> successorTypes.addAll(listPublishedAnomalyTypes(2)));
+
+    awaitOutcome(RunOutcome.Kind.INVALID);
+    assertThat(successorTypes).as(simulator::formatTrace).hasSize(1);
+  }
+
+  private List<String> listPublishedAnomalyTypes(int epoch) {
+    return fleet.listProcesses(SimulatedCoordinator.class).stream()
+        .map(coordinator -> coordinator.publishedStatus)
+        .filter(status -> status != null && status.epoch() == epoch)
+        .flatMap(status -> status.anomalyTypes().stream())
+        .toList();
+  }
+
+  private void crashCoordinatorWhen(BooleanSupplier condition) {
+    if (condition.getAsBoolean()) {
+      new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0);
+    } else {
+      simulator.scheduleAction(10, () -> crashCoordinatorWhen(condition));
+    }
+  }
+
+  @Test
+  void successorOfHealAppendsNothingToExposedData() {
+    startRun(DatabaseDefect.LOST_WRITE);
+    failMachine(29, "recorder-1", FailureKind.CRASH, PERMANENT);
+    failMachine(29, "recorder-2", FailureKind.CRASH, PERMANENT);
+    run.awaitEnd();
+    injector.injectMachineFailure(fleet.getMachine("node-1"), FailureKind.CRASH, PERMANENT);
+    injector.repairAll();
+    crashCoordinatorWhen(() -> run.readLog().getLastPhase() == RunPhase.SWEEPING);
+
+    assertThat(run.healRun()).isTrue();
+
+    RunLog log = run.readLog();
+    assertThat(log.getCoordinatorStarts()).as(simulator::formatTrace).hasSize(3);
+    assertThat(log.findRereads().orElseThrow().failure())
+        .as(simulator::formatTrace)
+        .contains("may no longer be this run's");
   }
 }

@@ -51,7 +51,12 @@ final class SimulatedChecker extends SimulatedProcess {
   void processTick() {
     if (simulator.getNowMillis() >= nextProgressMillis) {
       nextProgressMillis = simulator.getNowMillis() + 1_000;
-      output.accept(new CheckerMessage.Progress(getCpuMillis(), !run.recorders.hasMajority(this)));
+      output.accept(
+          new CheckerMessage.Progress(
+              getCpuMillis(),
+              !run.recorders.hasMajority(this),
+              run.history.findAnomaly().filter(_ -> anomalyReported).map(Object::toString).stream()
+                  .toList()));
     }
     if (!anomalyReported
         && run.history.findAnomaly().isPresent()

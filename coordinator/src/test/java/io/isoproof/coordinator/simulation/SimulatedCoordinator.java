@@ -34,7 +34,7 @@ final class SimulatedCoordinator extends SimulatedProcess
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final int wallClockOffsetMillis;
   private Fleet fleet;
-  private RunStatus publishedStatus;
+  RunStatus publishedStatus;
   private RunDescription publishedDescription;
   private long lastOutputMillis;
 
