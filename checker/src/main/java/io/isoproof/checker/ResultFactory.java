@@ -27,7 +27,7 @@ final class ResultFactory {
     allProofs.forEach(
         (type, proofs) ->
             (policy.forbiddenTypes().contains(type) ? forbidden : permitted).put(type, proofs));
-    boolean isUnknown = !gaps.isEmpty() || statistics.okCount() == 0;
+    boolean isUnknown = !gaps.isEmpty() || isEmpty(statistics);
     Map<ConsistencyModel, Verdict> modelVerdicts = new EnumMap<>(ConsistencyModel.class);
     for (ConsistencyModel model :
         options.allModels()
@@ -48,6 +48,10 @@ final class ResultFactory {
         statistics);
   }
 
+  private static boolean isEmpty(CheckStatistics statistics) {
+    return statistics.okCount() == 0 || statistics.keyCount() == 0;
+  }
+
   private static Verdict decideVerdict(boolean isUnknown, boolean isViolated) {
     if (isUnknown) {
       return Verdict.UNKNOWN;
@@ -64,8 +68,10 @@ final class ResultFactory {
               ? ", and the missing operations could hide an anomaly."
               : ", but these anomalies hold whatever is missing: " + names + ".");
     }
-    if (statistics.okCount() == 0) {
-      return "No transaction is known to have committed, so the history shows nothing.";
+    if (isEmpty(statistics)) {
+      return statistics.okCount() == 0
+          ? "No transaction is known to have committed, so the history shows nothing."
+          : "No transaction has a micro-operation, so the history shows nothing.";
     }
     return types.isEmpty()
         ? "The history has no forbidden anomaly."

@@ -64,7 +64,11 @@ final class PluginDatabaseAccess implements DatabaseAccess {
 
   @Override
   public boolean isNormalExit(int exitCode, String description) {
-    return plugin.isNormalExit(testOptions, exitCode, description);
+    try {
+      return plugin.isNormalExit(testOptions, exitCode, description);
+    } catch (RuntimeException _) {
+      return false; // The exit is then reported with its description, and the run goes on.
+    }
   }
 
   @Override

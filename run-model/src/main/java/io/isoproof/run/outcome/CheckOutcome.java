@@ -65,15 +65,18 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
     }
     TestConfiguration configuration = log.findRunStart().get().configuration();
     String sweepFailure = findSweepFailure(configuration, log).orElse(null);
+    Optional<DataLossRisk> risk = DataLossRisk.findRisk(configuration, log);
     String lossDoubt =
-        DataLossRisk.findRisk(configuration, log)
-            .map(DataLossRisk::formatDoubt)
-            .or(() -> findUnconfirmedLossDoubt(configuration, log))
-            .filter(_ -> configuration.durability())
+        risk.map(DataLossRisk::formatDoubt)
+            .or(
+                () ->
+                    findUnconfirmedLossDoubt(configuration, log)
+                        .filter(_ -> configuration.durability()))
             .orElse(null);
     return sweepFailure == null && lossDoubt == null
         ? Optional.empty()
-        : Optional.of(new ControlRecord.DurabilityUndecided(sweepFailure, lossDoubt));
+        : Optional.of(
+            new ControlRecord.DurabilityUndecided(sweepFailure, lossDoubt, risk.isPresent()));
   }
 
   private static CheckResult limitVerdict(
@@ -82,7 +85,8 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         undecided.lossDoubt() == null
             ? result
             : result.filterProofs(
-                proof -> proof.type() != AnomalyType.LOST_WRITE, undecided.lossDoubt());
+                proof -> !undecided.dataChanged() && proof.type() != AnomalyType.LOST_WRITE,
+                undecided.lossDoubt());
     return filtered.verdict() == Verdict.VALID && undecided.sweepFailure() != null
         ? filtered.withUnknownVerdict(undecided.sweepFailure())
         : filtered;

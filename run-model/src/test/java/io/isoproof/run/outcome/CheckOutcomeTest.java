@@ -99,6 +99,16 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void historyOfEmptyTransactionsIsUnknown(@TempDir Path directory) throws IOException {
+    String operations = "{:type :invoke, :value []} {:type :ok, :value []}";
+
+    assertThat(
+            checkExport(operations, new LoggedRun(), JepsenFormat.EDN, directory.resolve("import"))
+                .verdict())
+        .isEqualTo(Verdict.UNKNOWN);
+  }
+
+  @Test
   void workloadThatOutlastsItsCoordinatorCountsInFull() {
     LoggedRun run = new LoggedRun("faults=none");
     run.coordinatorRuns = second -> second < 10;
@@ -404,6 +414,9 @@ class CheckOutcomeTest {
     assertThat(checkExport(loss, new LoggedRun(), format, directory.resolve("2")).verdict())
         .isEqualTo(Verdict.INVALID);
     assertThat(checkExport(loss, exposed, format, directory.resolve("3")).verdict())
+        .isEqualTo(Verdict.UNKNOWN);
+    String otherData = loss.replace("[:r 1 []]", "[:r 1 [7]]");
+    assertThat(checkExport(otherData, exposed, format, directory.resolve("5")).verdict())
         .isEqualTo(Verdict.UNKNOWN);
     CheckResult result = checkExport(append, unswept, format, directory.resolve("4"));
     assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
