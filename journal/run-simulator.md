@@ -46,3 +46,6 @@ Without those allowances, 13 of 100,000 schedules failed. Ten came from narrowin
 a lost machine, can keep a second node down. In the other three (seeds 37494, 45031 and 54658), workers behind an unreachable agent
 never got the request to stop, and appended during the final sweep, so a lost write stayed `unknown`. A worker process now also stops
 at the planned end by itself. Closing its stream on the recorders would cover a stop by the user too; that was not built.
+
+The mutant whose nodes are always ready first had to make a broken database pass. It stopped doing so when the health checks
+learned to find the same hung nodes. It now has to give the wrong exit code, which the oracle also checks.

@@ -64,3 +64,16 @@ These were changed together, and not timed one by one.
 
 - The last check takes 2 to 3 s on one core, against 1.1 s after the slower sweep with lists. It was not profiled.
 - Runs with several clusters record every list, because all keys of a later cluster fall into few ranges.
+
+## Why digests are off by default
+
+They were on above 250,000 keys. A review then found, by reading, three cases in which a run passes with digests and fails with lists:
+
+| Case | Cause | Likely fix |
+|---|---|---|
+| The reread of a differing range fails once | `Sweeper.readRanges` moves to another node, whose lists clear the digest | Stay on the node, and keep the digest if it does not answer |
+| A range was first read on two nodes | `DigestCollector` names only the last | Record the rest of the range as lists after a change of node |
+| A read is corrupt only once | The reread is clean | Keep the differing lists on the worker until the digest is matched |
+
+None hides a cycle, or a write that every node lost. But a wrong verdict costs more than 30 s, so `sweep-list-limit` has no default
+limit until all three are solved.

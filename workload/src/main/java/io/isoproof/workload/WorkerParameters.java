@@ -7,7 +7,8 @@ import io.isoproof.recorder.ClockFault;
  *
  * @param streamId the ID of this incarnation's stream. Never reuse one, and number them densely,
  *     because appended values contain it.
- * @param processIndex this process's index among the run's {@code processCount} worker processes
+ * @param processIndex this process's index among the {@code processCount} worker processes that may
+ *     share relays
  * @param firstWorkerIndex the run-wide index of this process's first worker. A replacement process
  *     keeps it.
  * @param workerCount the number of workers in this process

@@ -120,12 +120,14 @@ final class WorkerSlot {
 
   private AgentRequest.StartWorker createStartRequest() {
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    // A partition of workers drops packets to the recorders, and a relay would bypass it.
+    boolean usesRelays = !context.getConfiguration().faults().partitionsWorkers();
     return new AgentRequest.StartWorker(
         name,
         new WorkerParameters(
             streamId,
-            index,
-            workload.processCount(),
+            usesRelays ? index : 0,
+            usesRelays ? workload.processCount() : 1,
             firstWorkerIndex,
             workerCount,
             workload.workerCount(),

@@ -60,7 +60,7 @@ class PlantedDefectTest {
   @CsvSource({
     "coordinator.fault.OpenFault, isIntentDurable, true, P4: fault",
     "agent.fault.FaultStateMachine, replayEntry, false, P4",
-    "coordinator.run.ReadinessProbe, pollReadiness, true, a broken database never passes",
+    "coordinator.run.ReadinessProbe, pollReadiness, true, leaves the right verdict",
     "coordinator.run.RunPhases, isNodeExempt, false, a correct database is never blamed",
     "coordinator.run.WorkerSupervisor, moveCutOffProcesses, false, at most one harness failure"
   })

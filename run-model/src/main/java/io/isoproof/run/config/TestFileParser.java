@@ -164,7 +164,11 @@ public final class TestFileParser {
         // Off, because it multiplies the sweep's time by the node count. Set it to find a replica
         // that lost only a few old keys (journal/durability.md).
         root.getBoolean("sweep-all-nodes", false),
-        root.getInteger("sweep-list-limit", 0, Integer.MAX_VALUE, 250_000),
+        // Digests make a night's sweep three times as fast. They are off because a clean reread
+        // clears a mismatch,
+        // which can hide one replica's wrong read. Turn them on once that is solved
+        // (journal/sweep-digests.md).
+        root.getInteger("sweep-list-limit", 0, Integer.MAX_VALUE, Integer.MAX_VALUE),
         root.getBoolean("fail-fast", false),
         database,
         workload,

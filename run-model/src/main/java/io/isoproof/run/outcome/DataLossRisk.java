@@ -34,13 +34,7 @@ record DataLossRisk(int clusterCount, Map<Integer, Long> timeMillisByCluster, St
    * A test that plans to crash some number of nodes claims that the database survives that many.
    */
   static Optional<DataLossRisk> findRisk(TestConfiguration configuration, RunLog log) {
-    int toleratedNodeCount =
-        configuration.generateSchedule().stream()
-            .map(ScheduledFault::specification)
-            .filter(fault -> fault.kind() == FaultKind.CRASH && fault.role() == TargetRole.DATABASE)
-            .mapToInt(fault -> Math.max(1, fault.targets().size()))
-            .max()
-            .orElse(0);
+    List<ScheduledFault> schedule = configuration.generateSchedule();
     TestConfiguration.DatabaseSection database = configuration.database();
     List<String> nodeNames = configuration.listProcessNames(TargetRole.DATABASE);
     Set<String> stoppedNodes = new HashSet<>();
@@ -55,7 +49,7 @@ record DataLossRisk(int clusterCount, Map<Integer, Long> timeMillisByCluster, St
                       || database.selectClusterPart(nodeNames, index).stream()
                               .filter(stoppedNodes::contains)
                               .count()
-                          > toleratedNodeCount)
+                          > countToleratedNodes(schedule, index))
           .forEach(index -> timeMillisByCluster.putIfAbsent(index, interruption.timeMillis()));
       if (firstReason == null && !timeMillisByCluster.isEmpty()) {
         firstReason = interruption.reason();
@@ -63,6 +57,16 @@ record DataLossRisk(int clusterCount, Map<Integer, Long> timeMillisByCluster, St
     }
     return Optional.ofNullable(firstReason)
         .map(reason -> new DataLossRisk(database.countClusters(), timeMillisByCluster, reason));
+  }
+
+  private static int countToleratedNodes(List<ScheduledFault> schedule, int clusterIndex) {
+    return schedule.stream()
+        .map(ScheduledFault::specification)
+        .filter(fault -> fault.kind() == FaultKind.CRASH && fault.role() == TargetRole.DATABASE)
+        .filter(fault -> fault.cluster() == 0 || fault.cluster() == clusterIndex + 1)
+        .mapToInt(fault -> Math.max(1, fault.targets().size()))
+        .max()
+        .orElse(0);
   }
 
   /** Returns {@code result} without the proofs that need a later transaction. */

@@ -34,6 +34,14 @@ public record ScheduleOptions(
   /** The largest relative deviation of a random interval or duration from its mean. */
   static final double JITTER = 0.2;
 
+  /** Returns whether any fault cuts worker processes from the recorders. */
+  public boolean partitionsWorkers() {
+    return Stream.concat(
+            randomFaults.stream(), fixedFaults.stream().map(ScheduledFault::specification))
+        .anyMatch(
+            fault -> fault.kind() == FaultKind.PARTITION && fault.role() == TargetRole.WORKER);
+  }
+
   ScheduleOptions filterFaults(Predicate<FaultSpecification> filter) {
     return new ScheduleOptions(
         randomFaults.stream().filter(filter).toList(),

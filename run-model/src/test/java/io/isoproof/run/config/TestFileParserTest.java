@@ -38,6 +38,15 @@ class TestFileParserTest {
     assertThat(test.localSettings().fleet()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"partition, worker, true", "pause, worker, false", "partition, database, false"})
+  void recognizesAPartitionOfWorkers(String kind, String role, boolean expected)
+      throws IOException {
+    TestFile test = parseText("faults: {random: [{kind: %s, role: %s}]}".formatted(kind, role));
+
+    assertThat(test.configuration().faults().partitionsWorkers()).isEqualTo(expected);
+  }
+
   @Test
   void fleetKeepsNoLauncherOptionOfTheTestFile() throws IOException {
     String text = "database: {options: {program: server}}\n";
