@@ -49,3 +49,7 @@ at the planned end by itself. Closing its stream on the recorders would cover a 
 
 The mutant whose nodes are always ready first had to make a broken database pass. It stopped doing so when the health checks
 learned to find the same hung nodes. It now has to give the wrong exit code, which the oracle also checks.
+
+A later run of 100,000 failed at seed 34497. A coordinator without a standby was cut off before the end of its rereads was recorded.
+It gave that record to its checker directly and reported `valid`, while the stored history was `unknown`. That record now counts only
+once a majority has it.

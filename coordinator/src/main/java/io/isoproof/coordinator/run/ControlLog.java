@@ -111,9 +111,15 @@ final class ControlLog {
         && loop.getClockMillis() - progressMillis > STALL_TIMEOUT_MILLIS;
   }
 
-  /** Returns the records that the history may lack, for the results to include them anyway. */
+  /**
+   * Returns the records that the history may lack, for the results to include them anyway. The end
+   * of the rereads is left out, so that a run passes only if its stored history would.
+   */
   List<ControlRecord> listUnacknowledgedRecords() {
-    return List.copyOf(unacknowledgedRecords.values());
+    return unacknowledgedRecords.values().stream()
+        .filter(
+            record -> !(record instanceof ControlRecord.RereadsEnded end && end.failure() == null))
+        .toList();
   }
 
   /** Returns the number of batches in each stream. */
