@@ -6,6 +6,14 @@ These figures are of designs that have since been replaced, or have newer measur
 
 `bin/benchmark check --transactions 360m --check-options '--memory 8g'` took 10.3 s (9.6 to 10.5) and 4.9 GiB. The `baseline` tag, run alternately, took 14.3 s (13.5 to 14.6) and 9.4 GiB.
 
+Later, `052ded1` and `b0b5e01` alternately checked the same files on the dedicated machine:
+
+| Input | `052ded1` | `b0b5e01` |
+|---|---|---|
+| 360 million: busy host; idle host | 16.1 s; 11.0 s | 11.5 s; 10.6 s |
+| EDN, 20 million | 6.6 s; 6.3 s | 6.2 s |
+| The same with gzip, which only `052ded1` inflates in parallel | 7.5 s; 7.5 s | 20.1 s |
+
 On 2 cores of the shared machine, with `--cold` and `--memory 3g`, one run took 75 s, 2.1 GiB and 5.0 GB of scratch space. The page cache was not limited.
 
 The rest of this section predates [compact keys](key-state.md).
