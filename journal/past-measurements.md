@@ -14,6 +14,8 @@ Later, `052ded1` and `b0b5e01` alternately checked the same files on the dedicat
 | EDN, 20 million | 6.6 s; 6.3 s | 6.2 s |
 | The same with gzip, which only `052ded1` inflates in parallel | 7.5 s; 7.5 s | 20.1 s |
 
+With that parallel inflater, `isoproof import history.edn.gz DIR` took 10.6 s (10.6 to 20.5) for 20 million on the shared machine.
+
 On 2 cores of the shared machine, with `--cold` and `--memory 3g`, one run took 75 s, 2.1 GiB and 5.0 GB of scratch space. The page cache was not limited.
 
 The rest of this section predates [compact keys](key-state.md).
