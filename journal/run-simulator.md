@@ -47,8 +47,8 @@ a lost machine, can keep a second node down. In the other three (seeds 37494, 45
 never got the request to stop, and appended during the final sweep, so a lost write stayed `unknown`. A worker process now also stops
 at the planned end by itself. Closing its stream on the recorders would cover a stop by the user too; that was not built.
 
-The mutant whose nodes are always ready first had to make a broken database pass. It stopped doing so when the health checks
-learned to find the same hung nodes. It now has to give the wrong exit code, which the oracle also checks.
+The mutant whose nodes are always ready first had to make a broken database pass. It no longer does in the simulator, whose
+sweep has pinned reads and finds the same hung nodes. With routed reads, only the readiness check would find them. It now has to give the wrong exit code, which the oracle also checks.
 
 A later run of 100,000 failed at seed 34497. A coordinator without a standby was cut off before the end of its rereads was recorded.
 It gave that record to its checker directly and reported `valid`, while the stored history was `unknown`. That record now counts only
