@@ -61,11 +61,13 @@ public record CheckResult(
                 ? Verdict.UNKNOWN
                 : old);
     boolean isUnproven = verdict == Verdict.INVALID && forbidden.isEmpty();
+    String remainingReason =
+        forbidden.equals(proofs)
+            ? reason
+            : ResultFactory.explainVerdict(forbidden.keySet(), gaps, statistics);
     return new CheckResult(
         isUnproven ? Verdict.UNKNOWN : verdict,
-        isUnproven
-            ? reasonIfUnknown
-            : ResultFactory.explainVerdict(forbidden.keySet(), gaps, statistics),
+        isUnproven ? reasonIfUnknown : remainingReason,
         models,
         forbidden,
         permitted,

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MultipleClustersTest {
   @TempDir private Path directory;
 
+  /** On 2 cores, the three clusters' transactions take longer than the 50 ms of staleness. */
+  @ExtendedTest
   @Test
   void everyOutputNamesTheClusterWithStaleReads() throws Exception {
     String testFile =
