@@ -61,13 +61,15 @@ public record CheckResult(
                 ? Verdict.UNKNOWN
                 : old);
     boolean isUnproven = verdict == Verdict.INVALID && forbidden.isEmpty();
-    String remainingReason =
-        forbidden.equals(proofs)
-            ? reason
-            : ResultFactory.explainVerdict(forbidden.keySet(), gaps, statistics);
+    String newReason = reason;
+    if (isUnproven) {
+      newReason = reasonIfUnknown;
+    } else if (!forbidden.equals(proofs)) {
+      newReason = ResultFactory.explainVerdict(forbidden.keySet(), gaps, statistics);
+    }
     return new CheckResult(
         isUnproven ? Verdict.UNKNOWN : verdict,
-        isUnproven ? reasonIfUnknown : remainingReason,
+        newReason,
         models,
         forbidden,
         permitted,
