@@ -3,7 +3,7 @@ package io.isoproof.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.checker.CheckOptions;
-import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;
 import java.io.BufferedReader;

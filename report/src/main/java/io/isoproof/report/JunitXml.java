@@ -106,6 +106,7 @@ public final class JunitXml {
         switch (check.status()) {
           case PASSED -> Status.PASSED;
           case FAILED -> Status.FAILURE;
+          case NOT_CHECKED -> Status.ERROR;
           case SKIPPED -> Status.SKIPPED;
         };
     return new TestCase("health: " + check.name(), status, check.detail(), check.detail());

@@ -33,7 +33,7 @@ class ArchitectureTest {
 
   /** The whole-run simulator runs these packages in virtual time, and must see all their I/O. */
   @ParameterizedTest
-  @ValueSource(strings = {"run", "fleet", "fault", "placement"})
+  @ValueSource(strings = {"run", "phase", "supervisor", "sweep", "fleet", "fault", "placement"})
   void coordinatorLogicDoesItsIoThroughInterfaces(String packageName) {
     noClasses()
         .that()

@@ -2,7 +2,7 @@ package io.isoproof.benchmarks.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.transport.Json;

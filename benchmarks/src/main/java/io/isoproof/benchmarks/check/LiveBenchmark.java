@@ -2,10 +2,10 @@ package io.isoproof.benchmarks.check;
 
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.Checker;
-import io.isoproof.coordinator.run.CheckerMessage.CheckFinished;
-import io.isoproof.coordinator.run.CheckerMessage.FinishCheck;
-import io.isoproof.coordinator.run.CheckerMessage.IncompleteKeys;
-import io.isoproof.coordinator.run.CheckerMessage.ListIncompleteKeys;
+import io.isoproof.coordinator.supervisor.CheckerMessage.CheckFinished;
+import io.isoproof.coordinator.supervisor.CheckerMessage.FinishCheck;
+import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
+import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.ResultsJson;

@@ -3,7 +3,7 @@ package io.isoproof.benchmarks.recording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.JvmRole;
-import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.transport.Json;

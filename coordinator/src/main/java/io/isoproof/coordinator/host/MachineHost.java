@@ -6,7 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Scheduler;
-import io.isoproof.coordinator.run.Coordinator;
+import io.isoproof.coordinator.phase.Coordinator;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.coordinator.status.CoordinatorOutput;

@@ -7,7 +7,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.host.FleetEndpoint;
 import io.isoproof.coordinator.host.SystemScheduler;
-import io.isoproof.coordinator.run.AgentRelease;
+import io.isoproof.coordinator.phase.AgentRelease;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.ConfigurationException;

@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
 /**
  * This coordinator's control stream. No caller has to wait for a write. Owned by the event loop.
  */
-final class ControlLog {
+public final class ControlLog {
   /** A record stays queued for the whole run; the waits that depend on it have the deadlines. */
   private static final Duration APPEND_TIMEOUT = Duration.ofDays(1);
 
@@ -36,13 +36,13 @@ final class ControlLog {
   private boolean closed;
   private boolean workerStreamsClosed;
 
-  ControlLog(EventLoop loop, ControlClient client) {
+  public ControlLog(EventLoop loop, ControlClient client) {
     this.loop = loop;
     this.client = client;
   }
 
   /** Fences all earlier coordinators, and returns what they recorded. */
-  ControlClient.Takeover acquireEpoch(Duration timeout) throws ExecutionException {
+  public ControlClient.Takeover acquireEpoch(Duration timeout) throws ExecutionException {
     ControlClient.Takeover takeover = awaitResult(client.acquireEpoch(timeout), timeout);
     epoch = takeover.epoch();
     workerStreamsClosed = takeover.workerStreamsClosed();
@@ -50,21 +50,21 @@ final class ControlLog {
   }
 
   /** Returns 0 unless {@link #acquireEpoch} has succeeded. */
-  int getEpoch() {
+  public int getEpoch() {
     return epoch;
   }
 
   /** Returns whether this coordinator has an epoch, and no predecessor began the seal. */
-  boolean canWorkersRecord() {
+  public boolean canWorkersRecord() {
     return epoch > 0 && !workerStreamsClosed;
   }
 
   /** Returns an ID that no coordinator of this run has used. */
-  long allocateRequestId() {
+  public long allocateRequestId() {
     return (long) epoch << Integer.SIZE | requestCount++;
   }
 
-  void appendRecord(ControlRecord record) {
+  public void appendRecord(ControlRecord record) {
     appendRecord(record, () -> {});
   }
 
@@ -72,7 +72,7 @@ final class ControlLog {
    * Appends {@code record}, and runs {@code onDurable} if a majority acknowledges it. Does nothing
    * before the epoch is acquired or after the seal has begun.
    */
-  void appendRecord(ControlRecord record, Runnable onDurable) {
+  public void appendRecord(ControlRecord record, Runnable onDurable) {
     if (epoch == 0 || closed) {
       return;
     }
@@ -93,20 +93,20 @@ final class ControlLog {
   }
 
   /** Returns {@code lengths} and the length of this stream, which has a batch for each record. */
-  Map<Integer, Long> addOwnLength(Map<Integer, Long> lengths) {
+  public Map<Integer, Long> addOwnLength(Map<Integer, Long> lengths) {
     Map<Integer, Long> allLengths = new TreeMap<>(lengths);
     allLengths.put(StreamIds.getControlStream(epoch), recordCount);
     return allLengths;
   }
 
   /** Returns a condition that holds once a majority has acknowledged every record so far. */
-  BooleanSupplier createDurabilityCondition() {
+  public BooleanSupplier createDurabilityCondition() {
     long endIndex = recordCount;
     return () -> unacknowledgedRecords.headMap(endIndex).isEmpty();
   }
 
   /** Returns whether the recorders have stopped acknowledging this stream. */
-  boolean isStalled() {
+  public boolean isStalled() {
     return !unacknowledgedRecords.isEmpty()
         && loop.getClockMillis() - progressMillis > STALL_TIMEOUT_MILLIS;
   }
@@ -115,7 +115,7 @@ final class ControlLog {
    * Returns the records that the history may lack, for the results to include them anyway. The end
    * of the rereads is left out, so that a run passes only if its stored history would.
    */
-  List<ControlRecord> listUnacknowledgedRecords() {
+  public List<ControlRecord> listUnacknowledgedRecords() {
     return unacknowledgedRecords.values().stream()
         .filter(
             record -> !(record instanceof ControlRecord.RereadsEnded end && end.failure() == null))
@@ -123,7 +123,7 @@ final class ControlLog {
   }
 
   /** Returns the number of batches in each stream. */
-  Map<Integer, Long> sealRun(Duration timeout) throws ExecutionException {
+  public Map<Integer, Long> sealRun(Duration timeout) throws ExecutionException {
     closed = true;
     return awaitResult(client.sealRun(timeout), timeout);
   }

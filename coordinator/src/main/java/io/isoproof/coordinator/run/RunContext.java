@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.Objects;
 
 /** What the parts of an active coordinator share. All of it is owned by {@code loop}. */
-record RunContext(
+public record RunContext(
     EventLoop loop,
     Fleet fleet,
     ControlLog log,
@@ -18,42 +18,42 @@ record RunContext(
     DatabaseAccess database,
     CoordinatorHost host) {
   /** The period at which supervisors compare the actual state with the desired one. */
-  static final Duration RECONCILE_PERIOD = Duration.ofMillis(100);
+  public static final Duration RECONCILE_PERIOD = Duration.ofMillis(100);
 
   /** The shortest interval between two attempts to start one process. */
-  static final Duration RESTART_INTERVAL = Duration.ofSeconds(2);
+  public static final Duration RESTART_INTERVAL = Duration.ofSeconds(2);
 
   /** Returns a monotonic clock's reading. */
-  long getClockMillis() {
+  public long getClockMillis() {
     return loop.getClockMillis();
   }
 
-  long getWallTimeMillis() {
+  public long getWallTimeMillis() {
     return loop.getWallTimeMillis();
   }
 
-  Throttle createThrottle(Duration interval) {
+  public Throttle createThrottle(Duration interval) {
     return loop.createThrottle(interval);
   }
 
-  TestConfiguration getConfiguration() {
+  public TestConfiguration getConfiguration() {
     return run.configuration();
   }
 
-  TestConfiguration.Timeouts getTimeouts() {
+  public TestConfiguration.Timeouts getTimeouts() {
     return run.configuration().timeouts();
   }
 
   /** Returns the current placement, unlike {@code run}, which lacks later replacements. */
-  Placement getPlacement() {
+  public Placement getPlacement() {
     return Objects.requireNonNull(host.getManifest().placement());
   }
 
-  boolean isAgentLost(String name) {
+  public boolean isAgentLost(String name) {
     return fleet.isAgentLost(name, getTimeouts().agent());
   }
 
-  void printMessage(String message) {
+  public void printMessage(String message) {
     host.printMessage(database.redactSecrets(message));
   }
 }

@@ -1,4 +1,4 @@
-/** The coordinator process: the phases of a run, and the supervision of each role. */
+/** What the parts of an active coordinator share: its host, its log and its database. */
 @NullMarked
 package io.isoproof.coordinator.run;
 

@@ -29,9 +29,9 @@ class PlantedDefectTest {
   @ParameterizedTest
   @CsvSource({
     "coordinator.fault.FaultEffects$Reply, confirmsAbsence, true, when one is logged as healed",
-    "coordinator.run.ExitCounts, takeNewExitCount, false, a broken database never passes",
+    "coordinator.supervisor.ExitCounts, takeNewExitCount, false, a broken database never passes",
     "run.outcome.Coverage, isMajority, true, an empty test never passes",
-    "coordinator.run.ActiveCoordinator, publishStatus, false, the run ends in bounded time",
+    "coordinator.phase.ActiveCoordinator, publishStatus, false, the run ends in bounded time",
     "agent.service.ReportSender, hasCoordinator, true, the next run"
   })
   void mutantViolatesAnInvariant(
@@ -60,9 +60,9 @@ class PlantedDefectTest {
   @CsvSource({
     "coordinator.fault.OpenFault, isIntentDurable, true, P4: fault",
     "agent.fault.FaultStateMachine, replayEntry, false, P4",
-    "coordinator.run.ReadinessProbe, pollReadiness, true, leaves the right verdict",
-    "coordinator.run.RunPhases, isNodeExempt, false, a correct database is never blamed",
-    "coordinator.run.WorkerSupervisor, moveCutOffProcesses, false, at most one harness failure"
+    "coordinator.supervisor.ReadinessProbe, pollReadiness, true, leaves the right verdict",
+    "coordinator.phase.RunPhases, isNodeExempt, false, a correct database is never blamed",
+    "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, at most one harness failure"
   })
   void mutantViolatesAnInvariantInRareSchedules(
       String className, String methodName, boolean result, String expectedViolation)

@@ -1,6 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.coordinator.run.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;

@@ -3,7 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Scheduler;
-import io.isoproof.coordinator.run.Coordinator;
+import io.isoproof.coordinator.phase.Coordinator;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.coordinator.status.StatusRequest;

@@ -112,7 +112,12 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         .ifPresentOrElse(
             doubts::add, () -> doubts.addAll(ClusterCoverage.listShortfalls(run.clusters())));
     findSweepFailure(configuration, log).ifPresent(doubts::add);
-    HealthChecks.findLogSearchDoubt(log).ifPresent(doubts::add);
+    run.health().stream()
+        .filter(check -> check.status() == HealthCheck.Status.NOT_CHECKED)
+        .map(
+            check ->
+                "The health check %s did not finish (%s).".formatted(check.name(), check.detail()))
+        .forEach(doubts::add);
     if (result.verdict() == Verdict.UNKNOWN || !doubts.isEmpty()) {
       String checkerReason = result.verdict() == Verdict.UNKNOWN ? result.reason() : "";
       return new CheckOutcome(

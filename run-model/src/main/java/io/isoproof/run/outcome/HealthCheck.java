@@ -2,6 +2,8 @@ package io.isoproof.run.outcome;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.run.schedule.Keywords;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The result of one health check.
@@ -10,10 +12,15 @@ import io.isoproof.run.schedule.Keywords;
  * @param detail what was observed, without a final period
  */
 public record HealthCheck(String name, Status status, String detail) {
-  /** A check is skipped if the run did not finish the step that it needs. */
+  private static final int MAX_QUOTED_FINDING_COUNT = 3;
+
+  /** What the run's evidence shows. */
   public enum Status {
     PASSED,
     FAILED,
+    /** The evidence for a pass is missing, so the run's verdict is unknown. */
+    NOT_CHECKED,
+    /** The test, or the release that recorded the run, has no step for this check. */
     SKIPPED;
 
     @JsonValue
@@ -21,6 +28,28 @@ public record HealthCheck(String name, Status status, String detail) {
     public String toString() {
       return Keywords.formatKeyword(this);
     }
+  }
+
+  /** Evidence of a failure stands, whatever else is {@code missingEvidence}. */
+  static HealthCheck createResult(
+      String name, List<String> failures, List<String> missingEvidence, String passDetail) {
+    if (!failures.isEmpty()) {
+      return new HealthCheck(name, Status.FAILED, joinFindings(failures));
+    }
+    return missingEvidence.isEmpty()
+        ? new HealthCheck(name, Status.PASSED, passDetail)
+        : new HealthCheck(name, Status.NOT_CHECKED, joinFindings(missingEvidence));
+  }
+
+  /** Quotes the first few of {@code findings}, and counts the others. */
+  static String joinFindings(List<String> findings) {
+    int omittedCount = findings.size() - MAX_QUOTED_FINDING_COUNT;
+    return findings.stream()
+        .limit(MAX_QUOTED_FINDING_COUNT)
+        .map(String::strip)
+        .collect(
+            Collectors.joining(
+                "; ", "", omittedCount > 0 ? "; and " + omittedCount + " more" : ""));
   }
 
   public boolean hasFailed() {

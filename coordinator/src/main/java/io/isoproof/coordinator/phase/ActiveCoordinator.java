@@ -1,0 +1,243 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.ControlLog;
+import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.ExitMonitor;
+import io.isoproof.coordinator.supervisor.HangDetector;
+import io.isoproof.coordinator.supervisor.RecorderSupervisor;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.Keywords;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's coordinator: it accepts the agents, fences its predecessors, and finishes the run.
+ * Owned by the thread that calls {@link #finishRun}, which is the event loop's.
+ */
+final class ActiveCoordinator {
+  private static final Duration STATUS_PERIOD = Duration.ofMillis(500);
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
+
+  /** Twice the longest interval at which an agent dials. */
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
+
+  private final CoordinatorHost host;
+  private final RunManifest manifest;
+  private final Consumer<String> messageSink;
+  private final EventLoop loop;
+  private final Fleet fleet;
+  private final CoordinatorHost.Server server;
+  private final Throttle progressThrottle;
+  private @Nullable RunPhases phases;
+  private boolean outcomeShared;
+  private boolean outcomePublished;
+
+  /** Starts to accept agents, until {@link #finishRun} returns. */
+  ActiveCoordinator(CoordinatorHost host) {
+    this.host = host;
+    manifest = host.getManifest();
+    messageSink = host::printMessage;
+    loop = new EventLoop(host.createScheduler());
+    progressThrottle = loop.createThrottle(PROGRESS_PERIOD);
+    fleet = new Fleet(loop, messageSink);
+    server = host.startServer(fleet, RunStatus.createIdle(manifest, null));
+    loop.addPeriodicTask(STATUS_PERIOD, () -> publishStatus(null));
+  }
+
+  /**
+   * Starts or resumes the run, and publishes its outcome.
+   *
+   * @param wasStandby whether another coordinator may have finished the run unnoticed
+   * @throws FencedException if another coordinator takes over
+   */
+  void finishRun(boolean wasStandby) throws IOException {
+
+    try (server) {
+      if (wasStandby
+          && !loop.runUntil(
+              this::isRunOpenOnAgents, manifest.configuration().timeouts().startup())) {
+        publishStatus(
+            RunOutcome.createUnknown(
+                "The active coordinator is gone, and no agent serves the run any more. Read its run directory."));
+        return;
+      }
+      publishStatus(executeRun());
+    }
+  }
+
+  private boolean isRunOpenOnAgents() {
+    return fleet.listConnectedAgents().stream()
+        .anyMatch(agent -> agent.servesRun(manifest.runId()));
+  }
+
+  private RunOutcome executeRun() throws IOException {
+    Placement placement = manifest.placement();
+    RunDescription run =
+        placement == null
+            ? new RunPlanner(loop, fleet, host, manifest, messageSink).planRun(host.getPortCount())
+            : new RunDescription(manifest.runId(), manifest.configuration(), placement);
+    DatabaseAccess database = host.openDatabase(run);
+    if (placement == null) {
+      host.writeManifest(manifest.withRun(run));
+    }
+    server.publishDescription(run);
+    try (ControlClient client =
+        host.openControlClient(
+            new RecorderGroup(
+                run.runId(),
+                run.placement().listRecorderAddresses(),
+                manifest.findCredentialsDirectory().orElse(null)))) {
+      RunContext context =
+          new RunContext(loop, fleet, new ControlLog(loop, client), run, database, host);
+      loop.addPeriodicTask(
+          STATUS_PERIOD,
+          () ->
+              server.publishDescription(
+                  new RunDescription(run.runId(), run.configuration(), context.getPlacement())));
+      RunOutcome outcome = runOnAgents(context, client);
+      if (manifest.usesFleet() && outcome.kind() != RunOutcome.Kind.BAD_INPUT) {
+        messageSink.accept(
+            "the outcome is "
+                + Keywords.formatKeyword(outcome.kind())
+                + "; releasing the agents and collecting logs");
+      }
+      shareOutcome(outcome);
+      new RunCleanup(context)
+          .endRun(
+              outcome.kind() != RunOutcome.Kind.VALID,
+              manifest.usesFleet() && outcome.lacksSealedHistory(),
+              manifest.usesFleet());
+      return outcome;
+    }
+  }
+
+  private RunOutcome runOnAgents(RunContext context, ControlClient client) {
+    try {
+      boolean hasPredecessor = manifest.placement() != null;
+      ExitMonitor exitMonitor = new ExitMonitor(context, hasPredecessor);
+      fleet.addReportListener(new HangDetector(context)::processReport);
+      RecorderSupervisor recorders = new RecorderSupervisor(context, client, exitMonitor);
+      fleet.openRun(context.database().getAssignment(), 0);
+      if (!hasPredecessor && !awaitRecorders(context, exitMonitor, recorders)) {
+        return RunOutcome.createUnknown(
+            "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
+      }
+      RunLog predecessorLog = fencePredecessors(context, exitMonitor);
+      recorders.startLogging(predecessorLog);
+      phases = new RunPhases(context, predecessorLog, exitMonitor, recorders);
+      return phases.runPhases(manifest.usesFleet());
+    } catch (ConfigurationException e) {
+      return new RunOutcome(
+          RunOutcome.Kind.BAD_INPUT, context.database().redactSecrets(EventLoop.describeError(e)));
+    }
+  }
+
+  private boolean awaitRecorders(
+      RunContext context, ExitMonitor exitMonitor, RecorderSupervisor recorders) {
+    messageSink.accept(
+        "starting recorders: "
+            + context.getPlacement().recorders().stream()
+                .map(
+                    recorder ->
+                        recorder.name() + (manifest.usesFleet() ? " on " + recorder.agent() : ""))
+                .collect(Collectors.joining(", ")));
+    loop.runUntil(
+        () -> {
+          exitMonitor.rejectRepeatedFailure();
+          return recorders.areAllActive() || host.isStopRequested();
+        },
+        context.getTimeouts().startup());
+    return recorders.areAllActive();
+  }
+
+  /** Returns the predecessors' log, or an empty one if no majority of recorders answers. */
+  private RunLog fencePredecessors(RunContext context, ExitMonitor exitMonitor) {
+    RunLog log;
+    try {
+      log =
+          RunLog.decodeRecords(
+              context.log().acquireEpoch(context.getTimeouts().recorderMajority()).records());
+    } catch (ExecutionException e) {
+      messageSink.accept("cannot read the run's log: " + EventLoop.describeError(e));
+      fleet.listReadyAgents().forEach(agent -> agent.postRequest(new AgentRequest.HealAllFaults()));
+      return new RunLog(List.of());
+    }
+    int epoch = context.log().getEpoch();
+    context
+        .log()
+        .appendRecord(
+            new ControlRecord.CoordinatorStarted(
+                context.getWallTimeMillis(),
+                epoch,
+                manifest.runId(),
+                context.getConfiguration(),
+                context.getPlacement(),
+                log.getLoggedFaults()));
+    exitMonitor.addLoggedExits(log.getProcessExits());
+    if (log.findRunStart().isPresent()) {
+      messageSink.accept(
+          "took over the run in phase %s, with epoch %d".formatted(log.getLastPhase(), epoch));
+    }
+    fleet.openRun(context.database().getAssignment(), epoch);
+    // Workers are placed on the agents that are ready, so all of them get time to become so.
+    loop.runUntil(
+        () ->
+            context.getPlacement().recorders().stream()
+                .allMatch(recorder -> fleet.findConnectedAgent(recorder.agent()).isPresent()),
+        RECONNECTION_TIMEOUT);
+    loop.runUntil(
+        () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
+        log.findRunStart().isPresent() ? RECONNECTION_TIMEOUT : context.getTimeouts().agent());
+    return log;
+  }
+
+  /** Precedes the agents' release, after which a standby could not resume the run. */
+  private void shareOutcome(RunOutcome outcome) {
+    server.publishStatus(createStatus(outcome));
+    outcomeShared = true;
+    if (!manifest.listOtherCoordinators().isEmpty()) {
+      // Standbys read the outcome at their next poll.
+      loop.runUntil(() -> false, Standby.POLL_INTERVAL.multipliedBy(3));
+    }
+  }
+
+  private RunStatus createStatus(@Nullable RunOutcome outcome) {
+    return phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
+  }
+
+  private void publishStatus(@Nullable RunOutcome outcome) {
+    if (outcomePublished) {
+      return;
+    }
+    outcomePublished = outcome != null;
+    RunStatus status = createStatus(outcome);
+    if (!outcomeShared) {
+      server.publishStatus(status);
+    }
+    host.printStatus(status);
+    if (status.checkerLag() != null && progressThrottle.tryAcquire()) {
+      messageSink.accept(status.formatProgress());
+    }
+  }
+}

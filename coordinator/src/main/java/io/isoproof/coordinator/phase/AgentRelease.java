@@ -1,0 +1,75 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunManifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The last step of {@code isoproof heal} on a fleet. Owned by the event loop. */
+public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
+  /**
+   * Heals and stops the run on each agent that still serves it.
+   *
+   * @param openFaults the faults of the run's last status
+   * @param awaitsHeal whether the run ended unsealed, and so left its nodes running
+   * @return a message for each fault that may remain
+   */
+  public List<String> releaseAgents(List<FaultRecord> openFaults, boolean awaitsHeal) {
+    LocalSettings.FleetSection section = Objects.requireNonNull(manifest.localSettings().fleet());
+    List<String> requiredAgents =
+        openFaults.stream().flatMap(fault -> fault.agents().stream()).distinct().toList();
+    loop.runUntil(
+        () ->
+            fleet.listConnectedAgents().size() >= section.agentCount()
+                && requiredAgents.stream().allMatch(this::isConnected),
+        section.joinTimeout());
+    List<AgentSession> serving =
+        fleet.listConnectedAgents().stream()
+            .filter(agent -> agent.servesRun(manifest.runId()))
+            .toList();
+    Placement placement = manifest.placement();
+    TestConfiguration.DatabaseSection database = manifest.configuration().database();
+    if (placement != null && (!serving.isEmpty() || awaitsHeal || database.leaveRunning())) {
+      fleet.openRun(
+          new RunDescription(manifest.runId(), manifest.configuration(), placement)
+              .createAssignment(database.options()),
+          0);
+      loop.runUntil(
+          () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
+          manifest.configuration().timeouts().agent());
+    }
+    List<String> problems = new ArrayList<>();
+    Stream.concat(
+            requiredAgents.stream().filter(agent -> !isConnected(agent)),
+            serving.stream().filter(agent -> !agent.isReady()).map(AgentSession::getName))
+        .forEach(agent -> problems.add(describeMissingAgent(agent, openFaults)));
+    problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
+    return problems;
+  }
+
+  private boolean isConnected(String agent) {
+    return fleet.findConnectedAgent(agent).isPresent();
+  }
+
+  private static String describeMissingAgent(String agent, List<FaultRecord> openFaults) {
+    String undoCommands =
+        openFaults.stream()
+            .filter(fault -> fault.agents().contains(agent))
+            .flatMap(fault -> Stream.ofNullable(fault.undoCommand()))
+            .distinct()
+            .collect(Collectors.joining("\n"));
+    return "agent %s did not answer. It heals its faults when it starts again.%s"
+        .formatted(agent, undoCommands.isEmpty() ? "" : " Or undo them with: " + undoCommands);
+  }
+}

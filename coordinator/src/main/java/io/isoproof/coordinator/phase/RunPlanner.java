@@ -1,0 +1,149 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.agent.Machine;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentDescription.Availability;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.placement.PlacementPlanner;
+import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunManifest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Waits for the agents of a new run, and places the run on them. Owned by the event loop. */
+record RunPlanner(
+    EventLoop loop,
+    Fleet fleet,
+    CoordinatorHost host,
+    RunManifest manifest,
+    Consumer<String> messageSink) {
+
+  RunDescription planRun(int portsPerNode) {
+    for (String name : manifest.localSettings().ignoredOptionNames()) {
+      messageSink.accept(
+          "warning: database.options.%s has no effect on a fleet. Set it in each agent's database-options"
+              .formatted(name));
+    }
+    List<AgentDescription> agents = awaitAgents();
+    rejectOtherRun();
+    agents.stream()
+        .filter(agent -> !agent.version().equals(Machine.VERSION))
+        .findAny()
+        .ifPresent(
+            agent ->
+                messageSink.accept(
+                    "warning: agent %s has version %s, and this coordinator has %s"
+                        .formatted(agent.name(), agent.version(), Machine.VERSION)));
+    Placement placement =
+        new PlacementPlanner(manifest.configuration(), agents)
+            .planPlacement(manifest.usesFleet(), portsPerNode);
+    warnOfMissingCapabilities(agents, placement);
+    return new RunDescription(manifest.runId(), manifest.configuration(), placement);
+  }
+
+  private List<AgentDescription> awaitAgents() {
+    LocalSettings.FleetSection section = manifest.localSettings().fleet();
+    int expectedCount = section == null ? 1 : section.agentCount();
+    Duration timeout =
+        section == null ? manifest.configuration().timeouts().startup() : section.joinTimeout();
+    if (section != null) {
+      messageSink.accept(
+          "waiting for %d agents on %s".formatted(expectedCount, manifest.listenAddress()));
+    }
+    loop.runUntil(
+        () ->
+            fleet.listConnectedAgents().size() >= expectedCount
+                || (section != null && host.isStopRequested()),
+        timeout);
+    List<AgentDescription> agents =
+        fleet.listConnectedAgents().stream().map(AgentSession::getDescription).toList();
+    if (agents.isEmpty()) {
+      throw new ConfigurationException(
+          "no agent connected. Check the agents' logs, their coordinator addresses and their credentials.");
+    }
+    if (section != null) {
+      messageSink.accept("%d of %d agents joined".formatted(agents.size(), expectedCount));
+    }
+    return agents;
+  }
+
+  /**
+   * Refuses a fleet that another run uses. An agent that has lost the coordinator of its run is
+   * asked again until that coordinator has returned or has run out of time.
+   */
+  private void rejectOtherRun() {
+    List<AgentSession> agents = fleet.listConnectedAgents();
+    agents.forEach(agent -> rejectAgentInUse(agent.getDescription()));
+    boolean announced = false;
+    for (AgentSession agent : agents) {
+      AgentDescription description = agent.getDescription();
+      try {
+        while (description.availability() == Availability.AWAITING_COORDINATOR) {
+          if (!announced) {
+            announced = true;
+            messageSink.accept(
+                "agent %s still serves run %s; waiting to see whether its coordinator returns"
+                    .formatted(agent.getName(), getRunId(description)));
+          }
+          description =
+              loop.awaitResult(
+                  agent.sendRequest(new AgentRequest.Describe()), AgentSession.REQUEST_TIMEOUT);
+          boolean decided = description.availability() != Availability.AWAITING_COORDINATOR;
+          loop.runUntil(() -> decided, Duration.ofSeconds(1));
+        }
+      } catch (ExecutionException e) {
+        messageSink.accept(
+            "agent " + agent.getName() + " did not answer: " + EventLoop.describeError(e));
+      }
+      rejectAgentInUse(description);
+    }
+  }
+
+  private static void rejectAgentInUse(AgentDescription agent) {
+    if (agent.availability() == Availability.IN_USE) {
+      throw new ConfigurationException(
+          "the fleet is in use: agent %s serves run %s. End that run with 'isoproof stop'."
+              .formatted(agent.name(), getRunId(agent)));
+    }
+  }
+
+  private static String getRunId(AgentDescription agent) {
+    return Objects.requireNonNull(agent.activeRun()).runId();
+  }
+
+  private void warnOfMissingCapabilities(List<AgentDescription> agents, Placement placement) {
+    Set<String> nodeAgents =
+        placement.nodes().stream().map(Placement.Location::agent).collect(Collectors.toSet());
+    Set<FaultKind> kinds =
+        manifest.configuration().generateSchedule().stream()
+            .map(fault -> fault.specification().kind())
+            .collect(Collectors.toCollection(HashSet::new));
+    for (AgentDescription agent : agents) {
+      agent
+          .missingCapabilities()
+          .forEach(
+              (capability, reason) -> {
+                FaultKind kind = FaultKind.valueOf(capability.name());
+                if (nodeAgents.contains(agent.name()) && kinds.remove(kind)) {
+                  messageSink.accept(
+                      "warning: %s faults will have no effect on %s: %s"
+                          .formatted(kind, agent.name(), reason));
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.isoproof.coordinator.phase;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Watches the fleet's other coordinators until none of them answers. Owned by one thread. */
+final class Standby {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Exceeds the time in which the failed coordinator's own machine restarts it. */
+  private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(10);
+
+  /** Separates the takeovers of several standbys. */
+  private static final Duration DELAY_PER_POSITION = Duration.ofSeconds(2);
+
+  private static final Duration PLACEMENT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  private final CoordinatorHost host;
+  private final Throttle placementThrottle;
+  private final EventLoop loop;
+  private final RunManifest manifest;
+
+  private @Nullable String runId;
+  private boolean sawCoordinator;
+
+  Standby(CoordinatorHost host) {
+    this.host = host;
+    loop = new EventLoop(host.createScheduler());
+    placementThrottle = loop.createThrottle(PLACEMENT_INTERVAL);
+    manifest = host.getManifest();
+    runId = manifest.standby() ? null : manifest.runId();
+  }
+
+  boolean hasSeenCoordinator() {
+    return sawCoordinator;
+  }
+
+  /**
+   * Returns true if this process is to become active, or false after it has printed an outcome.
+   *
+   * @param fenced whether this process just lost the run. It then has to reach its successor before
+   *     it may take over again, or two coordinators that cannot reach each other would alternate.
+   */
+  boolean awaitTakeover(boolean fenced) throws IOException {
+    boolean needsContact = fenced || manifest.standby();
+    long deadlineMillis =
+        loop.getClockMillis() + (needsContact ? computeContactTimeout().toMillis() : 0);
+    while (true) {
+      Optional<RunStatus> status = pollCoordinators();
+      host.printStatus(status.orElse(RunStatus.createIdle(manifest, null)));
+      if (status.map(RunStatus::outcome).isPresent()) {
+        return false;
+      }
+      if ((needsContact || sawCoordinator) && host.isStopRequested()) {
+        printUnknownOutcome("This standby was stopped.");
+        return false;
+      }
+      if (status.isPresent()) {
+        sawCoordinator = true;
+        deadlineMillis = loop.getClockMillis() + computeTakeoverDelay().toMillis();
+      } else if (loop.getClockMillis() >= deadlineMillis) {
+        if (needsContact && !sawCoordinator) {
+          printUnknownOutcome(
+              "No coordinator answered at " + manifest.listOtherCoordinators() + ".");
+          return false;
+        }
+        return true;
+      }
+      loop.runUntil(() -> false, POLL_INTERVAL);
+    }
+  }
+
+  private void printUnknownOutcome(String reason) {
+    host.printStatus(
+        RunStatus.createIdle(
+            manifest,
+            RunOutcome.createUnknown(
+                reason + " The active coordinator's run directory gets the verdict.")));
+  }
+
+  private Duration computeContactTimeout() {
+    LocalSettings.FleetSection fleet = manifest.localSettings().fleet();
+    return fleet == null
+        ? Duration.ZERO
+        : fleet.joinTimeout().plus(manifest.configuration().timeouts().startup());
+  }
+
+  private Duration computeTakeoverDelay() {
+    int position =
+        requireNonNull(manifest.localSettings().fleet())
+            .coordinators()
+            .indexOf(manifest.listenAddress());
+    return TAKEOVER_DELAY.plus(DELAY_PER_POSITION.multipliedBy(position));
+  }
+
+  private Optional<RunStatus> pollCoordinators() throws IOException {
+    for (String address : manifest.listOtherCoordinators()) {
+      try {
+        if (runId == null) {
+          RunDescription run = sendRequest(address, new StatusRequest.DescribeRun());
+          host.writeManifest(manifest.withRun(run));
+          runId = run.runId();
+          host.printMessage("standing by for run " + runId);
+        }
+        RunStatus status = sendRequest(address, new StatusRequest.GetRunStatus());
+        if (status.runId().equals(runId)) {
+          if (placementThrottle.tryAcquire() || status.outcome() != null) {
+            updatePlacement(address);
+          }
+          return Optional.of(status);
+        }
+      } catch (ExecutionException _) {
+        // An address without an active coordinator is the normal case.
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Follows the replacements of recorders, for a takeover and for {@code isoproof fetch}. */
+  private void updatePlacement(String address) {
+    try {
+      RunDescription run = sendRequest(address, new StatusRequest.DescribeRun());
+      if (run.runId().equals(runId)) {
+        RunManifest updated =
+            host.getManifest().mergeRecorders(run.placement().toRecorderPlacement());
+        if (!updated.equals(host.getManifest())) {
+          host.writeManifest(updated);
+        }
+      }
+    } catch (ExecutionException | IOException _) {
+      // After a takeover, the agents and the recorders tell the placement.
+    }
+  }
+
+  private <R> R sendRequest(String address, StatusRequest<R> request) throws ExecutionException {
+    return loop.awaitResult(host.sendStatusRequest(address, request), REQUEST_TIMEOUT);
+  }
+}

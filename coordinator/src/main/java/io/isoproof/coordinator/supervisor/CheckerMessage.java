@@ -1,0 +1,102 @@
+package io.isoproof.coordinator.supervisor;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.outcome.RunOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A line on the standard input or output of the live checker, after its {@code TestConfiguration}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(CheckerMessage.ListIncompleteKeys.class),
+  @JsonSubTypes.Type(CheckerMessage.IncompleteKeys.class),
+  @JsonSubTypes.Type(CheckerMessage.FinishCheck.class),
+  @JsonSubTypes.Type(CheckerMessage.Progress.class),
+  @JsonSubTypes.Type(CheckerMessage.AnomalyProven.class),
+  @JsonSubTypes.Type(CheckerMessage.CheckFinished.class)
+})
+public sealed interface CheckerMessage {
+  /**
+   * Input: requests one page of the keys with a committed append that some read of the sweep lacks,
+   * or that the sweep has not read. It is repeated until answered, and any later input replaces it.
+   *
+   * @param batchCounts by worker stream, the batches that the checker must analyze first. They may
+   *     decrease in a repetition
+   * @param cursor 0 for the first page, and then {@link IncompleteKeys#nextCursor}
+   * @param beforeSweep true to list instead the keys for which no digest can stand
+   */
+  record ListIncompleteKeys(
+      long requestId, Map<Integer, Long> batchCounts, int cursor, boolean beforeSweep)
+      implements CheckerMessage {}
+
+  /**
+   * Output: the answer to {@link ListIncompleteKeys}.
+   *
+   * @param expectedLengths for each key, the length of its list on a node that lacks nothing
+   * @param nextCursor null on the last page
+   * @param hasGaps whether the checker's history has gaps, in which case it lists no keys
+   * @param mismatchedDigests on the last page, the digests that differ from the recorded reads
+   */
+  record IncompleteKeys(
+      long requestId,
+      List<Long> keys,
+      List<Integer> expectedLengths,
+      @Nullable Integer nextCursor,
+      boolean hasGaps,
+      List<RangeDigest> mismatchedDigests)
+      implements CheckerMessage {}
+
+  /**
+   * Input: recording has ended. Each one is answered with {@link CheckFinished}.
+   *
+   * @param sealedLengths the batches of each stream in the seal, or null if the run has none
+   * @param unacknowledgedRecords control records that the history may lack
+   */
+  record FinishCheck(
+      @Nullable Map<Integer, Long> sealedLengths, List<ControlRecord> unacknowledgedRecords)
+      implements CheckerMessage {
+    public boolean hasSameWorkerStreams(FinishCheck other) {
+      return selectWorkerLengths().equals(other.selectWorkerLengths());
+    }
+
+    private Optional<Set<Map.Entry<Integer, Long>>> selectWorkerLengths() {
+      return Optional.ofNullable(sealedLengths)
+          .map(
+              lengths ->
+                  lengths.entrySet().stream()
+                      .filter(entry -> !StreamIds.isControl(entry.getKey()))
+                      .collect(Collectors.toSet()));
+    }
+  }
+
+  /**
+   * Output, once a second.
+   *
+   * @param analyzedCount the number of transactions that are analyzed
+   * @param cutOff whether the checker does not hear from a majority of the recorders
+   * @param anomalyTypes the types proven so far, for a coordinator that has taken over
+   */
+  record Progress(long analyzedCount, boolean cutOff, List<String> anomalyTypes)
+      implements CheckerMessage {}
+
+  /** Output: the first proof of an anomaly type. */
+  record AnomalyProven(String anomalyType) implements CheckerMessage {}
+
+  /**
+   * Output: the results are written to {@code directory} on the checker's machine.
+   *
+   * @param gapCount 0 only if the checker has read exactly the batches of the seal
+   */
+  record CheckFinished(RunOutcome.Kind kind, String summary, String directory, int gapCount)
+      implements CheckerMessage {}
+}

@@ -1,0 +1,315 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.coordinator.fault.FaultTranslator;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Starts each scheduled fault at its time, with its targets resolved. The intent is logged ahead,
+ * and logged again if the targets or their agents change. Owned by the event loop.
+ */
+public final class FaultScheduler {
+  /** How long before its start a fault is planned (journal/fault-lateness.md). */
+  private static final long PLANNING_LEAD_MILLIS = 2_000;
+
+  private static final Duration PLANNING_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PRIMARY_SEARCH_INTERVAL = Duration.ofMillis(400);
+
+  /** How long after its scheduled start a fault waits for a first answer about the primaries. */
+  private static final long PRIMARY_TIMEOUT_MILLIS = 500;
+
+  private final RunContext context;
+  private final RecorderSupervisor recorders;
+  private final FleetFaultEffects effects;
+  private final FaultLog faultLog;
+  private final Supplier<Map<String, String>> movableProcessAgents;
+  private final List<ScheduledFault> schedule;
+  private final Map<TargetRole, List<String>> processNames;
+  private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
+  private final Throttle planningThrottle;
+
+  /** The faults that were started or skipped. A fault waits only for those of its own cluster. */
+  private final BitSet handledIndexes = new BitSet();
+
+  /**
+   * Creates a scheduler that starts by healing the open faults of {@code predecessorLog}.
+   *
+   * @param movableProcessAgents returns the current agent of each worker process and the checker
+   */
+  public FaultScheduler(
+      RunContext context,
+      RunLog predecessorLog,
+      NodeSupervisor nodes,
+      RecorderSupervisor recorders,
+      Supplier<Map<String, String>> movableProcessAgents) {
+    this.context = context;
+    planningThrottle = context.createThrottle(PLANNING_INTERVAL);
+    this.movableProcessAgents = movableProcessAgents;
+    this.recorders = recorders;
+    List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
+    effects = new FleetFaultEffects(context, nodes, predecessorLog);
+    faultLog = new FaultLog(effects, context.getTimeouts().heal(), loggedFaults);
+    schedule = context.getConfiguration().generateSchedule();
+    processNames = context.getConfiguration().listProcessNames();
+    handledIndexes.set(0, loggedFaults.isEmpty() ? 0 : loggedFaults.getLast().id());
+    context.loop().addPeriodicTask(Duration.ZERO, faultLog::processTimers);
+  }
+
+  public FaultLog getFaultLog() {
+    return faultLog;
+  }
+
+  /** Returns whether {@code processName} is a target of a fault that is not healed. */
+  public boolean hasOpenFault(String processName) {
+    return faultLog.listOpenFaults().stream()
+        .map(FaultRecord::specification)
+        .anyMatch(
+            fault -> fault.role() != TargetRole.AGENT && fault.targets().contains(processName));
+  }
+
+  /** Starts the faults that are due. One that ended while no coordinator was active is skipped. */
+  public void startDueFaults(long elapsedMillis) {
+    long nowMillis = context.getClockMillis();
+    BitSet waitingClusters = new BitSet();
+    for (int index = handledIndexes.nextClearBit(0);
+        index < schedule.size();
+        index = handledIndexes.nextClearBit(index + 1)) {
+      ScheduledFault fault = schedule.get(index);
+      long latenessMillis = elapsedMillis - fault.startMillis();
+      if (latenessMillis < 0) {
+        break;
+      }
+      if (waitingClusters.get(fault.specification().cluster())) {
+        continue;
+      }
+      if (latenessMillis < fault.durationMillis() + 2 * PRIMARY_TIMEOUT_MILLIS) {
+        Optional<List<String>> primaries = pollPrimaries(index);
+        if (primaries.isEmpty() && latenessMillis < PRIMARY_TIMEOUT_MILLIS) {
+          waitingClusters.set(fault.specification().cluster());
+          continue;
+        }
+        startFault(
+            resolveFault(index, primaries.orElse(List.of())),
+            nowMillis - latenessMillis,
+            fault.durationMillis());
+      }
+      primarySearchByIndex.remove(index);
+      handledIndexes.set(index);
+    }
+    if (planningThrottle.tryAcquire()) {
+      planFaults(elapsedMillis + PLANNING_LEAD_MILLIS);
+    }
+  }
+
+  private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
+    if (wouldStopRecording(fault.intent().specification())) {
+      String reason = "with the recorders that are not active, its targets would be a majority";
+      context.printMessage("fault %d is not applied: %s".formatted(fault.intent().id(), reason));
+      faultLog.skipFault(fault.intent(), reason);
+      return;
+    }
+    effects.addParts(fault.intent().id(), fault.partsByAgent());
+    faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
+  }
+
+  /** Returns whether a fault on a minority of the recorders would leave no majority active. */
+  private boolean wouldStopRecording(FaultSpecification fault) {
+    int minorityCount = (context.getPlacement().recorders().size() - 1) / 2;
+    return fault.role() == TargetRole.RECORDER
+        && fault.targets().size() <= minorityCount
+        && Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
+                .distinct()
+                .count()
+            > minorityCount;
+  }
+
+  /** Returns the nodes or recorders that do not run, or that a fault suspends. */
+  private Set<String> listDownProcesses(FaultSpecification fault) {
+    TargetRole role = fault.role();
+    Set<String> names = new LinkedHashSet<>();
+
+    if (role == TargetRole.RECORDER) {
+
+      recorders
+          .listRecorders(status -> !RecorderSupervisor.isActive(status))
+          .forEach(recorder -> names.add(recorder.name()));
+    }
+    listLocations(fault).stream()
+        .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
+        .forEach(location -> names.add(location.name()));
+    faultLog.listOpenFaults().stream()
+        .map(FaultRecord::specification)
+        .filter(
+            open ->
+                open.role() == role
+                    && open.cluster() == fault.cluster()
+                    && open.kind().suspendsProcess())
+        .forEach(open -> names.addAll(open.targets()));
+    return names;
+  }
+
+  /**
+   * Plans the faults that start before {@code endMillis}. It stops at a crash of the coordinator,
+   * because a successor heals every logged intent and never starts it.
+   */
+  private void planFaults(long endMillis) {
+    BitSet waitingClusters = new BitSet();
+    for (int index = handledIndexes.nextClearBit(0);
+        index < schedule.size();
+        index = handledIndexes.nextClearBit(index + 1)) {
+      ScheduledFault fault = schedule.get(index);
+      if (fault.startMillis() > endMillis
+          || fault.specification().role() == TargetRole.COORDINATOR) {
+        return;
+      }
+      if (waitingClusters.get(fault.specification().cluster())) {
+        continue;
+      }
+      Optional<List<String>> primaries = pollPrimaries(index);
+      if (primaries.isEmpty()) {
+        // A successor skips every fault before the last logged one, so a cluster's intents are
+        // logged in order.
+        waitingClusters.set(fault.specification().cluster());
+        continue;
+      }
+      ResolvedFault resolved = resolveFault(index, primaries.get());
+      if (faultLog.planFault(resolved.intent())) {
+        effects.prepareAgents(resolved.partsByAgent());
+      }
+    }
+  }
+
+  /** Returns empty while the fault at {@code index} waits for an answer about the primaries. */
+  private Optional<List<String>> pollPrimaries(int index) {
+    return schedule.get(index).specification().selector() == TargetSelector.PRIMARIES
+        ? primarySearchByIndex
+            .computeIfAbsent(
+                index,
+                _ ->
+                    new PrimarySearch(
+                        () ->
+                            context
+                                .database()
+                                .findPrimaries(
+                                    schedule.get(index).specification().computeClusterIndex()),
+                        context.createThrottle(PRIMARY_SEARCH_INTERVAL)))
+            .pollPrimaries()
+        : Optional.of(List.of());
+  }
+
+  private record ResolvedFault(FaultRecord intent, Map<String, Fault> partsByAgent) {}
+
+  private ResolvedFault resolveFault(int index, List<String> primaries) {
+    int faultId = index + 1;
+    FaultSpecification specification =
+        resolveTargets(
+            schedule.get(index).specification(),
+            primaries,
+            new Random(
+                new SplittableRandom(context.getConfiguration().seed() + faultId).nextLong()));
+    Map<String, Fault> parts = splitFault(specification);
+    return new ResolvedFault(
+        FaultRecord.createIntent(
+            faultId, specification, List.copyOf(parts.keySet()), context.getWallTimeMillis()),
+        parts);
+  }
+
+  private FaultSpecification resolveTargets(
+      FaultSpecification fault, List<String> primaries, Random random) {
+    TargetSelector selector = fault.selector();
+    if (selector == TargetSelector.NAMED) {
+      return fault;
+    }
+    if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
+      return fault.withTargets(
+          selector,
+          Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
+              .distinct()
+              .limit(fault.targets().size())
+              .toList());
+    }
+    if (selector == TargetSelector.PRIMARIES) {
+      if (!primaries.isEmpty()) {
+        return fault.withTargets(selector, primaries);
+      }
+      selector = TargetSelector.ONE;
+    }
+    return fault.withTargets(
+        selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
+  }
+
+  /** Returns the processes of {@code role}. A database fault concerns only those of its cluster. */
+  private List<String> listCandidates(TargetRole role, FaultSpecification fault) {
+    if (role == TargetRole.AGENT) {
+      return context.fleet().listReadyAgents().stream()
+          .map(AgentSession::getName)
+          .sorted()
+          .toList();
+    }
+    List<String> names = processNames.getOrDefault(role, List.of());
+    return fault.role() == TargetRole.DATABASE ? selectClusterPart(names, fault) : names;
+  }
+
+  /** Returns the nodes of a database fault's cluster, or else the recorders. */
+  private List<Placement.Location> listLocations(FaultSpecification fault) {
+    return fault.role() == TargetRole.DATABASE
+        ? selectClusterPart(context.getPlacement().nodes(), fault)
+        : context.getPlacement().recorders();
+  }
+
+  private <T> List<T> selectClusterPart(List<T> elements, FaultSpecification fault) {
+    return context
+        .getConfiguration()
+        .database()
+        .selectClusterPart(elements, fault.computeClusterIndex());
+  }
+
+  private Map<String, Fault> splitFault(FaultSpecification fault) {
+    Predicate<String> isReachable = context.fleet()::isAgentResponsive;
+    if (fault.role() == TargetRole.AGENT || fault.role() == TargetRole.COORDINATOR) {
+      // Each target ends its own process.
+      return fault.targets().stream()
+          .filter(isReachable.or(_ -> fault.role() == TargetRole.COORDINATOR))
+          .collect(
+              Collectors.toMap(
+                  name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
+    }
+    Map<String, String> agentByProcess = new HashMap<>();
+    if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {
+      agentByProcess.putAll(movableProcessAgents.get());
+    }
+    listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
+    agentByProcess.values().removeIf(isReachable.negate());
+    return new FaultTranslator(
+            listCandidates(TargetRole.DATABASE, fault),
+            listCandidates(TargetRole.WORKER, fault),
+            agentByProcess)
+        .translateFault(fault);
+  }
+}

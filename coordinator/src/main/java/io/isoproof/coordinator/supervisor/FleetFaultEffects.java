@@ -1,0 +1,187 @@
+package io.isoproof.coordinator.supervisor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fault.FaultEffects;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.TargetRole;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Connects the fault log to the control stream and the agents. Owned by the event loop. */
+final class FleetFaultEffects implements FaultEffects {
+
+  private final RunContext context;
+  private final NodeSupervisor nodes;
+  private final Map<String, String> loggedDirectoriesByAgent;
+  private final Map<Integer, Map<String, Fault>> partsByFaultId = new HashMap<>();
+
+  FleetFaultEffects(RunContext context, NodeSupervisor nodes, RunLog predecessorLog) {
+    this.context = context;
+    this.nodes = nodes;
+    loggedDirectoriesByAgent = new HashMap<>(predecessorLog.getDirectoriesByAgent());
+  }
+
+  /** Stores each agent's part of a fault until the fault is applied. */
+  void addParts(int faultId, Map<String, Fault> partsByAgent) {
+    partsByFaultId.put(faultId, partsByAgent);
+  }
+
+  /** Tells each agent its part of a fault that is about to start. */
+  void prepareAgents(Map<String, Fault> partsByAgent) {
+    partsByAgent.forEach(
+        (name, part) ->
+            context
+                .fleet()
+                .findReadyAgent(name)
+                .ifPresent(agent -> agent.postRequest(new AgentRequest.PrepareFault(part))));
+  }
+
+  @Override
+  public long getClockMillis() {
+    return context.getClockMillis();
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return context.getWallTimeMillis();
+  }
+
+  @Override
+  public void appendRecord(FaultRecord fault, Runnable onDurable) {
+    fault.agents().forEach(this::logDirectory);
+    context.log().appendRecord(fault, onDurable);
+    if (fault.state() != FaultState.INTENDED) {
+      partsByFaultId.remove(fault.id());
+      if (fault.specification().cluster() > 0
+          && (fault.state() == FaultState.HEALED
+              || (fault.state() == FaultState.APPLIED && fault.effective()))) {
+        return; // Many clusters have dozens of these steps a second.
+      }
+      String state =
+          fault.state() == FaultState.APPLIED && !fault.effective()
+              ? "had no confirmed effect"
+              : fault.state().toString();
+      String detail =
+          fault.detail() == null || fault.state() == FaultState.HEALED
+              ? ""
+              : " (" + fault.detail() + ")";
+      context.printMessage(
+          "fault %d %s: %s%s"
+              .formatted(fault.id(), state, fault.specification().formatDescription(), detail));
+    }
+  }
+
+  private void logDirectory(String agentName) {
+    context
+        .fleet()
+        .findConnectedAgent(agentName)
+        .map(agent -> agent.getDescription().directory())
+        .filter(directory -> !directory.equals(loggedDirectoriesByAgent.put(agentName, directory)))
+        .ifPresent(
+            directory ->
+                context
+                    .log()
+                    .appendRecord(
+                        new ControlRecord.AgentLocated(getWallTimeMillis(), agentName, directory)));
+  }
+
+  @Override
+  public String formatHealCommand(String agent) {
+    String runDirectory = context.host().getRunDirectory().toString();
+    return Commands.quoteArguments(
+        List.of(
+            "isoproof",
+            "heal",
+            context.host().getManifest().usesFleet()
+                ? loggedDirectoriesByAgent.getOrDefault(agent, runDirectory)
+                : runDirectory));
+  }
+
+  @Override
+  public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
+    // A node that has missed its deadline is not excused by a later loss of its machine.
+    boolean missedDeadline = fault.state() == FaultState.STUCK && fault.undoCommand() == null;
+    return nodes.pollUnreadyNodes(fault.specification().targets(), sinceMillis, !missedDeadline);
+  }
+
+  @Override
+  public void withdrawIntent(int faultId) {
+    context.log().appendRecord(new ControlRecord.IntentWithdrawn(getWallTimeMillis(), faultId));
+  }
+
+  @Override
+  public void applyFault(
+      String agent, FaultRecord fault, long leaseMillis, Consumer<Reply> onReply) {
+    TargetRole role = fault.specification().role();
+    if (role == TargetRole.COORDINATOR) {
+      context.host().crashProcess();
+    }
+    Fault part = requireNonNull(requireNonNull(partsByFaultId.get(fault.id())).get(agent));
+    boolean crashesAgent =
+        role == TargetRole.AGENT && context.fleet().findReadyAgent(agent).isPresent();
+    sendRequest(
+        agent,
+        new AgentRequest.ApplyFault(fault.id(), part, Duration.ofMillis(leaseMillis)),
+        reply -> {
+          // An agent cannot confirm its own crash, so the closed connection is the evidence.
+          boolean crashed = crashesAgent && context.fleet().findConnectedAgent(agent).isEmpty();
+          onReply.accept(
+              crashed ? new Reply(FaultStatus.State.APPLIED, "the connection closed") : reply);
+        });
+  }
+
+  @Override
+  public void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply) {
+    if (fault.specification().role() == TargetRole.COORDINATOR) {
+      context
+          .loop()
+          .execute(
+              () ->
+                  onReply.accept(new Reply(FaultStatus.State.HEALED, "a coordinator is running")));
+    } else {
+      sendRequest(agent, new AgentRequest.HealFault(fault.id()), onReply);
+    }
+  }
+
+  private void sendRequest(
+      String agentName, AgentRequest<FaultStatus> request, Consumer<Reply> onReply) {
+    context
+        .loop()
+        .handleCompletion(
+            context
+                .fleet()
+                .findReadyAgent(agentName)
+                .map(agent -> agent.sendRequest(request))
+                .orElseGet(
+                    () ->
+                        CompletableFuture.failedFuture(
+                            new IOException("the agent is unreachable"))),
+            status ->
+                onReply.accept(
+                    new Reply(
+                        status.state(),
+                        context.database().redactSecrets(status.detail()),
+                        status.undoCommand(),
+                        status.confirmationMillis())),
+            error ->
+                onReply.accept(
+                    Reply.fromFailure(
+                        context.database().redactSecrets(EventLoop.describeError(error)))));
+  }
+}

@@ -1,0 +1,92 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.MetricsSample;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Logs one {@link MetricsSample} a second. Owned by the event loop. */
+public final class MetricsSampler {
+  private final RunContext context;
+  private final WorkloadMetrics workload;
+  private final RecorderSupervisor recorders;
+  private final ResourceUsage resourceUsage;
+  private final Throttle errorThrottle;
+  private long workloadStartMillis;
+  private long lastSampleMillis;
+  private long millisWithoutCommit;
+  private boolean sampling;
+  private @Nullable MetricsSample lastSample;
+
+  public MetricsSampler(
+      RunContext context, WorkloadMetrics workload, RecorderSupervisor recorders) {
+    this.context = context;
+    errorThrottle = context.createThrottle(Duration.ofSeconds(10));
+    this.workload = workload;
+    this.recorders = recorders;
+    resourceUsage = new ResourceUsage(context);
+    context.fleet().addReportListener(resourceUsage::addReport);
+    context
+        .loop()
+        .addPeriodicTask(
+            Duration.ZERO,
+            () -> {
+              if (sampling
+                  && context.getClockMillis() - lastSampleMillis
+                      >= WorkloadMetrics.STATUS_PERIOD_MILLIS) {
+                logSample(context.getClockMillis());
+              }
+            });
+  }
+
+  /** Starts sampling a workload that has already run for {@code elapsedMillis}. */
+  public void startSampling(long elapsedMillis) {
+    sampling = true;
+    lastSampleMillis = context.getClockMillis();
+    workloadStartMillis = lastSampleMillis - elapsedMillis;
+  }
+
+  /** Logs the counts that no sample has yet, and stops sampling. */
+  public void stopSampling() {
+    if (sampling) {
+      logSample(context.getClockMillis() + WorkloadMetrics.STATUS_PERIOD_MILLIS);
+      sampling = false;
+    }
+  }
+
+  /** Returns the time since the workload started, up to the end of sampling. */
+  public long getElapsedMillis() {
+    return (sampling ? context.getClockMillis() : lastSampleMillis) - workloadStartMillis;
+  }
+
+  public @Nullable MetricsSample getLastSample() {
+    return lastSample;
+  }
+
+  private void logSample(long endMillis) {
+    WorkloadMetrics.Counts counts = workload.takeCounts(endMillis);
+    MetricsSample sample =
+        new MetricsSample(
+            context.getWallTimeMillis() + endMillis - context.getClockMillis(),
+            endMillis - workloadStartMillis,
+            endMillis - lastSampleMillis,
+            counts.okCount(),
+            counts.failCount(),
+            counts.indeterminateCount(),
+            workload.computeRecordedTotal(),
+            workload.takeTransactionLatency(),
+            workload.takeRecordingLatency(),
+            recorders.listHealth(),
+            resourceUsage.summarizeRoles(),
+            workload.takeClusterProgress(context.getConfiguration().database().countClusters()));
+    lastSample = sample;
+    lastSampleMillis = endMillis;
+    context.log().appendRecord(sample);
+    millisWithoutCommit = sample.okCount() > 0 ? 0 : millisWithoutCommit + sample.intervalMillis();
+    workload
+        .takeLastError()
+        .filter(_ -> millisWithoutCommit > 5_000 && errorThrottle.tryAcquire())
+        .ifPresent(error -> context.printMessage("no transaction commits; last error: " + error));
+  }
+}

@@ -1,0 +1,276 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.recorder.ControlClient;
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.protocol.CrashVector;
+import io.isoproof.recorder.protocol.RecorderPlacement;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.Keywords;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each recorder started on its current agent, and tracks their health. Owned by the event
+ * loop.
+ */
+public final class RecorderSupervisor {
+  private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a full disk may take to get free space again. */
+  private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Less than the time after which a standby takes over, and more than two status polls. */
+  private static final long EPOCH_LEASE_MILLIS = 6_000;
+
+  private record Poll(List<RecorderStatus> statuses, RecorderPlacement placement) {}
+
+  private final RunContext context;
+  private final ControlClient client;
+  private final ExitMonitor exitMonitor;
+  private final RecorderReplacer replacer;
+  private final List<SpaceShortage> shortages;
+  private List<RecorderStatus> statuses;
+  private long lastMajorityMillis;
+  private long epochLeaseStartMillis = Long.MAX_VALUE;
+  private long epochLeaseEndMillis = Long.MIN_VALUE;
+  private boolean polling;
+  private long pollCount;
+
+  public RecorderSupervisor(RunContext context, ControlClient client, ExitMonitor exitMonitor) {
+    this.context = context;
+    this.client = client;
+    lastMajorityMillis = context.getClockMillis();
+    this.exitMonitor = exitMonitor;
+    replacer = new RecorderReplacer(context);
+    List<Placement.Location> locations = context.getPlacement().recorders();
+    long maxBytes = context.getConfiguration().recording().maxBytes();
+    shortages =
+        locations.stream().map(_ -> new SpaceShortage(maxBytes, FULL_DISK_TIMEOUT)).toList();
+    statuses =
+        IntStream.range(0, locations.size()).mapToObj(RecorderStatus::createUnreachable).toList();
+    IntStream.range(0, locations.size())
+        .forEach(
+            index -> {
+              Throttle throttle = context.createThrottle(RunContext.RESTART_INTERVAL);
+              context
+                  .loop()
+                  .addPeriodicTask(
+                      RunContext.RECONCILE_PERIOD, () -> startRecorder(index, throttle));
+            });
+    context.loop().addPeriodicTask(POLL_PERIOD, this::pollStatuses);
+  }
+
+  /** Logs replacements of recorders, except those that {@code predecessorLog} has. */
+  public void startLogging(RunLog predecessorLog) {
+    replacer.startLogging(predecessorLog.getRecorderReplacements());
+  }
+
+  private Placement.Location getLocation(int index) {
+    return context.getPlacement().recorders().get(index);
+  }
+
+  private @Nullable String findReplacementAgent(int index) {
+    return getLocation(index).placementEpoch() == 0 ? null : getLocation(index).agent();
+  }
+
+  /** Also starts the recorder on an empty machine, where it catches up from its peers. */
+  private void startRecorder(int index, Throttle throttle) {
+    Placement.Location location = getLocation(index);
+    TestConfiguration.RecordingSection recording = context.getConfiguration().recording();
+    context
+        .fleet()
+        .findReadyAgent(location.agent())
+        .filter(agent -> agent.needsStart(location.name()) && throttle.tryAcquire())
+        .ifPresent(
+            agent ->
+                exitMonitor.startProcess(
+                    agent,
+                    new AgentRequest.StartRecorder(
+                        location.name(),
+                        index,
+                        context.getPlacement().listRecorderAddresses(),
+                        recording.maxBytes(),
+                        recording.getClockFault(location.name()))));
+  }
+
+  private void pollStatuses() {
+    if (polling) {
+      return;
+    }
+    polling = true;
+    long startMillis = context.getClockMillis();
+    context
+        .loop()
+        .handleCompletion(
+            client
+                .mergePlacement(context.getPlacement().toRecorderPlacement())
+                .thenCombine(
+                    client.getStatuses(STATUS_TIMEOUT),
+                    (placement, replies) -> new Poll(replies, placement)),
+            poll -> processPoll(poll, startMillis),
+            _ -> polling = false);
+  }
+
+  private void processPoll(Poll poll, long startMillis) {
+    polling = false;
+    replacer.learnPlacement(poll.placement());
+    statuses = poll.statuses().stream().map(this::discardIfReplaced).toList();
+    statuses.forEach(
+        status -> shortages.get(status.index()).addStatus(status, context.getClockMillis()));
+    pollCount++;
+    if (holdsForMajority(
+        status -> isActive(status) && status.epoch() <= context.log().getEpoch())) {
+      epochLeaseEndMillis = startMillis + EPOCH_LEASE_MILLIS;
+    }
+    if (hasMajority()) {
+      lastMajorityMillis = context.getClockMillis();
+    }
+    replacer.replaceLostRecorders(statuses);
+  }
+
+  private RecorderStatus discardIfReplaced(RecorderStatus status) {
+    return CrashVector.getPlacementEpoch(status.incarnation())
+            < getLocation(status.index()).placementEpoch()
+        ? RecorderStatus.createUnreachable(status.index())
+        : status;
+  }
+
+  /** Returns the highest invocation total among a majority's statuses that are read from now on. */
+  public OptionalLong awaitInvocationTotal() {
+    long freshPollCount = pollCount + (polling ? 2 : 1);
+    context
+        .loop()
+        .runUntil(
+            () -> (pollCount >= freshPollCount && hasMajority()) || isMajorityLost(),
+            context.getTimeouts().recorderMajority());
+    return pollCount >= freshPollCount && hasMajority()
+        ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
+        : OptionalLong.empty();
+  }
+
+  /** Passes lengths that cover every recorded batch to {@code consumer}, if a majority answers. */
+  void requestWorkerStreamLengths(Consumer<Map<Integer, Long>> consumer) {
+    context
+        .loop()
+        .handleCompletion(client.getWorkerStreamLengths(STATUS_TIMEOUT), consumer, _ -> {});
+  }
+
+  public boolean areAllActive() {
+    return statuses.stream().allMatch(RecorderSupervisor::isActive);
+  }
+
+  public boolean hasMajority() {
+    return holdsForMajority(RecorderSupervisor::isActive);
+  }
+
+  /**
+   * Returns whether a majority recently knew of no later coordinator, and no earlier one can still
+   * believe the same.
+   */
+  public boolean isEpochCurrent() {
+    long nowMillis = context.getClockMillis();
+    epochLeaseStartMillis =
+        Math.min(
+            epochLeaseStartMillis,
+            nowMillis + (context.log().getEpoch() > 1 ? EPOCH_LEASE_MILLIS : 0));
+    return nowMillis >= epochLeaseStartMillis && nowMillis < epochLeaseEndMillis;
+  }
+
+  public boolean acceptsWorkers() {
+    return holdsForMajority(status -> isActive(status) && !status.full());
+  }
+
+  /** Returns whether a majority can no longer be expected to return. */
+  public boolean isMajorityLost() {
+    return holdsForMajority(status -> status.state() == RecorderStatus.State.MAJORITY_LOST)
+        || (!hasMajority()
+            && context.getClockMillis() - lastMajorityMillis
+                > context.getTimeouts().recorderMajority().toMillis());
+  }
+
+  /** Returns why no more transactions can be recorded, if that is so. */
+  public Optional<String> findRecordingFailure() {
+    if (isMajorityLost()) {
+      return findSpaceShortage(SpaceShortage::wasLowAtLastAnswer)
+          .or(() -> Optional.of("a majority of the recorders is lost"))
+          .map(reason -> reason + ": " + formatStates());
+    }
+    return findSpaceShortage(SpaceShortage::endsRecording);
+  }
+
+  /** Returns why the workload must end. Low space still leaves room for the final sweep. */
+  public Optional<String> findWorkloadStopReason() {
+    return findRecordingFailure().or(() -> findSpaceShortage(SpaceShortage::endsWorkload));
+  }
+
+  /** Returns whether the test's {@code recording.max-size} leaves no space on a majority. */
+  public boolean isAtSizeLimit() {
+    return findSpaceShortage(SpaceShortage::isAtSizeLimit).isPresent();
+  }
+
+  private Optional<String> findSpaceShortage(Predicate<SpaceShortage> lacksSpace) {
+    return shortages.stream().anyMatch(lacksSpace)
+            && !holdsForMajority(
+                status -> isActive(status) && !lacksSpace.test(shortages.get(status.index())))
+        ? Optional.of("the recorders are out of disk space")
+        : Optional.empty();
+  }
+
+  /** Returns the recorders whose status satisfies {@code condition}. */
+  public List<Placement.Location> listRecorders(Predicate<RecorderStatus> condition) {
+    return statuses.stream().filter(condition).map(status -> getLocation(status.index())).toList();
+  }
+
+  List<MetricsSample.RecorderHealth> listHealth() {
+    return statuses.stream()
+        .map(
+            status ->
+                new MetricsSample.RecorderHealth(
+                    getLocation(status.index()).name(),
+                    isReachable(status),
+                    isActive(status),
+                    status.usedBytes(),
+                    status.freeBytes(),
+                    findReplacementAgent(status.index())))
+        .toList();
+  }
+
+  public String formatStates() {
+    return statuses.stream()
+        .map(
+            status ->
+                getLocation(status.index()).name() + " " + Keywords.formatKeyword(status.state()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private boolean holdsForMajority(Predicate<RecorderStatus> condition) {
+    return listRecorders(condition).size() > statuses.size() / 2;
+  }
+
+  static boolean isReachable(RecorderStatus status) {
+    return status.state() != RecorderStatus.State.UNREACHABLE;
+  }
+
+  static boolean isActive(RecorderStatus status) {
+    return status.state() == RecorderStatus.State.ACTIVE;
+  }
+
+  public static boolean hasWholeHistory(RecorderStatus status) {
+    return status.sealed() && status.missingBatchCount() == 0;
+  }
+}

@@ -1,0 +1,247 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.workload.ClusterShare;
+import io.isoproof.workload.TaskResult;
+import io.isoproof.workload.WorkerParameters;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One share of the workers, across the processes that run it in turn. Owned by the event loop. */
+public final class WorkerSlot {
+  /** A process prints a status each second. One that is silent for this long gets no task. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+
+  /**
+   * Two status periods and a margin. After this long without progress, no phase waits for a
+   * process.
+   */
+  public static final long STALL_TIMEOUT_MILLIS = 2_500;
+
+  private final RunContext context;
+  private final int index;
+  private final String name;
+  private final int firstWorkerIndex;
+  private final int workerCount;
+  private final double targetRate;
+  private final ClusterShare clusterShare;
+  private final Throttle restartThrottle;
+  private final Throttle resendThrottle;
+  private @Nullable String agentName;
+  private @Nullable WorkerStatus status;
+  private @Nullable WorkerRequest lastRequest;
+  private long statusMillis;
+  private long progressMillis;
+
+  /** When the process last recorded, or had a known reason not to. */
+  private long recordingMillis;
+
+  private int streamId = -1;
+  private boolean awaitingLog;
+
+  /** The time at which the target rate would have reached this slot's transaction count. */
+  private double scheduleMillis;
+
+  WorkerSlot(RunContext context, int index, String name) {
+    this.context = context;
+    restartThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
+    resendThrottle = context.createThrottle(Duration.ofSeconds(2));
+    this.index = index;
+    this.name = name;
+    clusterShare = context.getConfiguration().computeClusterShare(index);
+    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    firstWorkerIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
+    int endWorkerIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
+    workerCount = endWorkerIndex - firstWorkerIndex;
+    targetRate = workload.rate() * workerCount / workload.workerCount();
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  public int getClusterIndex() {
+    return clusterShare.clusterIndex();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  int getStreamId() {
+    return streamId;
+  }
+
+  /** Returns the assigned agent, unless it is lost. */
+  public Optional<String> findAgentName() {
+    return Optional.ofNullable(agentName).filter(agent -> !context.isAgentLost(agent));
+  }
+
+  Optional<AgentSession> findReadyAgent() {
+    return Optional.ofNullable(agentName).flatMap(context.fleet()::findReadyAgent);
+  }
+
+  void applyAssignment(ControlRecord.WorkerAssigned assignment) {
+    agentName = assignment.agent();
+    streamId = assignment.streamId();
+    status = null;
+    lastRequest = null;
+  }
+
+  /** Returns whether a new incarnation is needed and due. */
+  boolean tryAcquireRestart() {
+    return !awaitingLog
+        && (findAgentName().isEmpty()
+            || findReadyAgent().filter(agent -> agent.needsStart(name)).isPresent())
+        && restartThrottle.tryAcquire();
+  }
+
+  /** Logs {@code assignment} first, so that no later coordinator reuses its stream ID. */
+  void startIncarnation(ControlRecord.WorkerAssigned assignment, ExitMonitor exitMonitor) {
+    applyAssignment(assignment);
+    awaitingLog = true;
+    context
+        .log()
+        .appendRecord(
+            assignment,
+            () -> {
+              awaitingLog = false;
+              findReadyAgent()
+                  .ifPresent(agent -> exitMonitor.startProcess(agent, createStartRequest()));
+            });
+  }
+
+  private AgentRequest.StartWorker createStartRequest() {
+    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    // A partition of workers drops packets to the recorders, and a relay would bypass it.
+    boolean usesRelays = !context.getConfiguration().faults().partitionsWorkers();
+    return new AgentRequest.StartWorker(
+        name,
+        new WorkerParameters(
+            streamId,
+            usesRelays ? index : 0,
+            usesRelays ? workload.processCount() : 1,
+            firstWorkerIndex,
+            workerCount,
+            workload.workerCount(),
+            workload.rate(),
+            context.getConfiguration().seed(),
+            workload.options(),
+            context.getConfiguration().recording().getClockFault(name),
+            clusterShare));
+  }
+
+  void updateStatus(WorkerStatus newStatus) {
+    statusMillis = context.getClockMillis();
+    if (status == null
+        || newStatus.okCount() + newStatus.sweptKeyCount()
+            > status.okCount() + status.sweptKeyCount()) {
+      progressMillis = statusMillis;
+    }
+    if (status == null || !newStatus.recordingStalled()) {
+      resetRecordingStall();
+    }
+    if (targetRate > 0) {
+      long count =
+          newStatus.countTransactions() - (status == null ? 0 : status.countTransactions());
+      scheduleMillis = Math.min((double) statusMillis, scheduleMillis + 1_000 * count / targetRate);
+    }
+    status = newStatus;
+  }
+
+  void resetRecordingStall() {
+    recordingMillis = context.getClockMillis();
+  }
+
+  /** Returns for how long the process has reported that no batch is acknowledged. */
+  long getRecordingStallMillis() {
+    return isResponsive() ? statusMillis - recordingMillis : 0;
+  }
+
+  /** Makes the next incarnation start on any agent. The current one is stopped when it reports. */
+  void abandonAgent() {
+    agentName = null;
+    status = null;
+  }
+
+  void resetLag() {
+    scheduleMillis = context.getClockMillis();
+  }
+
+  /** Starts the workload, including the transactions that earlier incarnations did not run. */
+  void sendStart(long workloadStartMillis) {
+    long nowMillis = context.getClockMillis();
+    sendRequest(
+        new WorkerRequest.Start(
+            nowMillis - (long) scheduleMillis,
+            nowMillis - workloadStartMillis,
+            context.getWallTimeMillis(),
+            context.getConfiguration().duration().toMillis()));
+  }
+
+  /** Returns when the process last committed a transaction or swept a key. */
+  public long getProgressMillis() {
+    return progressMillis;
+  }
+
+  boolean isResponsive() {
+    return status != null
+        && context.getClockMillis() - statusMillis < SILENCE_TIMEOUT_MILLIS
+        && agentName != null
+        && context.fleet().isProcessRunning(agentName, name);
+  }
+
+  /** Returns whether the process has stopped printing, although its agent reports that it runs. */
+  boolean isSilent() {
+    return status != null
+        && !isResponsive()
+        && agentName != null
+        && context.fleet().isProcessRunning(agentName, name);
+  }
+
+  void stopProcess(Duration timeout) {
+    status = null;
+    findReadyAgent()
+        .ifPresent(agent -> agent.postRequest(new AgentRequest.StopProcess(name, timeout)));
+  }
+
+  boolean canRecord() {
+    return status != null && isResponsive() && !status.recordingStalled();
+  }
+
+  /** Returns whether the process can record, and has not been silent for the stall timeout. */
+  public boolean isAvailable() {
+    return canRecord()
+        && context.getClockMillis() - statusMillis
+            < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
+  }
+
+  boolean isIdle() {
+    return status != null && status.phase() == WorkerStatus.Phase.IDLE;
+  }
+
+  public Optional<TaskResult> findResult(long taskId) {
+    return Optional.ofNullable(status)
+        .filter(last -> last.hasCompletedTask(taskId))
+        .map(WorkerStatus::lastResult);
+  }
+
+  /** Sends {@code request} at once if it is new. Repeated calls resend it at intervals. */
+  public void sendRequest(WorkerRequest request) {
+    if (!request.equals(lastRequest)) {
+      lastRequest = request;
+      resendThrottle.resetInterval();
+    }
+    findReadyAgent()
+        .filter(_ -> resendThrottle.tryAcquire())
+        .ifPresent(agent -> agent.postRequest(new AgentRequest.SendToWorker(name, request)));
+  }
+}

@@ -1,0 +1,271 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.placement.PlacementPlanner;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.ControlRecord.WorkerAssigned;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.WorkerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps every worker process running: restarts one that exits, and moves one whose agent is lost or
+ * is cut off from the recorders. Owned by the event loop.
+ */
+public final class WorkerSupervisor {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a process may fail to record while the coordinator can. */
+  private static final long RECORDING_STALL_TIMEOUT_MILLIS = 5_000;
+
+  /** After this time, an agent that was cut off gets workers again if no other agent can. */
+  private static final long CUT_OFF_RETRY_MILLIS = 120_000;
+
+  private enum Mode {
+    WAITING,
+    INVOKING,
+    STOPPED,
+    /** The streams are about to be sealed, so no process is started any more. */
+    CLOSED
+  }
+
+  private final RunContext context;
+  private final ExitMonitor exitMonitor;
+  private final WorkloadMetrics metrics;
+  private final List<WorkerSlot> processes = new ArrayList<>();
+  private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
+  private final Map<String, Long> cutOffMillisByAgent = new HashMap<>();
+  private Mode mode;
+  private long workloadStartMillis;
+  private long invocationTotal;
+
+  public WorkerSupervisor(
+      RunContext context,
+      ExitMonitor exitMonitor,
+      WorkloadMetrics metrics,
+      List<WorkerAssigned> loggedAssignments) {
+    this.context = context;
+    this.exitMonitor = exitMonitor;
+    this.metrics = metrics;
+    mode = context.log().canWorkersRecord() ? Mode.WAITING : Mode.CLOSED;
+    for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
+      processes.add(new WorkerSlot(context, processes.size(), name));
+    }
+    for (WorkerAssigned assignment : loggedAssignments) {
+      WorkerSlot process = processes.get(assignment.processIndex());
+      metrics.addInheritedStream(process.getStreamId(), assignment.previousRecordedCount());
+      metrics.addInheritedStream(assignment.streamId(), 0);
+      process.applyAssignment(assignment);
+      processesByStream.put(assignment.streamId(), process);
+      metrics.assignCluster(assignment.streamId(), process.getClusterIndex());
+    }
+    context.fleet().addReportListener(this::processReport);
+    context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::startMissingProcesses);
+  }
+
+  public List<WorkerSlot> getProcesses() {
+    return processes;
+  }
+
+  /** Returns the highest run-wide invocation total that a process has reported. */
+  public long getInvocationTotal() {
+    return invocationTotal;
+  }
+
+  public double computeResponsiveFraction() {
+    return processes.stream().filter(WorkerSlot::isResponsive).count() / (double) processes.size();
+  }
+
+  public List<WorkerSlot> listClusterProcesses(int clusterIndex) {
+    return context.getConfiguration().database().selectClusterPart(processes, clusterIndex);
+  }
+
+  private Stream<List<WorkerSlot>> streamClusters() {
+    return IntStream.range(0, context.getConfiguration().database().countClusters())
+        .mapToObj(this::listClusterProcesses);
+  }
+
+  public boolean canEachClusterRecord() {
+    return streamClusters().allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::canRecord));
+  }
+
+  /** Returns whether every available process has recorded all of its completions. */
+  public boolean areAllIdle() {
+    return processes.stream().filter(WorkerSlot::isAvailable).allMatch(WorkerSlot::isIdle);
+  }
+
+  /** Starts or continues a workload that has already run for {@code elapsedMillis}. */
+  public void startWorkload(long elapsedMillis) {
+    workloadStartMillis = context.getClockMillis() - elapsedMillis;
+    mode = Mode.INVOKING;
+    processes.forEach(WorkerSlot::resetLag);
+    processes.stream()
+        .filter(WorkerSlot::isIdle)
+        .forEach(process -> process.sendStart(workloadStartMillis));
+  }
+
+  public void stopWorkload() {
+    mode = mode == Mode.CLOSED ? mode : Mode.STOPPED;
+    processes.forEach(process -> process.sendRequest(new WorkerRequest.Stop()));
+  }
+
+  public void stopProcesses() {
+    mode = Mode.CLOSED;
+    processes.forEach(process -> process.stopProcess(STOP_TIMEOUT));
+  }
+
+  /**
+   * Moves the processes of each agent that is cut off from the recorders, if another can run them.
+   *
+   * @param isStallExpected tells by its name whether a process has another reason not to record
+   */
+  public void moveCutOffProcesses(Predicate<String> isStallExpected) {
+    for (WorkerSlot process : processes) {
+      if (process.getRecordingStallMillis() > 0 && isStallExpected.test(process.getName())) {
+        process.resetRecordingStall();
+      } else if (mode != Mode.CLOSED
+          && process.getRecordingStallMillis() > RECORDING_STALL_TIMEOUT_MILLIS) {
+        process.resetRecordingStall();
+        process.findAgentName().ifPresent(this::evacuateAgent);
+      }
+    }
+  }
+
+  private void evacuateAgent(String agent) {
+    if (cutOffMillisByAgent.put(agent, context.getClockMillis()) == null) {
+      context.printMessage("the workers on " + agent + " are cut off from the recorders");
+    }
+    if (!listEligibleAgents().isEmpty()) {
+      processes.stream()
+          .filter(process -> process.findAgentName().filter(agent::equals).isPresent())
+          .forEach(WorkerSlot::abandonAgent);
+    }
+  }
+
+  private List<AgentDescription> listWorkerAgents(Predicate<String> condition) {
+    return context.fleet().listReadyAgents().stream()
+        .map(AgentSession::getDescription)
+        .filter(
+            agent ->
+                agent.roles().contains(Role.WORKER)
+                    && context.fleet().isAgentResponsive(agent.name())
+                    && condition.test(agent.name()))
+        .toList();
+  }
+
+  /** Returns the agents that were never cut off, or else those that were not recently. */
+  private List<AgentDescription> listEligibleAgents() {
+    List<AgentDescription> agents =
+        listWorkerAgents(name -> !cutOffMillisByAgent.containsKey(name));
+    long retryMillis = context.getClockMillis() - CUT_OFF_RETRY_MILLIS;
+    return agents.isEmpty()
+        ? listWorkerAgents(
+            name -> cutOffMillisByAgent.getOrDefault(name, retryMillis) <= retryMillis)
+        : agents;
+  }
+
+  private boolean isOnUnresponsiveAgent(WorkerSlot process) {
+    return process.findAgentName().filter(context.fleet()::isAgentResponsive).isEmpty();
+  }
+
+  /**
+   * Any process of a cluster can do its sweep's tasks, so they are replaced early only if none
+   * responds.
+   */
+  private void replaceUnresponsiveProcesses(List<WorkerSlot> clusterProcesses) {
+    if (clusterProcesses.stream().allMatch(this::isOnUnresponsiveAgent)
+        && !listEligibleAgents().isEmpty()) {
+      clusterProcesses.forEach(WorkerSlot::abandonAgent);
+    } else if (clusterProcesses.stream().allMatch(WorkerSlot::isSilent)) {
+      clusterProcesses.forEach(process -> process.stopProcess(Duration.ZERO));
+    }
+  }
+
+  private void startMissingProcesses() {
+    if (mode == Mode.STOPPED) {
+      streamClusters().forEach(this::replaceUnresponsiveProcesses);
+    }
+    List<WorkerSlot> missing =
+        processes.stream()
+            .filter(process -> mode != Mode.CLOSED && process.tryAcquireRestart())
+            .toList();
+    if (missing.isEmpty()) {
+      return;
+    }
+    PlacementPlanner planner = createPlanner();
+    for (WorkerSlot process : missing) {
+      process
+          .findAgentName()
+          .or(() -> planner.placeProcess(Role.WORKER).map(AgentDescription::name))
+          .ifPresent(agent -> startProcess(process, agent));
+    }
+  }
+
+  private PlacementPlanner createPlanner() {
+    List<AgentDescription> agents = listEligibleAgents();
+    PlacementPlanner planner =
+        new PlacementPlanner(
+            context.getConfiguration(), agents.isEmpty() ? listWorkerAgents(_ -> true) : agents);
+    planner.addPlacement(context.getPlacement());
+    processes.forEach(
+        process -> process.findAgentName().ifPresent(agent -> planner.addLoad(agent, Role.WORKER)));
+    return planner;
+  }
+
+  private void startProcess(WorkerSlot process, String agent) {
+    int streamId = processesByStream.isEmpty() ? 0 : processesByStream.lastKey() + 1;
+    processesByStream.put(streamId, process);
+    metrics.assignCluster(streamId, process.getClusterIndex());
+    if (process.getStreamId() >= 0) {
+      context.printMessage("restarting " + process.getName() + " on " + agent);
+    }
+    process.startIncarnation(
+        new WorkerAssigned(
+            context.getWallTimeMillis(),
+            process.getIndex(),
+            streamId,
+            agent,
+            metrics.getRecordedCount(process.getStreamId())),
+        exitMonitor);
+  }
+
+  private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
+    for (WorkerStatus status : report.workerStatuses()) {
+      invocationTotal = Math.max(invocationTotal, status.invocationTotal());
+      metrics.addStatus(status, context.getClockMillis());
+      WorkerSlot process = processesByStream.get(status.streamId());
+      if (process == null || !agent.isReady()) {
+        continue;
+      }
+      if (process.findAgentName().filter(agent.getName()::equals).isPresent()) {
+        process.updateStatus(status);
+        enforceMode(process, status.phase());
+      } else {
+        // The process was replaced while its agent was unreachable or cut off.
+        agent.postRequest(new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT));
+      }
+    }
+  }
+
+  private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
+    if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
+      process.sendStart(workloadStartMillis);
+    } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {
+      process.sendRequest(new WorkerRequest.Stop());
+    }
+  }
+}
