@@ -33,7 +33,10 @@ public interface Database extends AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns whether {@code node} accepts connections. An exception counts as false. */
+  /**
+   * Returns whether {@code node} has recovered and plays its role in the cluster. Before {@link
+   * #setUp}, it need only accept connections. An exception counts as false.
+   */
   default boolean isReady(Node node) throws Exception {
     openClient(node, Duration.ofSeconds(2)).close();
     return true;
@@ -51,6 +54,15 @@ public interface Database extends AutoCloseable {
 
   /** Returns the nodes that now act as primaries, for faults that target them. */
   default List<Node> findPrimaries() throws Exception {
+    return List.of();
+  }
+
+  /**
+   * Returns the nodes that by design serve no current data now: a standby that refuses reads, an
+   * arbiter, or a delayed replica. The final sweep skips them. Every other node must answer its
+   * reads and converge, so a node that is merely down or behind does not belong here.
+   */
+  default List<Node> findUnreadableNodes() throws Exception {
     return List.of();
   }
 

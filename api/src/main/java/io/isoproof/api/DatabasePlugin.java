@@ -1,5 +1,6 @@
 package io.isoproof.api;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +54,34 @@ public interface DatabasePlugin {
    */
   default boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
     return false;
+  }
+
+  /**
+   * Returns regular expressions for the log lines that report a crash which the server survives,
+   * such as that of a child process. A match counts as an exit that is not normal.
+   *
+   * @param options the test file's options of scope {@code TEST}
+   */
+  default List<String> getCrashLogPatterns(Map<String, String> options) {
+    return List.of();
+  }
+
+  /**
+   * Returns how long a node may take to exit after a requested stop. It is then killed, which fails
+   * a health check.
+   *
+   * @param options the test file's options of scope {@code TEST}
+   */
+  default Duration getStopTimeout(Map<String, String> options) {
+    return Duration.ofSeconds(20);
+  }
+
+  /**
+   * Returns the groups of nodes that each need a majority of their members, such as the voters of
+   * each replica set. The fault target {@code minority} leaves each group a majority.
+   */
+  default List<List<Node>> getVoterGroups(Cluster cluster) {
+    return List.of(cluster.nodes());
   }
 
   /**

@@ -3,7 +3,6 @@ package io.isoproof.systemtests;
 import io.isoproof.api.Client;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
-import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import io.isoproof.benchmarks.forwarding.ForwardingDatabase;
 import io.isoproof.benchmarks.forwarding.ForwardingPlugin;
@@ -11,8 +10,6 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** The reference store with wrapped clients, which share a directory with the test. */
@@ -48,13 +45,8 @@ public abstract class ReferenceWrapperPlugin extends ForwardingPlugin {
   private record WrappingDatabase(Database delegate, UnaryOperator<Client> clientWrapper)
       implements ForwardingDatabase {
     @Override
-    public Client openClient(Node node, Duration timeout) throws Exception {
-      return clientWrapper.apply(delegate.openClient(node, timeout));
-    }
-
-    @Override
-    public Optional<Client> openPinnedClient(Node node, Duration timeout) throws Exception {
-      return delegate.openPinnedClient(node, timeout).map(clientWrapper);
+    public Client wrapClient(Client client) {
+      return clientWrapper.apply(client);
     }
   }
 }

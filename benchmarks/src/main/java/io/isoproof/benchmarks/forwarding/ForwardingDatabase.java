@@ -1,12 +1,27 @@
 package io.isoproof.benchmarks.forwarding;
 
+import io.isoproof.api.Client;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
-/** A database that leaves everything but the opening of clients to another. */
+/** A database that forwards each call to another, and wraps the clients. */
 public interface ForwardingDatabase extends Database {
   Database delegate();
+
+  Client wrapClient(Client client);
+
+  @Override
+  default Client openClient(Node node, Duration timeout) throws Exception {
+    return wrapClient(delegate().openClient(node, timeout));
+  }
+
+  @Override
+  default Optional<Client> openPinnedClient(Node node, Duration timeout) throws Exception {
+    return delegate().openPinnedClient(node, timeout).map(this::wrapClient);
+  }
 
   @Override
   default boolean isReady(Node node) throws Exception {
@@ -26,6 +41,11 @@ public interface ForwardingDatabase extends Database {
   @Override
   default List<Node> findPrimaries() throws Exception {
     return delegate().findPrimaries();
+  }
+
+  @Override
+  default List<Node> findUnreadableNodes() throws Exception {
+    return delegate().findUnreadableNodes();
   }
 
   @Override

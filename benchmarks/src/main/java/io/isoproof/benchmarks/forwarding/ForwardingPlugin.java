@@ -3,13 +3,16 @@ package io.isoproof.benchmarks.forwarding;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +42,36 @@ public abstract class ForwardingPlugin implements DatabasePlugin {
   @Override
   public String getDefaultConsistencyModel(Map<String, String> options) {
     return loadReference().getDefaultConsistencyModel(options);
+  }
+
+  @Override
+  public String getDefaultConsistencyModel(Map<String, String> options, int nodeCount) {
+    return loadReference().getDefaultConsistencyModel(options, nodeCount);
+  }
+
+  @Override
+  public Set<String> getLauncherOptionNames() {
+    return loadReference().getLauncherOptionNames();
+  }
+
+  @Override
+  public boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
+    return loadReference().isNormalExit(options, exitCode, description);
+  }
+
+  @Override
+  public List<String> getCrashLogPatterns(Map<String, String> options) {
+    return loadReference().getCrashLogPatterns(options);
+  }
+
+  @Override
+  public Duration getStopTimeout(Map<String, String> options) {
+    return loadReference().getStopTimeout(options);
+  }
+
+  @Override
+  public List<List<Node>> getVoterGroups(Cluster cluster) {
+    return loadReference().getVoterGroups(removeWrapperOption(cluster));
   }
 
   @Override

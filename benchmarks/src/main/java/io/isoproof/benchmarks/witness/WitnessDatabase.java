@@ -2,10 +2,8 @@ package io.isoproof.benchmarks.witness;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.Database;
-import io.isoproof.api.Node;
 import io.isoproof.benchmarks.forwarding.ForwardingDatabase;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Wraps the clients of a database. The first client connects to the collector. Thread-safe. */
@@ -20,8 +18,8 @@ final class WitnessDatabase implements ForwardingDatabase {
   }
 
   @Override
-  public Client openClient(Node node, Duration timeout) throws Exception {
-    return new WitnessClient(delegate.openClient(node, timeout), getOrCreateSender());
+  public Client wrapClient(Client client) {
+    return new WitnessClient(client, getOrCreateSender());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.host;
 
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
@@ -10,6 +11,7 @@ import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   private final Map<String, String> testOptions;
   private final RunAssignment assignment;
   private final List<Database> databases = new ArrayList<>();
+  private final List<List<List<String>>> voterGroupsByCluster = new ArrayList<>();
   private final Set<Integer> setUpClusters = ConcurrentHashMap.newKeySet();
   private final SecretRedactor redactor;
 
@@ -44,8 +47,10 @@ final class PluginDatabaseAccess implements DatabaseAccess {
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
     try {
       for (int index = 0; index < run.configuration().database().countClusters(); index++) {
-        databases.add(
-            DatabaseHandles.openDatabase(plugin, assignment.createCluster(index, options)));
+        Cluster cluster = assignment.createCluster(index, options);
+        databases.add(DatabaseHandles.openDatabase(plugin, cluster));
+        voterGroupsByCluster.add(
+            plugin.getVoterGroups(cluster).stream().map(PluginDatabaseAccess::listNames).toList());
       }
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
@@ -69,6 +74,21 @@ final class PluginDatabaseAccess implements DatabaseAccess {
     } catch (RuntimeException _) {
       return false; // The exit is then reported with its description, and the run goes on.
     }
+  }
+
+  @Override
+  public List<String> getCrashLogPatterns() {
+    return plugin.getCrashLogPatterns(testOptions);
+  }
+
+  @Override
+  public Duration getStopTimeout() {
+    return plugin.getStopTimeout(testOptions);
+  }
+
+  @Override
+  public List<List<String>> getVoterGroups(int clusterIndex) {
+    return voterGroupsByCluster.get(clusterIndex);
   }
 
   @Override
@@ -99,7 +119,17 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   @Override
   public CompletableFuture<List<String>> findPrimaries(int clusterIndex) {
     return SystemScheduler.startBlockingCall(
-        () -> databases.get(clusterIndex).findPrimaries().stream().map(Node::name).toList());
+        () -> listNames(databases.get(clusterIndex).findPrimaries()));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> findUnreadableNodes(int clusterIndex) {
+    return SystemScheduler.startBlockingCall(
+        () -> listNames(databases.get(clusterIndex).findUnreadableNodes()));
+  }
+
+  private static List<String> listNames(List<Node> nodes) {
+    return nodes.stream().map(Node::name).toList();
   }
 
   @Override

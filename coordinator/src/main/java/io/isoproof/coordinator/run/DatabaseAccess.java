@@ -2,6 +2,7 @@ package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,6 +16,15 @@ public interface DatabaseAccess {
   /** Returns whether the plugin declares a node's exit normal. */
   boolean isNormalExit(int exitCode, String description);
 
+  /** Returns regular expressions for the log lines that report a crash which a server survives. */
+  List<String> getCrashLogPatterns();
+
+  /** Returns how long a node may take to exit after a requested stop. */
+  Duration getStopTimeout();
+
+  /** Returns the names of the nodes in each group that needs a majority of its members. */
+  List<List<String>> getVoterGroups(int clusterIndex);
+
   CompletableFuture<Boolean> checkReadiness(Node node);
 
   /** Sets up each cluster for which no earlier call has succeeded. */
@@ -23,6 +33,9 @@ public interface DatabaseAccess {
   CompletableFuture<Boolean> tearDownDatabase();
 
   CompletableFuture<List<String>> findPrimaries(int clusterIndex);
+
+  /** Returns the names of the nodes that by design serve no current data now. */
+  CompletableFuture<List<String>> findUnreadableNodes(int clusterIndex);
 
   CompletableFuture<Boolean> closeDatabase();
 }

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.coordinator.run.DatabaseAccess;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +27,26 @@ record SimulatedDatabaseAccess(
   @Override
   public boolean isNormalExit(int exitCode, String description) {
     return false;
+  }
+
+  @Override
+  public List<String> getCrashLogPatterns() {
+    return List.of();
+  }
+
+  @Override
+  public Duration getStopTimeout() {
+    return Duration.ofSeconds(20);
+  }
+
+  @Override
+  public List<List<String>> getVoterGroups(int clusterIndex) {
+    return List.of(assignment.listNodes(clusterIndex).stream().map(Node::name).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> findUnreadableNodes(int clusterIndex) {
+    return answerLater(List.of());
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.isoproof.databases.common;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -77,12 +79,39 @@ public final class CommonOptions {
    * @throws IllegalArgumentException if it is not an integer of at least {@code minimum}
    */
   public static int getInteger(Cluster cluster, String name, int minimum) {
-    String text = cluster.getOption(name);
+    return parseInteger(name, cluster.getOption(name), minimum);
+  }
+
+  /** Like {@link #getInteger}, for the value {@code text} of the option {@code name}. */
+  public static int parseInteger(String name, String text, int minimum) {
     if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < minimum) {
       throw new IllegalArgumentException(
           "option '%s' must be an integer of at least %d, not '%s'".formatted(name, minimum, text));
     }
     return Integer.parseInt(text);
+  }
+
+  /**
+   * Returns the nodes that an option lists, separated by commas. In each cluster, {@code n1} is the
+   * first node.
+   *
+   * @throws IllegalArgumentException if the cluster has no such node
+   */
+  public static List<Node> getNodes(Cluster cluster, String name) {
+    List<String> nodeNames =
+        cluster.nodes().stream().map(node -> "n" + (node.index() + 1)).toList();
+    List<Node> nodes = new ArrayList<>();
+    for (String nodeName : cluster.options().getOrDefault(name, "").split("[,\\s]+", -1)) {
+      int index = nodeNames.indexOf(nodeName.toLowerCase(Locale.ROOT));
+      if (index >= 0) {
+        nodes.add(cluster.nodes().get(index));
+      } else if (!nodeName.isEmpty()) {
+        throw new IllegalArgumentException(
+            "option '%s' must list nodes from n1 to %s, not '%s'"
+                .formatted(name, nodeNames.getLast(), nodeName));
+      }
+    }
+    return nodes;
   }
 
   /** Returns the error for a login that {@code node} rejected, which no retry can fix. */

@@ -6,6 +6,7 @@ import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
+import io.isoproof.databases.common.CommonOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,12 +16,22 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Turns each call into a request to the client program. Thread-safe. */
 final class ExternalDatabase implements Database {
+  private static final String NON_PRIMARIES = "non-primaries";
+
   private final List<Node> nodes;
+  private final boolean readsOnlyPrimaries;
+  private final List<Node> unreadableNodes;
   private final ProgramPool pool;
   private final AtomicLong lastClientId = new AtomicLong();
 
   ExternalDatabase(Cluster cluster) {
     nodes = cluster.nodes();
+    readsOnlyPrimaries =
+        NON_PRIMARIES.equalsIgnoreCase(cluster.options().get(ExternalPlugin.UNREADABLE_NODES));
+    unreadableNodes =
+        readsOnlyPrimaries
+            ? List.of()
+            : CommonOptions.getNodes(cluster, ExternalPlugin.UNREADABLE_NODES);
     pool = new ProgramPool(cluster);
   }
 
@@ -71,6 +82,18 @@ final class ExternalDatabase implements Database {
       primaries.add(findNode(nodes, name));
     }
     return primaries;
+  }
+
+  @Override
+  public List<Node> findUnreadableNodes() throws Exception {
+    if (!readsOnlyPrimaries) {
+      return unreadableNodes;
+    }
+    List<Node> primaries = findPrimaries();
+    if (primaries.isEmpty()) {
+      throw new IOException("find-primaries returned no node, so the standbys are unknown");
+    }
+    return nodes.stream().filter(node -> !primaries.contains(node)).toList();
   }
 
   static Node findNode(List<Node> nodes, JsonNode name) throws ProgramException {

@@ -3,12 +3,17 @@ package io.isoproof.databases.external;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import io.isoproof.databases.common.CommonOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
 /** Runs transactions through a client program, and nodes through configured shell commands. */
@@ -23,7 +28,11 @@ public final class ExternalPlugin implements DatabasePlugin {
   static final String PID_COMMAND = "pid-command";
   static final String WIPE_COMMAND = "wipe-command";
   static final String LOG_FILES = "log-files";
+  static final String UNREADABLE_NODES = "unreadable-nodes";
+  private static final String NON_VOTING_NODES = "non-voting-nodes";
   private static final String NORMAL_EXIT_CODES = "normal-exit-codes";
+  private static final String CRASH_LOG_PATTERN = "crash-log-pattern";
+  private static final String STOP_TIMEOUT = "stop-timeout-ms";
 
   /** Leaves ports for replication and administration after each node's client port. */
   private static final int PORT_COUNT = 4;
@@ -46,6 +55,12 @@ public final class ExternalPlugin implements DatabasePlugin {
             NORMAL_EXIT_CODES,
             "The codes with which a correct node exits on its own, separated by commas",
             ""),
+        PluginOption.ofText(
+            CRASH_LOG_PATTERN, "Matches the log lines of a crash that the server survives", null),
+        PluginOption.ofText(STOP_TIMEOUT, "How long a node may take to stop", null),
+        PluginOption.ofText(
+            UNREADABLE_NODES, "The nodes that serve no current data, or non-primaries", null),
+        PluginOption.ofText(NON_VOTING_NODES, "The nodes that count toward no majority", null),
         PluginOption.ofSecret(PASSWORD, "A secret for the client program and for foreground nodes"),
         PluginOption.ofLocal(INITIALIZE_COMMAND, "Prepares a node before its first start", null),
         PluginOption.ofLocal(
@@ -85,6 +100,33 @@ public final class ExternalPlugin implements DatabasePlugin {
   }
 
   @Override
+  public List<String> getCrashLogPatterns(Map<String, String> options) {
+    String pattern = options.getOrDefault(CRASH_LOG_PATTERN, "").strip();
+    try {
+      return pattern.isEmpty() ? List.of() : List.of(Pattern.compile(pattern).pattern());
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException(
+          "option '%s' must be a regular expression, not '%s': %s"
+              .formatted(CRASH_LOG_PATTERN, pattern, e.getDescription()),
+          e);
+    }
+  }
+
+  @Override
+  public Duration getStopTimeout(Map<String, String> options) {
+    String text = options.get(STOP_TIMEOUT);
+    return text == null
+        ? DatabasePlugin.super.getStopTimeout(options)
+        : Duration.ofMillis(CommonOptions.parseInteger(STOP_TIMEOUT, text, 1));
+  }
+
+  @Override
+  public List<List<Node>> getVoterGroups(Cluster cluster) {
+    List<Node> nonVoters = CommonOptions.getNodes(cluster, NON_VOTING_NODES);
+    return List.of(cluster.nodes().stream().filter(node -> !nonVoters.contains(node)).toList());
+  }
+
+  @Override
   public int getPortCount() {
     return PORT_COUNT;
   }
@@ -92,7 +134,11 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public Database openDatabase(Cluster cluster) {
     CommandLauncher.validateOptions(cluster);
+    // Each of these throws for an invalid option.
     parseNormalExitCodes(cluster.options());
+    getCrashLogPatterns(cluster.options());
+    getStopTimeout(cluster.options());
+    getVoterGroups(cluster);
     return new ExternalDatabase(cluster);
   }
 

@@ -136,6 +136,41 @@ class ExternalPluginTest {
     assertThat(plugin.isNormalExit(Map.of(), 0, "")).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', ''", "n2, n2", "'N1, n2', n1 n2", "non-primaries, n1"})
+  void findsTheUnreadableNodesOfTheOption(String value, String expectedNames) throws Exception {
+    openDatabase(Map.of("unreadable-nodes", value));
+
+    assertThat(String.join(" ", database.findUnreadableNodes().stream().map(Node::name).toList()))
+        .isEqualTo(expectedNames);
+  }
+
+  @Test
+  void takesVotersStopTimeoutAndCrashPatternFromTheOptions() {
+    var plugin = new ExternalPlugin();
+    Map<String, String> options =
+        Map.of("non-voting-nodes", "n1", "stop-timeout-ms", "90000", "crash-log-pattern", "a|b");
+
+    assertThat(plugin.getVoterGroups(new Cluster("run1", NODES, options)))
+        .containsExactly(List.of(NODES.getLast()));
+    assertThat(plugin.getStopTimeout(options)).hasSeconds(90);
+    assertThat(plugin.getCrashLogPatterns(options)).containsExactly("a|b");
+    assertThat(plugin.getCrashLogPatterns(Map.of())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unreadable-nodes, n3",
+    "non-voting-nodes, n0",
+    "stop-timeout-ms, 1s",
+    "crash-log-pattern, ("
+  })
+  void refusesAnInvalidOption(String name, String value) {
+    assertThatThrownBy(() -> openDatabase(Map.of(name, value)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(name, "'" + value + "'");
+  }
+
   @Test
   void pinsNoReadsUnlessTheProgramConfirms() throws Exception {
     openDatabase("");
