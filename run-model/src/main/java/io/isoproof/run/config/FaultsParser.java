@@ -20,7 +20,7 @@ final class FaultsParser {
   static final List<String> FAULT_KEYS =
       List.of("kind", "role", "target", "shape", "loss-percent", "offset", "cluster");
   static final List<String> SCHEDULED_FAULT_KEYS =
-      Stream.concat(Stream.of("at", "duration"), FAULT_KEYS.stream()).toList();
+      Stream.concat(Stream.of("at", "duration", "skippable"), FAULT_KEYS.stream()).toList();
   private static final int MAX_RANDOM_FAULT_COUNT = 100_000;
   private static final List<TargetSelector> SELECTORS =
       List.copyOf(EnumSet.complementOf(EnumSet.of(TargetSelector.NAMED)));
@@ -56,8 +56,10 @@ final class FaultsParser {
     YamlMapping section = root.getMapping("faults", KEYS);
     Duration interval = section.getDuration("interval", ScheduleOptions.DEFAULT.interval());
     Duration duration = section.getDuration("duration", ScheduleOptions.DEFAULT.duration());
+    boolean defaultKinds =
+        section.findValue("random").isEmpty() && section.findValue("schedule").isEmpty();
     List<FaultSpecification> randomFaults =
-        section.findValue("random").isEmpty() && section.findValue("schedule").isEmpty()
+        defaultKinds
             ? listDefaultFaults()
             : section.getList("random").stream().map(this::parseRandomFault).toList();
     if (!randomFaults.isEmpty()
@@ -74,7 +76,8 @@ final class FaultsParser {
         duration,
         section.getList("schedule").stream()
             .map(entry -> parseScheduledFault(entry, duration))
-            .toList());
+            .toList(),
+        defaultKinds);
   }
 
   private List<FaultSpecification> listDefaultFaults() {
@@ -93,10 +96,18 @@ final class FaultsParser {
 
   private ScheduledFault parseScheduledFault(YamlValue entry, Duration defaultDuration) {
     YamlMapping fault = entry.asMapping(SCHEDULED_FAULT_KEYS);
+    Duration start = fault.requireValue("at").parseText(Quantities::parseDuration);
+    if (start.compareTo(runDuration) >= 0) {
+      throw fault.createError(
+          "at",
+          "the fault would never start, because the run's duration is %s. Raise the duration, or move or remove the fault."
+              .formatted(Quantities.formatDuration(runDuration)));
+    }
     return new ScheduledFault(
-        fault.requireValue("at").parseText(Quantities::parseDuration).toMillis(),
+        start.toMillis(),
         fault.getDuration("duration", defaultDuration).toMillis(),
-        parseFault(fault));
+        parseFault(fault),
+        fault.getBoolean("skippable", false));
   }
 
   private FaultSpecification parseFault(YamlMapping fault) {

@@ -42,6 +42,9 @@ public final class ScheduleFormatter {
       case CRASH, RESTART, PAUSE -> {}
     }
     entry.add("target: " + formatTarget(specification));
+    if (fault.skippable()) {
+      entry.add("skippable: true");
+    }
     return entry.toString();
   }
 

@@ -12,6 +12,7 @@ import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkerActivity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.DurabilityUndecided.class),
   @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(FaultRecord.class),
+  @JsonSubTypes.Type(FaultSkipped.class),
+  @JsonSubTypes.Type(LogMatched.class),
+  @JsonSubTypes.Type(LogsRead.class),
   @JsonSubTypes.Type(MetricsSample.class)
 })
 public sealed interface ControlRecord
@@ -57,6 +61,9 @@ public sealed interface ControlRecord
         ControlRecord.DurabilityUndecided,
         ConvergenceSampled,
         FaultRecord,
+        FaultSkipped,
+        LogMatched,
+        LogsRead,
         MetricsSample {
 
   /**
@@ -157,16 +164,26 @@ public sealed interface ControlRecord
       implements ControlRecord {}
 
   /**
-   * The search of the nodes' logs for {@code health.log-patterns}.
+   * What earlier releases logged instead of {@link LogMatched} and {@link LogsRead}.
    *
    * @param nodeCount the nodes that were searched
-   * @param failures each node's first matching line
+   * @param failures each node's name and its first matching line
    * @param errors for each node whose logs could not be searched, the reason
    */
   record LogsSearched(long timeMillis, int nodeCount, List<String> failures, List<String> errors)
       implements ControlRecord {
     public LogsSearched {
       errors = Objects.requireNonNullElse(errors, List.of());
+    }
+
+    List<ControlRecord> convertRecord() {
+      List<ControlRecord> records = new ArrayList<>();
+      for (String failure : failures) {
+        String[] fields = failure.split(": ", 2);
+        records.add(new LogMatched(timeMillis, fields[0], false, fields[1]));
+      }
+      records.add(new LogsRead(timeMillis, false, nodeCount, null, List.of(), errors));
+      return records;
     }
   }
 

@@ -1,7 +1,10 @@
 package io.isoproof.run.log;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail why the fault had no effect or only a partial one, or why it is stuck
  * @param undoCommand for a stuck fault, the command that undoes it; null if it is undone, but a
  *     node is not ready again
+ * @param stuckParts for a stuck fault, where it is stuck. Everywhere else it is healed.
  */
 public record FaultRecord(
     int id,
@@ -30,8 +34,26 @@ public record FaultRecord(
     @Nullable Timing timing,
     boolean effective,
     @Nullable String detail,
-    @Nullable String undoCommand)
+    @Nullable String undoCommand,
+    List<StuckPart> stuckParts)
     implements ControlRecord {
+  /** A stuck fault that does not say where, as in earlier releases, is stuck everywhere. */
+  public FaultRecord {
+    stuckParts = Objects.requireNonNullElse(stuckParts, List.of());
+    if (state == FaultState.STUCK && stuckParts.isEmpty()) {
+      List<String> nodes =
+          specification.role() == TargetRole.DATABASE ? specification.targets() : List.of();
+      stuckParts = agents.stream().map(agent -> new StuckPart(agent, nodes, false)).toList();
+    }
+  }
+
+  /**
+   * A machine on which the fault is not undone, or on which a target is not ready again.
+   *
+   * @param nodes the database nodes that this affects
+   * @param lost whether the machine is lost, and the heal had not failed there before the loss
+   */
+  public record StuckPart(String agent, List<String> nodes, boolean lost) {}
 
   /**
    * The steps before a fault's confirmation. Each lateness is the time from the scheduled start.
@@ -57,7 +79,8 @@ public record FaultRecord(
         null,
         false,
         null,
-        null);
+        null,
+        List.of());
   }
 
   public FaultRecord toApplied(
@@ -78,7 +101,8 @@ public record FaultRecord(
         newTiming,
         hadEffect,
         newDetail,
-        null);
+        null,
+        List.of());
   }
 
   public FaultRecord toHealed(long timeMillis) {
@@ -94,10 +118,16 @@ public record FaultRecord(
         timing,
         effective,
         state == FaultState.STUCK ? null : detail,
-        null);
+        null,
+        List.of());
   }
 
+  /** Returns this fault as stuck on all its agents and targets. */
   public FaultRecord toStuck(String reason, @Nullable String command) {
+    return toStuck(reason, command, List.of());
+  }
+
+  public FaultRecord toStuck(String reason, @Nullable String command, List<StuckPart> parts) {
     return new FaultRecord(
         id,
         specification,
@@ -110,6 +140,16 @@ public record FaultRecord(
         timing,
         effective,
         reason,
-        command);
+        command,
+        parts);
+  }
+
+  public List<String> listStuckNodes() {
+    return stuckParts.stream().flatMap(part -> part.nodes().stream()).distinct().toList();
+  }
+
+  @JsonIgnore
+  public boolean isStuckOnlyOnLostMachines() {
+    return !stuckParts.isEmpty() && stuckParts.stream().allMatch(StuckPart::lost);
   }
 }

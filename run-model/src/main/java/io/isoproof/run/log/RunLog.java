@@ -15,6 +15,7 @@ import io.isoproof.workload.WorkerActivity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +42,13 @@ public final class RunLog {
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
+  private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
+  private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
   private @Nullable SweepEnded sweep;
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable RereadsEnded rereads;
   private @Nullable ConvergenceSampled convergence;
-  private ControlRecord.@Nullable LogsSearched logSearch;
+  private @Nullable LogsRead logsRead;
   private long workloadMillis;
 
   /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
@@ -101,6 +104,10 @@ public final class RunLog {
         start.faults().forEach(this::applyRecord);
       }
       case FaultRecord fault -> faultsById.put(fault.id(), fault);
+      case FaultSkipped skip -> {
+        faultsById.remove(skip.faultId());
+        skippedFaultsById.put(skip.faultId(), skip);
+      }
       case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
       case PhaseStarted phase -> {
         if (getLastPhase() == RunPhase.RUNNING) {
@@ -126,7 +133,10 @@ public final class RunLog {
       case SweepEnded end -> sweep = end;
       case ControlRecord.RangesDigested _ -> {}
       case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
-      case ControlRecord.LogsSearched search -> logSearch = search;
+      case ControlRecord.LogsSearched search -> search.convertRecord().forEach(this::applyRecord);
+      case LogMatched match ->
+          logMatchesByKey.putIfAbsent(List.of(match.node(), match.crash()), match);
+      case LogsRead read -> logsRead = read;
       case RereadsEnded end -> rereads = end;
       case ConvergenceSampled sampled -> convergence = sampled;
     }
@@ -205,8 +215,13 @@ public final class RunLog {
     return Optional.ofNullable(rereads);
   }
 
-  public Optional<ControlRecord.LogsSearched> findLogSearch() {
-    return Optional.ofNullable(logSearch);
+  /** Returns each node's first match of each kind of pattern. */
+  public List<LogMatched> getLogMatches() {
+    return List.copyOf(logMatchesByKey.values());
+  }
+
+  public Optional<LogsRead> findLogsRead() {
+    return Optional.ofNullable(logsRead);
   }
 
   /**
@@ -237,6 +252,15 @@ public final class RunLog {
                           "the log ends before a heal was confirmed",
                           "isoproof heal RUN_DIRECTORY");
                 })
+        .toList();
+  }
+
+  /**
+   * Returns the faults that left the plan. A successor that missed a skip may have overruled it.
+   */
+  public List<FaultSkipped> getSkippedFaults() {
+    return skippedFaultsById.values().stream()
+        .filter(skip -> !faultsById.containsKey(skip.faultId()))
         .toList();
   }
 

@@ -1,26 +1,56 @@
 package io.isoproof.run.outcome;
 
+import io.isoproof.run.log.LogsRead;
 import io.isoproof.run.log.RunLog;
+import java.util.List;
+import java.util.Locale;
 
-/** The health check {@code log-patterns}. */
+/** The health check {@code log-patterns}, and what the logs contribute to {@code node-exits}. */
 final class LogPatternCheck {
   private static final String NAME = "log-patterns";
 
   private LogPatternCheck() {}
 
   static HealthCheck evaluateCheck(RunLog log) {
-    return log.findLogSearch()
-        .map(
-            search ->
-                HealthCheck.createResult(
-                    NAME,
-                    search.failures(),
-                    search.errors(),
-                    "no line matches in the logs of " + search.nodeCount() + " nodes"))
-        .orElse(
-            new HealthCheck(
-                NAME,
-                HealthCheck.Status.NOT_CHECKED,
-                "the run ended before the logs were searched"));
+    return HealthCheck.createResult(
+        NAME,
+        listMatches(log, false),
+        log.findLogsRead()
+            .map(LogsRead::problems)
+            .orElse(List.of("the run ended before the logs were read to their end")),
+        log.findLogsRead().map(LogPatternCheck::describePass).orElse(""));
+  }
+
+  /** Returns the lines that show a crash which its server survived. */
+  static List<String> listCrashes(RunLog log) {
+    return listMatches(log, true);
+  }
+
+  /** Returns the logs in which such a crash may have gone unnoticed. */
+  static List<String> listMissingCrashEvidence(RunLog log) {
+    return log.findLogsRead()
+        .filter(LogsRead::hasCrashPatterns)
+        .map(LogsRead::problems)
+        .orElse(List.of());
+  }
+
+  private static List<String> listMatches(RunLog log, boolean crash) {
+    return log.getLogMatches().stream()
+        .filter(match -> match.crash() == crash)
+        .map(match -> match.node() + ": " + match.line())
+        .toList();
+  }
+
+  private static String describePass(LogsRead read) {
+    return "no line matches in the logs of %d nodes%s%s"
+        .formatted(
+            read.nodeCount(),
+            read.lineCount() == null
+                ? ""
+                : String.format(Locale.ROOT, " (%,d lines)", read.lineCount()),
+            read.exemptNodes().isEmpty()
+                ? ""
+                : "; lost or stuck, and not read to the end: "
+                    + HealthCheck.joinFindings(read.exemptNodes()));
   }
 }

@@ -41,7 +41,8 @@ public final class ScheduleGenerator {
       FaultSpecification specification = generator.resolveTargets(fault.specification());
       if (fault.startMillis() < runDuration.toMillis()) {
         schedule.add(
-            new ScheduledFault(fault.startMillis(), fault.durationMillis(), specification));
+            new ScheduledFault(
+                fault.startMillis(), fault.durationMillis(), specification, fault.skippable()));
       }
     }
     schedule.addAll(generator.generateRandomFaults(options, runDuration.toMillis()));
@@ -85,7 +86,8 @@ public final class ScheduleGenerator {
             new ScheduledFault(
                 fault.startMillis(),
                 fault.durationMillis(),
-                fault.specification().assignToCluster(clusterIndex)));
+                fault.specification().assignToCluster(clusterIndex),
+                fault.skippable()));
       }
     }
     schedule.sort(Comparator.comparingLong(ScheduledFault::startMillis));
@@ -108,7 +110,7 @@ public final class ScheduleGenerator {
       }
       faults.add(
           new ScheduledFault(
-              startMillis, endMillis - startMillis, resolveTargets(round.get(indexInRound))));
+              startMillis, endMillis - startMillis, resolveTargets(round.get(indexInRound)), true));
     }
     return faults;
   }

@@ -12,12 +12,15 @@ import java.util.stream.Stream;
  * @param interval the mean time between the end of a random fault and the start of the next
  * @param duration the mean duration of a random fault
  * @param fixedFaults applied at their own times, whatever else is active
+ * @param defaultKinds whether the test file names no fault, so that a kind which the machines
+ *     cannot apply is dropped and not refused
  */
 public record ScheduleOptions(
     List<FaultSpecification> randomFaults,
     Duration interval,
     Duration duration,
-    List<ScheduledFault> fixedFaults) {
+    List<ScheduledFault> fixedFaults,
+    boolean defaultKinds) {
   /** With {@link #JITTER}, one round of these four faults takes at most 30 s. */
   public static final ScheduleOptions DEFAULT =
       new ScheduleOptions(
@@ -26,13 +29,23 @@ public record ScheduleOptions(
               .toList(),
           Duration.ofSeconds(3),
           Duration.ofSeconds(3),
-          List.of());
+          List.of(),
+          true);
 
   public static final ScheduleOptions NONE =
       new ScheduleOptions(List.of(), DEFAULT.interval(), DEFAULT.duration(), List.of());
 
   /** The largest relative deviation of a random interval or duration from its mean. */
   static final double JITTER = 0.2;
+
+  /** Creates the options of a test file that names its faults. */
+  public ScheduleOptions(
+      List<FaultSpecification> randomFaults,
+      Duration interval,
+      Duration duration,
+      List<ScheduledFault> fixedFaults) {
+    this(randomFaults, interval, duration, fixedFaults, false);
+  }
 
   /** Returns whether any fault cuts worker processes from the recorders. */
   public boolean partitionsWorkers() {
@@ -42,11 +55,12 @@ public record ScheduleOptions(
             fault -> fault.kind() == FaultKind.PARTITION && fault.role() == TargetRole.WORKER);
   }
 
-  ScheduleOptions filterFaults(Predicate<FaultSpecification> filter) {
+  public ScheduleOptions filterFaults(Predicate<FaultSpecification> filter) {
     return new ScheduleOptions(
         randomFaults.stream().filter(filter).toList(),
         interval,
         duration,
-        fixedFaults.stream().filter(fault -> filter.test(fault.specification())).toList());
+        fixedFaults.stream().filter(fault -> filter.test(fault.specification())).toList(),
+        defaultKinds);
   }
 }

@@ -386,7 +386,8 @@ class CheckOutcomeTest {
     LoggedRun run = new LoggedRun("health.log-patterns=[PANIC]");
     verifyPass(run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of(), List.of())));
     verifyOutcome(
-        run.addRecord(new ControlRecord.LogsSearched(0, 3, List.of("n1.log:4: PANIC"), List.of())),
+        run.addRecord(
+            new ControlRecord.LogsSearched(0, 3, List.of("n1: n1.log:4: PANIC"), List.of())),
         4,
         "log-patterns failed");
     assertThatThrownBy(() -> new LoggedRun("health.log-patterns=['(']"))
