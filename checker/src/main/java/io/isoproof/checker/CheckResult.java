@@ -5,12 +5,9 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The result of a check. Maps iterate in the declaration order of their keys.
@@ -40,51 +37,6 @@ public record CheckResult(
     Map<ConsistencyModel, Verdict> verdicts = new LinkedHashMap<>(modelVerdicts);
     verdicts.replaceAll((_, old) -> old == Verdict.VALID ? Verdict.UNKNOWN : old);
     return withVerdicts(Verdict.UNKNOWN, newReason, verdicts);
-  }
-
-  /**
-   * Returns this result with only the proofs that pass {@code filter}. A verdict that rested on the
-   * others is unknown.
-   */
-  public CheckResult filterProofs(Predicate<Proof> filter, String reasonIfUnknown) {
-    Map<AnomalyType, List<Proof>> forbidden = filterProofs(proofs, filter);
-    Map<AnomalyType, List<Proof>> permitted = filterProofs(permittedProofs, filter);
-    if (forbidden.equals(proofs) && permitted.equals(permittedProofs)) {
-      return this;
-    }
-    List<AnomalyType> types =
-        Stream.concat(forbidden.keySet().stream(), permitted.keySet().stream()).toList();
-    Map<ConsistencyModel, Verdict> verdicts = new LinkedHashMap<>(modelVerdicts);
-    verdicts.replaceAll(
-        (model, old) ->
-            old == Verdict.INVALID && types.stream().noneMatch(model::forbids)
-                ? Verdict.UNKNOWN
-                : old);
-    boolean isUnproven = verdict == Verdict.INVALID && forbidden.isEmpty();
-    String newReason = reason;
-    if (isUnproven) {
-      newReason = reasonIfUnknown;
-    } else if (!forbidden.equals(proofs)) {
-      newReason = ResultFactory.explainVerdict(forbidden.keySet(), gaps, statistics);
-    }
-    return new CheckResult(
-        isUnproven ? Verdict.UNKNOWN : verdict,
-        newReason,
-        models,
-        forbidden,
-        permitted,
-        ViolatedModels.of(types, models),
-        verdicts,
-        gaps,
-        statistics);
-  }
-
-  private static Map<AnomalyType, List<Proof>> filterProofs(
-      Map<AnomalyType, List<Proof>> proofsByType, Predicate<Proof> filter) {
-    Map<AnomalyType, List<Proof>> filtered = new LinkedHashMap<>(proofsByType);
-    filtered.replaceAll((_, examples) -> examples.stream().filter(filter).toList());
-    filtered.values().removeIf(List::isEmpty);
-    return Collections.unmodifiableMap(filtered);
   }
 
   public CheckResult withReason(String newReason) {

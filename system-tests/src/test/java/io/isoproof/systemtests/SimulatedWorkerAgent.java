@@ -140,6 +140,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               LATENCIES,
               null,
               false,
+              0,
               0);
       sendRequest(
           connection,

@@ -11,8 +11,6 @@ public final class ActivityTracker {
   /** After a longer interval between statuses, as in a pause, the commit times are unknown. */
   private static final long MAX_STATUS_INTERVAL_MILLIS = 4_000;
 
-  private static final long MAX_START_DELAY_MILLIS = 2_000;
-
   /**
    * A record spans this fraction of the time so far, which gives under 140 records in two hours.
    */
@@ -30,24 +28,20 @@ public final class ActivityTracker {
   private long pendingAppendOkCount;
   private boolean tracking;
 
-  /**
-   * Starts tracking, unless {@code start} may have been delayed, so that its time is unknown.
-   *
-   * @param clockMillis a monotonic clock's reading
-   */
-  public ActivityTracker(WorkerRequest.Start start, long clockMillis, long wallTimeMillis) {
-    tracking = wallTimeMillis - start.wallTimeMillis() <= MAX_START_DELAY_MILLIS;
-    startMillis = start.elapsedMillis();
+  /** Starts tracking at {@code clockMillis}, a reading of {@link WorkerStatus#clockMillis}. */
+  public ActivityTracker(WorkerRequest.Start start, long clockMillis) {
+    tracking = start.durationMillis() < Long.MAX_VALUE;
     durationMillis = start.durationMillis();
-    originClockMillis = clockMillis - startMillis;
+    originClockMillis = start.originClockMillis();
+    startMillis = clockMillis - originClockMillis;
     lastStatusMillis = startMillis;
     lastRecordMillis = startMillis;
   }
 
   /** Returns whether {@code status} shows a workload that runs past its planned end. */
-  public boolean isOverdue(WorkerStatus status, long clockMillis) {
+  public boolean isOverdue(WorkerStatus status) {
     return status.phase() == WorkerStatus.Phase.RUNNING
-        && clockMillis - originClockMillis >= durationMillis;
+        && status.clockMillis() - originClockMillis >= durationMillis;
   }
 
   /**
@@ -55,13 +49,12 @@ public final class ActivityTracker {
    *
    * @param readOkCount the process's committed transactions of the workload that have a read
    */
-  public Optional<WorkerActivity> addStatus(
-      WorkerStatus status, long readOkCount, long clockMillis) {
+  public Optional<WorkerActivity> addStatus(WorkerStatus status, long readOkCount) {
     if (!tracking) {
       return Optional.empty();
     }
     tracking = status.phase() == WorkerStatus.Phase.RUNNING;
-    long nowMillis = clockMillis - originClockMillis;
+    long nowMillis = status.clockMillis() - originClockMillis;
     if (nowMillis - lastStatusMillis <= MAX_STATUS_INTERVAL_MILLIS) {
       boolean lacksReads =
           status.appendOkCount() > lastAppendOkCount && readOkCount == lastReadOkCount;

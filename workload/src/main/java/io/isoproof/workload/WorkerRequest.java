@@ -28,17 +28,20 @@ public sealed interface WorkerRequest {
    *
    * @param lagMillis how far this process's workers are behind the target rate, because the process
    *     started late or replaces another. They catch up.
-   * @param elapsedMillis how long the run's workload had run when this was sent
-   * @param wallTimeMillis the coordinator's wall clock at that time
+   * @param originClockMillis the {@link WorkerStatus#clockMillis} at which the run's workload
+   *     began. It stays right if this request is delayed.
    * @param durationMillis the planned duration, after which the process stops the workload itself.
    *     Behind an unreachable agent it gets no {@link Stop}, and would append during the final
    *     sweep.
    */
-  record Start(long lagMillis, long elapsedMillis, long wallTimeMillis, long durationMillis)
+  record Start(long lagMillis, long originClockMillis, long durationMillis)
       implements WorkerRequest {
-    /** Starts a workload outside a run. The process records no {@link WorkerActivity}. */
+    /**
+     * Starts a workload outside a run. It has no planned end, and records no {@link
+     * WorkerActivity}.
+     */
     public Start(long lagMillis) {
-      this(lagMillis, 0, 0, Long.MAX_VALUE);
+      this(lagMillis, 0, Long.MAX_VALUE);
     }
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastError the latest error of the plugin since the previous line
  * @param recordingStalled whether a batch has awaited a majority since before the previous line
  * @param appendOkCount the part of {@code okCount} that has an append
+ * @param clockMillis the process's monotonic clock
  */
 public record WorkerStatus(
     int streamId,
@@ -28,7 +29,8 @@ public record WorkerStatus(
     String recordingLatencies,
     @Nullable String lastError,
     boolean recordingStalled,
-    long appendOkCount) {
+    long appendOkCount,
+    long clockMillis) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }

@@ -10,18 +10,31 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ActivityTrackerTest {
-  private static final WorkerRequest.Start START =
-      new WorkerRequest.Start(0, 5_000, 70_000, Long.MAX_VALUE);
+  private static final WorkerRequest.Start START = new WorkerRequest.Start(0, -5_000, 10_000_000);
 
   private final List<WorkerActivity> records = new ArrayList<>();
-  private ActivityTracker tracker = new ActivityTracker(START, 0, 70_100);
+  private ActivityTracker tracker = new ActivityTracker(START, 0);
 
   private void addStatus(int second, Phase phase, int okCount, int appendOkCount, boolean stalled) {
     WorkerStatus status =
         new WorkerStatus(
-            0, phase, null, okCount, 0, 0, 0, 0, 0, "", "", null, stalled, appendOkCount);
+            0,
+            phase,
+            null,
+            okCount,
+            0,
+            0,
+            0,
+            0,
+            0,
+            "",
+            "",
+            null,
+            stalled,
+            appendOkCount,
+            second * 1000L);
     tracker
-        .addStatus(status, okCount - appendOkCount, second * 1000L)
+        .addStatus(status, okCount - appendOkCount)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));
   }
 
@@ -54,9 +67,11 @@ class ActivityTrackerTest {
   }
 
   @Test
-  void delayedStartGivesNoRecord() {
-    tracker = new ActivityTracker(START, 0, 90_000);
-    addStatus(1, Phase.RUNNING, 5, 5, false);
-    assertThat(records).isEmpty();
+  void delayedStartKeepsTheRunsTimeOrigin() {
+    tracker = new ActivityTracker(START, 20_000);
+    addStatus(21, Phase.RUNNING, 5, 5, false);
+    assertThat(records)
+        .flatMap(WorkerActivity::periods)
+        .containsExactly(new Period(25_000, 26_000, Level.APPENDS_COMMITTED, true));
   }
 }

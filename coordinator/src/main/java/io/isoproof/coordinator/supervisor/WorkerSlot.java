@@ -44,6 +44,9 @@ public final class WorkerSlot {
   /** When the process last recorded, or had a known reason not to. */
   private long recordingMillis;
 
+  /** The process's monotonic clock minus the coordinator's, by the least delayed status. */
+  private long clockOffsetMillis;
+
   private int streamId = -1;
   private boolean awaitingLog;
 
@@ -141,6 +144,8 @@ public final class WorkerSlot {
 
   void updateStatus(WorkerStatus newStatus) {
     statusMillis = context.getClockMillis();
+    long offsetMillis = newStatus.clockMillis() - statusMillis;
+    clockOffsetMillis = status == null ? offsetMillis : Math.max(clockOffsetMillis, offsetMillis);
     if (status == null
         || newStatus.okCount() + newStatus.sweptKeyCount()
             > status.okCount() + status.sweptKeyCount()) {
@@ -182,8 +187,7 @@ public final class WorkerSlot {
     sendRequest(
         new WorkerRequest.Start(
             nowMillis - (long) scheduleMillis,
-            nowMillis - workloadStartMillis,
-            context.getWallTimeMillis(),
+            workloadStartMillis + clockOffsetMillis,
             context.getConfiguration().duration().toMillis()));
   }
 

@@ -79,11 +79,7 @@ final class SimulatedWorker extends SimulatedProcess {
       task = request;
       stopping = false;
       if (request instanceof WorkerRequest.Start start) {
-        activityTracker =
-            new ActivityTracker(
-                start,
-                simulator.getNowMillis(),
-                SimulatedCoordinator.WALL_CLOCK_ORIGIN_MILLIS + simulator.getNowMillis());
+        activityTracker = new ActivityTracker(start, simulator.getNowMillis());
       }
     }
     hasReceivedRequest = true;
@@ -233,11 +229,12 @@ final class SimulatedWorker extends SimulatedProcess {
             NO_LATENCIES,
             null,
             stalled,
-            workloadOkCount);
+            workloadOkCount,
+            simulator.getNowMillis());
     if (activityTracker != null) {
-      stopping |= activityTracker.isOverdue(status, simulator.getNowMillis());
+      stopping |= activityTracker.isOverdue(status);
       activityTracker
-          .addStatus(status, status.okCount(), simulator.getNowMillis())
+          .addStatus(status, status.okCount())
           .ifPresent(
               activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
     }

@@ -32,7 +32,8 @@ class WorkloadMetricsTest {
             histogram,
             null,
             false,
-            okCount),
+            okCount,
+            nowMillis),
         nowMillis);
   }
 

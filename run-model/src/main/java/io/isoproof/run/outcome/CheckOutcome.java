@@ -2,7 +2,6 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
-import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -10,7 +9,6 @@ import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,17 +40,13 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
     if (log.findRunStart().isEmpty()) {
       CheckResult limited =
           log.findUndecidedDurability()
-              .map(undecided -> limitVerdict(result, undecided))
+              .filter(_ -> result.verdict() == Verdict.VALID)
+              .map(ControlRecord.DurabilityUndecided::sweepFailure)
+              .map(result::withUnknownVerdict)
               .orElse(result);
       return new CheckOutcome(convertVerdict(limited.verdict()), limited, null);
     }
-    TestConfiguration configuration = log.findRunStart().get().configuration();
-    return decideRunOutcome(
-        DataLossRisk.findRisk(configuration, log)
-            .map(risk -> risk.discardLaterProofs(result))
-            .orElse(result),
-        configuration,
-        log);
+    return decideRunOutcome(result, log.findRunStart().get().configuration(), log);
   }
 
   /**
@@ -64,40 +58,15 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
       return log.findUndecidedDurability();
     }
     TestConfiguration configuration = log.findRunStart().get().configuration();
-    String sweepFailure = findSweepFailure(configuration, log).orElse(null);
-    Optional<DataLossRisk> risk = DataLossRisk.findRisk(configuration, log);
-    String lossDoubt =
-        risk.map(DataLossRisk::formatDoubt)
-            .or(
-                () ->
-                    findUnconfirmedLossDoubt(configuration, log)
-                        .filter(_ -> configuration.durability()))
-            .orElse(null);
-    return sweepFailure == null && lossDoubt == null
-        ? Optional.empty()
-        : Optional.of(
-            new ControlRecord.DurabilityUndecided(sweepFailure, lossDoubt, risk.isPresent()));
-  }
-
-  private static CheckResult limitVerdict(
-      CheckResult result, ControlRecord.DurabilityUndecided undecided) {
-    CheckResult filtered =
-        undecided.lossDoubt() == null
-            ? result
-            : result.filterProofs(
-                proof -> !undecided.dataChanged() && proof.type() != AnomalyType.LOST_WRITE,
-                undecided.lossDoubt());
-    return filtered.verdict() == Verdict.VALID && undecided.sweepFailure() != null
-        ? filtered.withUnknownVerdict(undecided.sweepFailure())
-        : filtered;
+    return findSweepFailure(configuration, log)
+        .map(failure -> new ControlRecord.DurabilityUndecided(failure, null, false));
   }
 
   private static CheckOutcome decideRunOutcome(
       CheckResult result, TestConfiguration configuration, RunLog log) {
     RunFindings run = collectFindings(configuration, log);
-    List<String> doubts =
-        new ArrayList<>(findUnconfirmedLoss(result, configuration, log).stream().toList());
-    if (result.verdict() == Verdict.INVALID && doubts.isEmpty()) {
+    List<String> doubts = new ArrayList<>();
+    if (result.verdict() == Verdict.INVALID) {
       List<Integer> clusterIndexes = ProofClusters.listClusterIndexes(log, result);
       String origin = "The proofs are from " + ClusterNames.describeClusters(clusterIndexes) + ".";
       return new CheckOutcome(
@@ -161,25 +130,6 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
       case INVALID -> RunOutcome.Kind.INVALID;
       case UNKNOWN -> RunOutcome.Kind.UNKNOWN;
     };
-  }
-
-  /** Returns why lost writes, if they are the only anomalies, may be delayed ones. */
-  private static Optional<String> findUnconfirmedLoss(
-      CheckResult result, TestConfiguration configuration, RunLog log) {
-    return findUnconfirmedLossDoubt(configuration, log)
-        .filter(_ -> result.proofs().keySet().equals(Set.of(AnomalyType.LOST_WRITE)));
-  }
-
-  private static Optional<String> findUnconfirmedLossDoubt(
-      TestConfiguration configuration, RunLog log) {
-    // With a convergence sample, the history itself confirms each loss.
-    if (log.findConvergence().isPresent()) {
-      return Optional.empty();
-    }
-    return findRereadFailure(configuration, log)
-        .map(
-            _ ->
-                "The final sweep lacks a committed append, but its rereads did not finish, so the database may only have lagged.");
   }
 
   /** The oldest histories have no reread timeout, and no rereads. */

@@ -8,8 +8,6 @@ import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.Verdict;
-import io.isoproof.history.Outcome;
-import io.isoproof.history.Timing;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.JepsenExporter;
 import io.isoproof.history.jepsen.JepsenFormat;
@@ -19,19 +17,14 @@ import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
-import io.isoproof.proof.Operation;
 import io.isoproof.proof.Proof;
-import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.ConfigurationException;
-import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.generator.KeySpace;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -152,72 +145,12 @@ class CheckOutcomeTest {
         .isEqualTo(RunOutcome.Kind.UNKNOWN);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "pause, 1, false, 100, false, UNKNOWN",
-    "pause, 1, false, 50, false, INVALID",
-    "pause, 1, false, 50, true, UNKNOWN",
-    "crash, 1, false, 100, true, INVALID",
-    "crash, 2, false, 100, true, UNKNOWN",
-    "crash, 0, true, 100, true, UNKNOWN",
-    "crash, 0, true, 50, false, INVALID"
-  })
-  void anomalyAfterAnInterruptionBeyondThePlanProvesNothing(
-      String plannedKind,
-      int stoppedNodeCount,
-      boolean dataExposed,
-      long readSecond,
-      boolean isSweepRead,
-      RunOutcome.Kind expected) {
-    RunLog log =
-        new LoggedRun("faults.schedule=[{at: 20s, target: n1, kind: " + plannedKind + "}]")
-            .addRecord(
-                new ControlRecord.DatabaseInterrupted(
-                    100_000,
-                    List.of("n1", "n2").subList(0, stoppedNodeCount),
-                    dataExposed,
-                    "stopped"))
-            .createLog();
-    var read =
-        new ProofTransaction(
-            0,
-            "0:0",
-            0,
-            Outcome.OK,
-            isSweepRead,
-            List.of(),
-            new Timing(0, 0, 0, readSecond * 1_000_000, 1),
-            null,
-            null,
-            null);
-    var proof = new Proof(AnomalyType.G1A, null, List.of(read), List.of(), List.of());
-    var result =
-        new CheckResult(
-            Verdict.INVALID,
-            "Checked.",
-            List.of(),
-            Map.of(proof.type(), List.of(proof)),
-            Map.of(),
-            null,
-            Map.of(),
-            List.of(),
-            null);
-
-    CheckOutcome outcome = CheckOutcome.decideOutcome(result, log);
-
-    assertThat(outcome.kind()).isEqualTo(expected);
-    assertThat(outcome.result().proofs()).hasSize(expected == RunOutcome.Kind.INVALID ? 1 : 0);
-    assertThat(CheckOutcome.decideOutcome(outcome.result(), log)).isEqualTo(outcome);
-  }
-
   @Test
-  void unfinishedRereadsProveNeitherALossNorItsAbsence() {
+  void unfinishedRereadsProveNoAbsenceOfLossAndDiscardNoProof() {
     LoggedRun run = new LoggedRun();
-    assertThat(decideOutcome(run, Verdict.INVALID, AnomalyType.LOST_WRITE).kind())
-        .isEqualTo(RunOutcome.Kind.INVALID);
     run.rereadFailure = "timeout";
     assertThat(decideOutcome(run, Verdict.INVALID, AnomalyType.LOST_WRITE).kind())
-        .isEqualTo(RunOutcome.Kind.UNKNOWN);
+        .isEqualTo(RunOutcome.Kind.INVALID);
     verifyOutcome(run, 2, "sweep did not finish (timeout)");
   }
 
@@ -406,19 +339,13 @@ class CheckOutcomeTest {
             + "{:type :invoke, :process 1, :value [[:r 1 nil]]} {:type :ok, :process 1, :value [[:r 1 []]], :isoproof :sweep}";
     LoggedRun unswept = new LoggedRun();
     unswept.sweepFailure = "a \"quoted\" timeout";
-    LoggedRun exposed =
-        new LoggedRun()
-            .addRecord(new ControlRecord.DatabaseInterrupted(0, List.of(), true, "no supervision"));
 
     assertThat(checkExport(append, new LoggedRun(), format, directory.resolve("1")).verdict())
         .isEqualTo(Verdict.VALID);
     assertThat(checkExport(loss, new LoggedRun(), format, directory.resolve("2")).verdict())
         .isEqualTo(Verdict.INVALID);
-    assertThat(checkExport(loss, exposed, format, directory.resolve("3")).verdict())
-        .isEqualTo(Verdict.UNKNOWN);
-    String otherData = loss.replace("[:r 1 []]", "[:r 1 [7]]");
-    assertThat(checkExport(otherData, exposed, format, directory.resolve("5")).verdict())
-        .isEqualTo(Verdict.UNKNOWN);
+    assertThat(checkExport(loss, unswept, format, directory.resolve("3")).verdict())
+        .isEqualTo(Verdict.INVALID);
     CheckResult result = checkExport(append, unswept, format, directory.resolve("4"));
     assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
     assertThat(result.reason()).contains("sweep did not finish (a \"quoted\" timeout)");
@@ -450,42 +377,5 @@ class CheckOutcomeTest {
 
   private static JepsenHistory readHistory(byte[] text) throws IOException {
     return JepsenHistory.readStream(new ByteArrayInputStream(text), new JepsenOptions(null, null));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"c1n1, c1n2, INVALID", "c1n1, c2n1, INVALID", "c2n1, c2n2, UNKNOWN"})
-  void interruptionExcusesOnlyTheAnomaliesOfItsOwnCluster(
-      String firstNode, String secondNode, RunOutcome.Kind expectedKind) {
-    RunLog log =
-        new RunLog(
-            List.of(
-                new ControlRecord.CoordinatorStarted(
-                    0,
-                    1,
-                    "run",
-                    FakePlugin.createConfiguration("database.clusters=2"),
-                    new Placement(List.of(), List.of()),
-                    List.of()),
-                new ControlRecord.DatabaseInterrupted(
-                    0, List.of(firstNode, secondNode), false, "stopped")));
-    List<Operation> operations =
-        List.of(new Operation.Read(Long.toString(KeySpace.computeFirstKey(1)), List.of()));
-    var read =
-        new ProofTransaction(
-            0, "0:0", 0, Outcome.OK, true, operations, new Timing(0, 0, 0, 0, 1), null, null, null);
-    var proof = new Proof(AnomalyType.G1A, null, List.of(read), List.of(), List.of());
-    var result =
-        new CheckResult(
-            Verdict.INVALID,
-            "Checked.",
-            List.of(),
-            Map.of(proof.type(), List.of(proof)),
-            Map.of(),
-            null,
-            Map.of(),
-            List.of(),
-            null);
-
-    assertThat(CheckOutcome.decideOutcome(result, log).kind()).isEqualTo(expectedKind);
   }
 }

@@ -175,7 +175,7 @@ public final class WorkerProcess implements AutoCloseable {
   }
 
   private synchronized void startTracking(WorkerRequest.Start start) {
-    activityTracker = new ActivityTracker(start, readClockMillis(), System.currentTimeMillis());
+    activityTracker = new ActivityTracker(start, readClockMillis());
   }
 
   private static long readClockMillis() {
@@ -199,12 +199,13 @@ public final class WorkerProcess implements AutoCloseable {
             Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
             metrics.takeLastError(),
             context.log.pollStall(),
-            metrics.getAppendOkCount());
+            metrics.getAppendOkCount(),
+            readClockMillis());
     if (activityTracker != null) {
       activityTracker
-          .addStatus(status, metrics.getReadOkCount(), readClockMillis())
+          .addStatus(status, metrics.getReadOkCount())
           .ifPresent(context.log::addActivity);
-      if (activityTracker.isOverdue(status, readClockMillis())) {
+      if (activityTracker.isOverdue(status)) {
         tasks.cancelTasks(WorkerStatus.Phase.RUNNING);
       }
     }

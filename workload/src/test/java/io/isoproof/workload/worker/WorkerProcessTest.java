@@ -84,7 +84,7 @@ class WorkerProcessTest {
 
   @Test
   void workloadEndsAtItsDurationWithoutARequest() throws Exception {
-    startRequest = new WorkerRequest.Start(0, 57_000, 0, 60_000);
+    startRequest = new WorkerRequest.Start(0, System.nanoTime() / 1_000_000 - 57_000, 60_000);
     startWorkload(2, 1);
 
     waitUntil(
