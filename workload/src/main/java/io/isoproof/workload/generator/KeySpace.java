@@ -18,6 +18,9 @@ public final class KeySpace {
 
   private static final long KEYS_PER_CLUSTER = 1L << 40;
 
+  /** The highest keys of each cluster are reserved for markers. */
+  private static final long MARKER_KEY_COUNT = 1L << 32;
+
   private final long firstKey;
   private final double[] cumulativeWeights;
   private final long[] lifetimes;
@@ -110,8 +113,24 @@ public final class KeySpace {
     return (int) (key / KEYS_PER_CLUSTER);
   }
 
+  /**
+   * Returns the key to which a run appends its marker. It depends on the random {@code runId}, so
+   * another run's data has no list there.
+   */
+  public static long computeMarkerKey(int clusterIndex, String runId) {
+    return computeFirstKey(clusterIndex + 1) - 1 - Integer.toUnsignedLong(runId.hashCode());
+  }
+
+  /**
+   * Returns whether {@code key} is reserved for a marker. Such a key has no slot and never retires.
+   */
+  public static boolean isMarkerKey(long key) {
+    return key % KEYS_PER_CLUSTER >= KEYS_PER_CLUSTER - MARKER_KEY_COUNT;
+  }
+
   public boolean hasRetired(long key, long invocationTotal) {
-    return getRetirementTotal(findSlot(key), findGeneration(key)) <= invocationTotal;
+    return !isMarkerKey(key)
+        && getRetirementTotal(findSlot(key), findGeneration(key)) <= invocationTotal;
   }
 
   /**

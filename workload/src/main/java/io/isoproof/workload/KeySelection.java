@@ -1,0 +1,43 @@
+package io.isoproof.workload;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.digest.ExpectedDigests;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of one {@link NodeRead}. They belong to the worker process's cluster. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(KeySelection.Marker.class),
+  @JsonSubTypes.Type(KeySelection.Recent.class),
+  @JsonSubTypes.Type(KeySelection.Older.class),
+  @JsonSubTypes.Type(KeySelection.Listed.class)
+})
+public sealed interface KeySelection {
+  /**
+   * The key of the run's marker. Its read takes no part in cycles even if the plugin cannot pin it,
+   * because the node may not hold this run's data.
+   */
+  record Marker(long key) implements KeySelection {}
+
+  /**
+   * One of {@code shareCount} parts of the keys that had not retired at {@code retiredTotal} and
+   * have been live up to {@code invocationTotal}.
+   */
+  record Recent(long retiredTotal, long invocationTotal, int shareIndex, int shareCount)
+      implements KeySelection {}
+
+  /**
+   * The keys of {@code ranges} that had retired at {@code retiredTotal}. Their reads take no part
+   * in cycles.
+   *
+   * @param ranges indexes of key ranges, numbered within the cluster
+   * @param digests what the checker expects of these ranges, or null to record every list
+   */
+  record Older(long retiredTotal, List<Integer> ranges, @Nullable ExpectedDigests digests)
+      implements KeySelection {}
+
+  /** Keys for which an earlier read lacked a committed append. */
+  record Listed(List<Long> keys) implements KeySelection {}
+}

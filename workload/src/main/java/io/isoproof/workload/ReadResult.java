@@ -1,0 +1,30 @@
+package io.isoproof.workload;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one {@link NodeRead} found.
+ *
+ * @param keyCount the number of keys whose read completed
+ * @param listLengths for each key of a {@link KeySelection.Marker} or {@link KeySelection.Listed},
+ *     the length of its list, or {@link TaskResult#UNREAD}
+ * @param unreadRanges the ranges of a {@link KeySelection.Older} that are not completely read
+ * @param error the plugin's last error, if the status is {@link Status#UNANSWERED}
+ */
+public record ReadResult(
+    Status status,
+    long keyCount,
+    List<Integer> listLengths,
+    List<Integer> unreadRanges,
+    @Nullable String error) {
+  /** How the read ended. */
+  public enum Status {
+    /** The node itself answered for every key. */
+    ANSWERED,
+    /** Every key was read, but the plugin sent some of the reads to another node. */
+    ROUTED,
+    /** The node failed or refused every attempt for the workload's {@code timeout}. */
+    UNANSWERED
+  }
+}
