@@ -1,6 +1,7 @@
 package io.isoproof.run.log;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.DurabilityUndecided.class),
   @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(FaultRecord.class),
+  @JsonSubTypes.Type(NodeChanged.class),
   @JsonSubTypes.Type(FaultSkipped.class),
   @JsonSubTypes.Type(LogMatched.class),
   @JsonSubTypes.Type(LogsRead.class),
@@ -61,6 +63,7 @@ public sealed interface ControlRecord
         ControlRecord.DurabilityUndecided,
         ConvergenceSampled,
         FaultRecord,
+        NodeChanged,
         FaultSkipped,
         LogMatched,
         LogsRead,
@@ -135,7 +138,9 @@ public sealed interface ControlRecord
    * A process exited, or its agent became unreachable, and no fault of the schedule caused it.
    *
    * @param hung whether the coordinator stopped the process because it hung
-   * @param normal whether it is a node's exit that the plugin declares normal
+   * @param normal whether it is a node's exit that fails no health check. A node's exit is logged
+   *     as a {@link NodeChanged}, except by earlier releases.
+   * @param eventId as in {@link NodeChanged}
    */
   record ProcessExited(
       long timeMillis,
@@ -144,8 +149,20 @@ public sealed interface ControlRecord
       String agent,
       String reason,
       boolean hung,
-      boolean normal)
+      boolean normal,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long eventId)
       implements ControlRecord {
+    public ProcessExited(
+        long timeMillis,
+        TargetRole role,
+        String name,
+        String agent,
+        String reason,
+        boolean hung,
+        boolean normal) {
+      this(timeMillis, role, name, agent, reason, hung, normal, null);
+    }
+
     public ProcessExited(
         long timeMillis, TargetRole role, String name, String agent, String reason) {
       this(timeMillis, role, name, agent, reason, false, false);

@@ -11,14 +11,17 @@ import io.isoproof.run.log.ControlRecord.RecorderReplaced;
 import io.isoproof.run.log.ControlRecord.RereadsEnded;
 import io.isoproof.run.log.ControlRecord.SweepEnded;
 import io.isoproof.run.log.ControlRecord.WorkerAssigned;
+import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerActivity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -39,6 +42,8 @@ public final class RunLog {
   private final List<ActivityRecorded> activities = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
   private final List<DatabaseInterrupted> interruptions = new ArrayList<>();
+  private final Set<List<?>> exitKeys = new HashSet<>();
+  private final NodeTimeline nodeTimeline = new NodeTimeline();
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
@@ -122,8 +127,20 @@ public final class RunLog {
       case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case ActivityRecorded activity -> activities.add(activity);
-      case ProcessExited exit -> processExits.add(exit);
-      case DatabaseInterrupted interruption -> interruptions.add(interruption);
+      case NodeChanged change -> applyNodeChange(change);
+      case ProcessExited exit when exit.role() == TargetRole.DATABASE ->
+          LegacyNodeRecords.convertExit(exit, workloadMillis).forEach(this::applyRecord);
+      case ProcessExited exit -> {
+        Long eventId = exit.eventId();
+        if (eventId == null || exitKeys.add(List.of(exit.agent(), exit.name(), eventId))) {
+          processExits.add(exit);
+        }
+      }
+      case DatabaseInterrupted interruption -> {
+        interruptions.add(interruption);
+        LegacyNodeRecords.convertInterruption(interruption, workloadMillis)
+            .forEach(this::applyRecord);
+      }
       case MetricsSample sample -> {
         samples.add(sample);
         if (getLastPhase() == RunPhase.RUNNING) {
@@ -139,6 +156,20 @@ public final class RunLog {
       case LogsRead read -> logsRead = read;
       case RereadsEnded end -> rereads = end;
       case ConvergenceSampled sampled -> convergence = sampled;
+    }
+  }
+
+  private void applyNodeChange(NodeChanged change) {
+    if (nodeTimeline.addChange(change) && change.describesExit()) {
+      processExits.add(
+          new ProcessExited(
+              change.timeMillis(),
+              TargetRole.DATABASE,
+              change.node(),
+              change.agent(),
+              change.reason(),
+              false,
+              !change.failed()));
     }
   }
 
@@ -170,6 +201,11 @@ public final class RunLog {
 
   public List<ActivityRecorded> getActivities() {
     return Collections.unmodifiableList(activities);
+  }
+
+  /** Returns the timeline, which a caller copies before it adds a change. */
+  public NodeTimeline getNodeTimeline() {
+    return nodeTimeline;
   }
 
   public List<DatabaseInterrupted> getInterruptions() {

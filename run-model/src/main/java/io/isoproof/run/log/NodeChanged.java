@@ -1,0 +1,32 @@
+package io.isoproof.run.log;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of a {@link NodeTimeline}.
+ *
+ * @param elapsedMillis when the node entered {@code state}, on the axis of {@link
+ *     MetricsSample#elapsedMillis}. It is 0 before the workload.
+ * @param eventId identifies the node's entry in its agent's journal, which several coordinators may
+ *     log; null for a coordinator's own observation
+ * @param reason a predicate whose subject is the node, such as "exited with code 139"
+ * @param failed whether the node ended as no correct one does
+ * @param dataLost whether the node's directory is not this run's, so that it stays down
+ */
+public record NodeChanged(
+    long timeMillis,
+    long elapsedMillis,
+    String node,
+    String agent,
+    NodeState state,
+    @Nullable Long eventId,
+    String reason,
+    boolean failed,
+    boolean dataLost)
+    implements ControlRecord {
+
+  /** Returns whether the node's server ended on its own or abnormally. */
+  boolean describesExit() {
+    return failed || state == NodeState.EXITED;
+  }
+}
