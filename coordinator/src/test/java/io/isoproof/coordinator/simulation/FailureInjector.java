@@ -145,7 +145,7 @@ final class FailureInjector {
       case RECORDER -> run.fleet.listProcesses(SimulatedRecorders.RecorderProcess.class);
       case WORKER -> run.fleet.listProcesses(SimulatedWorker.class);
       case CHECKER -> run.fleet.listProcesses(SimulatedChecker.class);
-      case NODE -> run.fleet.listProcesses(SimulatedDatabase.NodeProcess.class);
+      case NODE -> run.fleet.listProcesses(SimulatedNode.class);
     };
   }
 

@@ -175,7 +175,8 @@ record OutcomeOracle(SimulatedRun run, List<InjectedFailure> failures, boolean h
   private boolean isDefectObservable() {
     return run.database.hasDefectOccurred()
         && switch (run.database.defect) {
-          case NONE, ANOMALY, LOST_WRITE -> true;
+          case NONE, ANOMALY, LOST_WRITE, LOSES_WRITES_IN_REBOOT, HANGS -> true;
+          case PANICS_IN_SHUTDOWN, HANGS_IN_SHUTDOWN, DIVERGED_REPLICA, HIDES_LAST_APPENDS -> false;
           case COMMITS_ONLY_AT_FIRST -> isTestEmpty();
           case HANGS_AFTER_RESTART, EXITS_AFTER_RESTART, NODE_EXIT, STALLED_REPLICA ->
               failures.stream()

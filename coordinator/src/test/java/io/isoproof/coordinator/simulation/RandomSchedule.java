@@ -46,7 +46,15 @@ final class RandomSchedule implements AutoCloseable {
     DatabaseDefect defect =
         simulator.drawBoolean(0.5)
             ? DatabaseDefect.NONE
-            : simulator.drawElement(List.of(DatabaseDefect.values()));
+            : simulator.drawElement(
+                List.of(
+                    DatabaseDefect.ANOMALY,
+                    DatabaseDefect.LOST_WRITE,
+                    DatabaseDefect.COMMITS_ONLY_AT_FIRST,
+                    DatabaseDefect.HANGS_AFTER_RESTART,
+                    DatabaseDefect.EXITS_AFTER_RESTART,
+                    DatabaseDefect.NODE_EXIT,
+                    DatabaseDefect.STALLED_REPLICA));
     TestConfiguration configuration =
         SimulatedRun.createConfiguration(
             seed,

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
-import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -352,19 +351,6 @@ class RunScenarioTest {
 
   private long measureMillisToVerdict() {
     return run.getStartMillis(RunPhase.FINISHED) - run.getStartMillis(RunPhase.HEALING);
-  }
-
-  @Test
-  void listsReplaceTheDigestsThatDiffer() {
-    startRun(DatabaseDefect.NONE);
-    run.hasMismatchedDigests = true;
-
-    awaitOutcome(RunOutcome.Kind.VALID);
-    assertThat(run.recorders.getRecords())
-        .filteredOn(ControlRecord.RangesDigested.class::isInstance)
-        .flatExtracting(record -> ((ControlRecord.RangesDigested) record).digests())
-        .hasSize(4)
-        .endsWith(RangeDigest.createEmpty(0), RangeDigest.createEmpty(1));
   }
 
   @Test

@@ -1,7 +1,8 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.coordinator.supervisor.CheckerMessage;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.checker.LiveCheck;
+import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -9,17 +10,18 @@ import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.transport.Json;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/** A live checker, which decides the outcome with the real {@link CheckOutcome}. */
+/** A live checker, which runs the real {@link LiveCheck} and {@link CheckOutcome}. */
 final class SimulatedChecker extends SimulatedProcess {
   private final SimulatedRun run;
   private final Consumer<Object> output;
   private CheckerMessage request;
-  private boolean anomalyReported;
+  private final Set<String> provenTypes = new LinkedHashSet<>();
+  private long nextSearchMillis;
   private long nextProgressMillis;
   private long requestMillis;
 
@@ -53,32 +55,16 @@ final class SimulatedChecker extends SimulatedProcess {
       nextProgressMillis = simulator.getNowMillis() + 1_000;
       output.accept(
           new CheckerMessage.Progress(
-              getCpuMillis(),
-              !run.recorders.hasMajority(this),
-              run.history.findAnomaly().filter(_ -> anomalyReported).map(Object::toString).stream()
-                  .toList()));
+              getCpuMillis(), !run.recorders.hasMajority(this), List.copyOf(provenTypes)));
     }
-    if (!anomalyReported
-        && run.history.findAnomaly().isPresent()
-        && run.recorders.hasMajority(this)) {
-      anomalyReported = true;
-      output.accept(new CheckerMessage.AnomalyProven(run.history.findAnomaly().get().toString()));
-    }
+    searchAnomalies();
     if (request instanceof CheckerMessage.ListIncompleteKeys listing
         && run.recorders.hasMajority(this)
         && (machine.checkerHasGaps
             || !run.delaysGaplessListings
             || simulator.getNowMillis() - requestMillis > 500)) {
       request = null;
-      List<Long> keys = run.history.listIncompleteKeys();
-      output.accept(
-          new CheckerMessage.IncompleteKeys(
-              listing.requestId(),
-              keys,
-              keys.stream().map(run.history::getAcknowledgedLength).toList(),
-              null,
-              machine.checkerHasGaps,
-              listMismatchedDigests()));
+      listKeys(listing);
     } else if (request instanceof CheckerMessage.FinishCheck finish
         && run.recorders.canReachAny(this)
         && simulator.drawBoolean(0.5)) {
@@ -87,14 +73,37 @@ final class SimulatedChecker extends SimulatedProcess {
     }
   }
 
-  private List<RangeDigest> listMismatchedDigests() {
-    Map<Integer, RangeDigest> digestsByRange = new TreeMap<>();
-    for (ControlRecord record : run.recorders.getRecords()) {
-      if (record instanceof ControlRecord.RangesDigested digested) {
-        digested.digests().forEach(digest -> digestsByRange.put(digest.range(), digest));
+  /** To save time, it searches only until the first proof, and only if one can exist. */
+  private void searchAnomalies() {
+    if (provenTypes.isEmpty()
+        && simulator.getNowMillis() >= nextSearchMillis
+        && run.recorders.hasMajority(this)
+        && run.databases.stream().anyMatch(SimulatedDatabase::isAbortedValueRead)) {
+      nextSearchMillis = simulator.getNowMillis() + 5_000;
+      try (LiveCheck check = run.history.openCheck()) {
+        check
+            .computeInterimResult()
+            .proofs()
+            .keySet()
+            .forEach(type -> provenTypes.add(type.toString()));
       }
+      provenTypes.forEach(type -> output.accept(new CheckerMessage.AnomalyProven(type)));
     }
-    return digestsByRange.values().stream().filter(digest -> digest.low() != 0).toList();
+  }
+
+  private void listKeys(CheckerMessage.ListIncompleteKeys listing) {
+    try (LiveCheck check = run.history.openCheck()) {
+      KeyPage page =
+          check.listIncompleteKeys(listing.cursor(), SimulatedWorker.MAX_KEY_COUNT).orElseThrow();
+      output.accept(
+          new CheckerMessage.IncompleteKeys(
+              listing.requestId(),
+              page.listKeys(),
+              page.listExpectedLengths(),
+              page.nextCursor(),
+              machine.checkerHasGaps,
+              List.of()));
+    }
   }
 
   private void finishCheck(CheckerMessage.FinishCheck finish) {

@@ -64,7 +64,7 @@ final class SimulatedControlClient implements ControlClient {
     return addOperation(
         json,
         () -> {
-          run.observeRecord(recorders.addRecord(json));
+          run.observeRecord(recorders.addRecord(json), coordinator.machine);
           return null;
         });
   }

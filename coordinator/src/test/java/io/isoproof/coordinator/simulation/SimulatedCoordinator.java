@@ -27,12 +27,11 @@ import java.util.concurrent.CompletableFuture;
 /** A coordinator process, which runs the real {@link Coordinator} as a coroutine. */
 final class SimulatedCoordinator extends SimulatedProcess
     implements CoordinatorHost, CoordinatorHost.Server {
-  static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
 
   private final SimulatedRun run;
   private final SimulatedRunDirectory directory;
   private final List<SimulatedConnection> connections = new ArrayList<>();
-  private final int wallClockOffsetMillis;
+
   private Fleet fleet;
   RunStatus publishedStatus;
   private RunDescription publishedDescription;
@@ -42,7 +41,7 @@ final class SimulatedCoordinator extends SimulatedProcess
     super(directory.machine, "coordinator");
     this.run = run;
     this.directory = directory;
-    wallClockOffsetMillis = simulator.drawInteger(-50, 50);
+
     lastOutputMillis = simulator.getNowMillis();
     simulator.startCoroutine(0, this::runMain);
   }
@@ -96,7 +95,7 @@ final class SimulatedCoordinator extends SimulatedProcess
 
       @Override
       public long getWallTimeMillis() {
-        return WALL_CLOCK_ORIGIN_MILLIS + simulator.getNowMillis() + wallClockOffsetMillis;
+        return machine.getWallTimeMillis();
       }
 
       @Override

@@ -2,96 +2,103 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.coordinator.simulation.SimulatedReplica.Entry;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
 import io.isoproof.run.log.RunPhase;
-import io.isoproof.workload.TaskResult;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/**
- * A store of three nodes that commits on a majority, and keeps only the length of each list. Even
- * its readiness check needs a quorum.
- */
+/** One cluster: three nodes that run transactions serially, and commit them on a majority. */
 final class SimulatedDatabase {
   static final int NODE_COUNT = 3;
-  static final int KEY_COUNT = 4;
+  static final int DEFECTIVE_NODE_INDEX = NODE_COUNT - 1;
   static final String DEFECTIVE_NODE_NAME = "n" + NODE_COUNT;
-  private static final int DEFECTIVE_NODE_INDEX = NODE_COUNT - 1;
-  private static final int SEGMENTATION_FAULT_EXIT_CODE = 139;
+  private static final List<Integer> EXIT_CODES = List.of(0, 1, 134, 137, 139, 143);
 
-  /** A database node. */
-  final class NodeProcess extends SimulatedProcess {
-    private final int index;
-    private boolean failsToStart;
-
-    private NodeProcess(SimulatedMachine machine, String name, int index, boolean failsToStart) {
-      super(machine, name);
-      this.index = index;
-      this.failsToStart = failsToStart;
-    }
-
-    @Override
-    void processTick() {
-      if (failsToStart && defect == DatabaseDefect.EXITS_AFTER_RESTART) {
-        exitProcess(1);
-      }
-      for (NodeProcess peer : nodes) {
-        if (isLinked(peer)) {
-          copyLists(peer);
-        }
-      }
-    }
-
-    private void copyLists(NodeProcess source) {
-      if (defect != DatabaseDefect.STALLED_REPLICA
-          || !defectOccurred
-          || index != DEFECTIVE_NODE_INDEX) {
-        Arrays.setAll(
-            lengths[index], key -> Math.max(lengths[index][key], lengths[source.index][key]));
-      }
-    }
-
-    private boolean isLinked(NodeProcess peer) {
-      return canReach(peer)
-          && !failsToStart
-          && !peer.failsToStart
-          && (equals(peer) || !run.getHost(machine).cutsLink(name, peer.name));
-    }
-
-    private boolean hasQuorum() {
-      int count = 0;
-      for (NodeProcess peer : nodes) {
-        count += isLinked(peer) ? 1 : 0;
-      }
-      return 2 * count > NODE_COUNT;
-    }
-  }
+  /** What a client learns. The reads in {@code operations} have values if it committed. */
+  record Reply(Outcome outcome, List<MicroOperation> operations, int nodeIndex) {}
 
   final DatabaseDefect defect;
+  final int clusterIndex;
+
+  /** Whether the plugin can read one node's own copy. */
   boolean pinsReads = true;
 
-  /** The machine whose reads cannot reach the last node, or null. */
+  /** How long the last node takes to apply what it has stored. */
+  int lagMillis;
+
+  /** How long a restarted node takes to serve again. */
+  int recoveryMillis;
+
+  /** Whether pinned reads lack a transaction until a later one has committed. */
+  boolean publishesOnWrite;
+
+  /** The machine whose clients cannot reach the last node, or null. */
   SimulatedMachine cutOffMachine;
 
+  /** How long the workload runs before the defect strikes. */
+  long defectDelayMillis;
+
   private final SimulatedRun run;
-  private final NodeProcess[] nodes = new NodeProcess[NODE_COUNT];
-  private final int[][] lengths = new int[NODE_COUNT][KEY_COUNT];
-  private final int[] acknowledgedLengths = new int[KEY_COUNT];
-  private final int defectCommitCount;
-  private int commitCount;
-  private boolean defectOccurred;
+  private final Simulator simulator;
+  private final SimulatedNode[] nodes = new SimulatedNode[NODE_COUNT];
+  private final List<SimulatedReplica> replicas =
+      Stream.generate(SimulatedReplica::new).limit(NODE_COUNT).toList();
+  private final List<Entry> log = new ArrayList<>();
+
+  /** By key, the element that pinned reads omit. */
+  private final Map<Long, Long> hiddenValuesByKey = new HashMap<>();
+
+  private List<Entry> abortedEntries = List.of();
+  private long defectMillis = -1;
+  private boolean abortedValueRead;
+  private boolean hasWorkloadData;
   private boolean dataDeleted;
 
-  SimulatedDatabase(SimulatedRun run, DatabaseDefect defect) {
+  SimulatedDatabase(SimulatedRun run, int clusterIndex, DatabaseDefect defect) {
     this.run = run;
+    this.clusterIndex = clusterIndex;
     this.defect = defect;
-    defectCommitCount = run.simulator.drawInteger(3, 10);
+    simulator = run.simulator;
+    defectDelayMillis = simulator.drawInteger(600, 2_000);
   }
 
   boolean hasDefectOccurred() {
-    return defectOccurred;
+    return defectMillis >= 0;
+  }
+
+  /** Returns when the defect first occurred. */
+  long getDefectMillis() {
+    return defectMillis;
+  }
+
+  void markDefect() {
+    if (!hasDefectOccurred()) {
+      defectMillis = simulator.getNowMillis();
+      simulator.addTrace("defect %s occurs in cluster %d".formatted(defect, clusterIndex + 1));
+    }
+  }
+
+  private boolean hasOccurred(DatabaseDefect candidate) {
+    return defect == candidate && hasDefectOccurred();
+  }
+
+  boolean isAbortedValueRead() {
+    return abortedValueRead;
   }
 
   boolean isDataDeleted() {
     return dataDeleted;
+  }
+
+  /** Returns the latest incarnation, or null. */
+  SimulatedNode getNode(int nodeIndex) {
+    return nodes[nodeIndex];
   }
 
   SimulatedMachine getDefectiveMachine() {
@@ -101,45 +108,98 @@ final class SimulatedDatabase {
             .orElseThrow()
             .placement()
             .nodes()
-            .get(DEFECTIVE_NODE_INDEX)
+            .get(clusterIndex * NODE_COUNT + DEFECTIVE_NODE_INDEX)
             .agent());
   }
 
-  int getAcknowledgedLength(int key) {
-    return acknowledgedLengths[key];
-  }
-
-  private static int parseIndex(String nodeName) {
-    return Integer.parseInt(nodeName.substring(nodeName.indexOf('n') + 1)) - 1;
-  }
-
-  SimulatedProcess startNode(SimulatedMachine machine, String name, boolean initialize) {
-    int index = parseIndex(name);
-    boolean isRestart = nodes[index] != null && commitCount > 0;
+  SimulatedNode startNode(SimulatedMachine machine, String name, boolean initialize) {
+    int index = SimulatedNode.parseIndex(name);
+    SimulatedNode previous = nodes[index];
+    boolean isRestart = previous != null && hasWorkloadData;
     assertThat(initialize && isRestart)
         .as("the harness starts %s without its data", name)
         .isFalse();
-    boolean failsToStart =
-        index == DEFECTIVE_NODE_INDEX
-            && isRestart
-            && (defect == DatabaseDefect.HANGS_AFTER_RESTART
-                || defect == DatabaseDefect.EXITS_AFTER_RESTART);
-    defectOccurred |= failsToStart && run.getPhase().compareTo(RunPhase.SWEEPING) < 0;
-    nodes[index] = new NodeProcess(machine, name, index, failsToStart);
-    return nodes[index];
+    SimulatedNode node =
+        new SimulatedNode(machine, name, run, this, isRestart ? recoveryMillis : 0);
+    nodes[index] = node;
+    node.broken =
+        isRestart
+            && (node.hasDefect(DatabaseDefect.HANGS_AFTER_RESTART)
+                || node.hasDefect(DatabaseDefect.EXITS_AFTER_RESTART));
+    boolean isBeforeSweep = run.getPhase().compareTo(RunPhase.SWEEPING) < 0;
+    if (node.broken && isBeforeSweep) {
+      markDefect();
+    }
+    if (defect == DatabaseDefect.LOSES_WRITES_IN_REBOOT
+        && isRestart
+        && previous.lostPower
+        && run.getPhase() == RunPhase.RUNNING) {
+      loseLastEntries();
+    }
+    return node;
+  }
+
+  private void loseLastEntries() {
+    int keptCount = Math.max(log.size() / 2, log.size() - 5);
+    List<Entry> lost = log.subList(keptCount, log.size());
+    if (keptCount > 2 && lost.stream().anyMatch(Entry::acknowledged)) {
+      markDefect();
+      lost.clear();
+      replicas.forEach(replica -> replica.truncateLog(keptCount));
+    }
   }
 
   void hangDefectiveNode() {
-    nodes[DEFECTIVE_NODE_INDEX].failsToStart = true;
+    nodes[DEFECTIVE_NODE_INDEX].broken = true;
   }
 
   void deleteData(String nodeName) {
     dataDeleted = true;
-    Arrays.fill(lengths[parseIndex(nodeName)], 0);
+    replicas.get(SimulatedNode.parseIndex(nodeName)).truncateLog(0);
   }
 
-  boolean isReady(SimulatedProcess client, int nodeIndex) {
-    return client.canReach(nodes[nodeIndex]) && nodes[nodeIndex].hasQuorum();
+  /** Gives every node the empty tables of another user. */
+  void replaceData() {
+    log.clear();
+    hiddenValuesByKey.clear();
+    replicas.forEach(replica -> replica.truncateLog(0));
+  }
+
+  /** Lets {@code node} fetch what its peers have stored. */
+  void copyLog(SimulatedNode node) {
+    SimulatedReplica replica = replicas.get(node.index);
+    for (int index = 0; index < NODE_COUNT && replica.storedCount < log.size(); index++) {
+      if (node.isLinked(nodes[index])) {
+        replica.storedCount = Math.max(replica.storedCount, replicas.get(index).storedCount);
+      }
+    }
+  }
+
+  private boolean answers(SimulatedProcess client, int nodeIndex) {
+    return client.canReach(nodes[nodeIndex])
+        && nodes[nodeIndex].isServing()
+        && !(nodeIndex == DEFECTIVE_NODE_INDEX && client.machine.equals(cutOffMachine));
+  }
+
+  boolean hasQuorum(int nodeIndex) {
+    int count = 0;
+    for (SimulatedNode peer : nodes) {
+      count += nodes[nodeIndex] != null && nodes[nodeIndex].isLinked(peer) ? 1 : 0;
+    }
+    return 2 * count > NODE_COUNT;
+  }
+
+  /** Answers a readiness check of the harness. */
+  boolean checkReadiness(SimulatedProcess client, int nodeIndex) {
+    boolean ready = isReady(client, nodeIndex);
+    if (ready) {
+      nodes[nodeIndex].wasReady = true;
+    }
+    return ready;
+  }
+
+  private boolean isReady(SimulatedProcess client, int nodeIndex) {
+    return answers(client, nodeIndex) && hasQuorum(nodeIndex);
   }
 
   /** Returns the index of the node that commits for {@code client}, or -1. */
@@ -154,58 +214,139 @@ final class SimulatedDatabase {
 
   boolean setUpTables(SimulatedProcess client) {
     boolean available = findPrimary(client) >= 0;
-    assertThat(available && commitCount > 0)
+    assertThat(available && hasWorkloadData)
         .as("the harness sets up a database that has data")
         .isFalse();
+    if (available) {
+      replaceData();
+    }
     return available;
   }
 
-  /** Returns the length of the list after the append, or {@link TaskResult#UNREAD} if it fails. */
-  int commitAppend(SimulatedProcess client, int key, boolean isWorkload) {
+  /** Runs a transaction through an ordinary client. */
+  Reply executeTransaction(
+      SimulatedProcess client, List<MicroOperation> operations, boolean isWorkload) {
     int primaryIndex = findPrimary(client);
-    if (primaryIndex < 0
-        || (isWorkload && defectOccurred && defect == DatabaseDefect.COMMITS_ONLY_AT_FIRST)) {
-      return TaskResult.UNREAD;
+    boolean isDefectDue = isWorkload && isDefectDue();
+    if (isDefectDue && primaryIndex >= 0) {
+      startLastingDefect();
     }
-    NodeProcess primary = nodes[primaryIndex];
-    primary.processTick();
-    acknowledgedLengths[key]++;
-    lengths[primaryIndex][key]++;
-    if (++commitCount >= defectCommitCount && isWorkload && !defectOccurred) {
-      triggerDefect(primaryIndex, key);
+    if (primaryIndex < 0 || (isWorkload && hasOccurred(DatabaseDefect.COMMITS_ONLY_AT_FIRST))) {
+      return new Reply(Outcome.FAIL, operations, 0);
     }
-    for (NodeProcess peer : nodes) {
-      if (primary.isLinked(peer)) {
-        peer.copyLists(primary);
+    if (hasOccurred(DatabaseDefect.HANGS)) {
+      return new Reply(Outcome.INDETERMINATE, operations, primaryIndex);
+    }
+    Outcome outcome =
+        isWorkload && simulator.drawBoolean(0.03) ? Outcome.INDETERMINATE : Outcome.OK;
+    if (isDefectDue && defect == DatabaseDefect.ANOMALY) {
+      outcome = Outcome.FAIL;
+    }
+    SimulatedReplica primary = replicas.get(primaryIndex);
+    copyLog(nodes[primaryIndex]);
+    primary.applyEntries(log, Long.MAX_VALUE);
+    List<Entry> entries = new ArrayList<>();
+    List<MicroOperation> results = new ArrayList<>();
+    for (MicroOperation operation : operations) {
+      long key = operation.key();
+      if (operation instanceof MicroOperation.Append append) {
+        entries.add(
+            new Entry(key, append.value(), simulator.getNowMillis(), outcome == Outcome.OK));
+        results.add(append);
+      } else {
+        List<Long> values = new ArrayList<>(primary.readList(key));
+        entries.stream().filter(own -> own.key() == key).forEach(own -> values.add(own.value()));
+        results.add(outcome == Outcome.OK ? createRead(key, values) : operation);
       }
     }
-    return lengths[primaryIndex][key];
+    if (isDefectDue && defect == DatabaseDefect.LOST_WRITE && outcome == Outcome.OK) {
+      markDefect();
+    } else {
+      commitEntries(nodes[primaryIndex], entries, isWorkload, isDefectDue);
+    }
+    return new Reply(outcome, outcome == Outcome.OK ? results : operations, primaryIndex);
   }
 
-  private void triggerDefect(int primaryIndex, int key) {
-    if (run.getPhase() != RunPhase.RUNNING) {
-      return;
-    }
-    NodeProcess node = nodes[DEFECTIVE_NODE_INDEX];
-    defectOccurred =
-        switch (defect) {
-          case NONE, HANGS_AFTER_RESTART, EXITS_AFTER_RESTART -> false;
-          case ANOMALY, COMMITS_ONLY_AT_FIRST, STALLED_REPLICA, LOST_WRITE -> true;
-          case NODE_EXIT -> node != null && node.isRunning();
-        };
-    if (defect == DatabaseDefect.LOST_WRITE) {
-      lengths[primaryIndex][key]--;
-    } else if (defect == DatabaseDefect.NODE_EXIT && defectOccurred) {
-      node.exitProcess(SEGMENTATION_FAULT_EXIT_CODE);
+  private boolean isDefectDue() {
+    return !hasDefectOccurred()
+        && run.getPhase() == RunPhase.RUNNING
+        && simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) >= defectDelayMillis;
+  }
+
+  private void startLastingDefect() {
+    SimulatedNode node = nodes[DEFECTIVE_NODE_INDEX];
+    switch (defect) {
+      case COMMITS_ONLY_AT_FIRST, HANGS, STALLED_REPLICA, HIDES_LAST_APPENDS -> markDefect();
+      case NODE_EXIT -> {
+        if (node != null && node.isServing() && node.wasReady) {
+          markDefect();
+          node.exitProcess(simulator.drawElement(EXIT_CODES));
+        }
+      }
+      default -> {}
     }
   }
 
-  /** Returns the length of the list on one node, or {@link TaskResult#UNREAD}. */
-  int readLength(SimulatedProcess client, int nodeIndex, int key) {
-    return client.canReach(nodes[nodeIndex])
-            && !nodes[nodeIndex].failsToStart
-            && !(nodeIndex == DEFECTIVE_NODE_INDEX && client.machine.equals(cutOffMachine))
-        ? lengths[nodeIndex][key]
-        : TaskResult.UNREAD;
+  private void commitEntries(
+      SimulatedNode primary, List<Entry> entries, boolean isWorkload, boolean isDefectDue) {
+    if (isDefectDue && defect == DatabaseDefect.ANOMALY) {
+      markDefect();
+      abortedEntries = entries;
+    } else if (isDefectDue
+        && defect == DatabaseDefect.DIVERGED_REPLICA
+        && entries.getLast().acknowledged()) {
+      markDefect();
+      replicas.get(DEFECTIVE_NODE_INDEX).skippedEntry = entries.getLast();
+    }
+    if (publishesOnWrite && !entries.isEmpty()) {
+      hiddenValuesByKey.clear();
+    }
+    for (Entry entry : entries) {
+      hiddenValuesByKey.remove(entry.key());
+      if (publishesOnWrite || (isWorkload && hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS))) {
+        hiddenValuesByKey.put(entry.key(), entry.value());
+      }
+    }
+    hasWorkloadData |= isWorkload;
+    log.addAll(entries);
+    for (SimulatedNode peer : nodes) {
+      if (primary.isLinked(peer)) {
+        replicas.get(peer.index).storedCount = log.size();
+      }
+    }
+  }
+
+  /** Reads one node's own copy. Returns empty if that node does not answer. */
+  Optional<List<MicroOperation>> readPinned(
+      SimulatedProcess client, int nodeIndex, List<Long> keys) {
+    if (!answers(client, nodeIndex) || hasOccurred(DatabaseDefect.HANGS)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        keys.stream().map(key -> createRead(key, peekList(nodeIndex, key))).toList());
+  }
+
+  /** Returns what a pinned read would, without being one. */
+  List<Long> peekList(int nodeIndex, long key) {
+    long maxCommitMillis = Long.MAX_VALUE;
+    if (nodeIndex == DEFECTIVE_NODE_INDEX) {
+      maxCommitMillis =
+          hasOccurred(DatabaseDefect.STALLED_REPLICA)
+              ? defectMillis - 1
+              : simulator.getNowMillis() - lagMillis;
+    }
+    SimulatedReplica replica = replicas.get(nodeIndex);
+    replica.applyEntries(log, maxCommitMillis);
+    List<Long> values = replica.readList(key);
+    return !values.isEmpty() && values.getLast().equals(hiddenValuesByKey.get(key))
+        ? values.subList(0, values.size() - 1)
+        : values;
+  }
+
+  private MicroOperation createRead(long key, List<Long> values) {
+    abortedValueRead |=
+        abortedEntries.stream()
+            .anyMatch(entry -> entry.key() == key && values.contains(entry.value()));
+    return new MicroOperation.Read(key, values);
   }
 }

@@ -51,10 +51,8 @@ record SimulatedDatabaseAccess(
 
   @Override
   public CompletableFuture<Boolean> checkReadiness(Node node) {
-    boolean ready =
-        databases
-            .get(assignment.computeClusterIndex(node))
-            .isReady(coordinator, assignment.toClusterNode(node).index());
+    SimulatedDatabase database = databases.get(assignment.computeClusterIndex(node));
+    boolean ready = database.checkReadiness(coordinator, assignment.toClusterNode(node).index());
     return !ready && coordinator.simulator.drawBoolean(0.01)
         ? new CompletableFuture<>()
         : answerLater(ready);

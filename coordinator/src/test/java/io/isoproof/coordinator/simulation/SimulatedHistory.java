@@ -1,90 +1,117 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
-import io.isoproof.checker.Verdict;
-import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.Proof;
+import io.isoproof.checker.Checker;
+import io.isoproof.checker.LiveCheck;
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ControlRecord;
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
+import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
-import io.isoproof.workload.generator.KeySpace;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** What a checker can conclude from the recorded reads of the sweep. */
+/** What the workers of a run have recorded, and the real checker's view of it. */
 final class SimulatedHistory {
+  private static final CheckOptions OPTIONS =
+      CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION).withThreadCount(1);
+
+  /** The transactions so far, with the control records that a majority has. */
+  private record Snapshot(InMemoryHistory transactions, List<ControlRecord> getControlRecords)
+      implements HistorySource {
+    @Override
+    public int getBlockCount() {
+      return transactions.getBlockCount();
+    }
+
+    @Override
+    public long getBlockBase(int blockIndex) {
+      return transactions.getBlockBase(blockIndex);
+    }
+
+    @Override
+    public void readBlock(int blockIndex, TransactionBlock target) {
+      transactions.readBlock(blockIndex, target);
+    }
+
+    @Override
+    public List<RecordedTransaction> readTransactions(int blockIndex) {
+      return transactions.readTransactions(blockIndex);
+    }
+
+    @Override
+    public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+      return transactions.findClockEvidence(earlierRank, laterRank);
+    }
+
+    @Override
+    public List<Gap> getGaps() {
+      return List.of();
+    }
+  }
+
   final List<ActivityRecorded> activities = new ArrayList<>();
+  final List<RecordedTransaction> transactions = new ArrayList<>();
+  private final SimulatedRun run;
+  private CheckResult lastResult;
+  private int checkedCount;
 
-  private final List<SimulatedDatabase> databases;
-
-  /** For each key, by node, whether the latest read of the sweep was complete. */
-  private final Map<Long, Map<Integer, Boolean>> completenessByKey = new TreeMap<>();
-
-  private boolean lossConfirmed;
-
-  SimulatedHistory(List<SimulatedDatabase> databases) {
-    this.databases = databases;
-    for (int clusterIndex = 0; clusterIndex < databases.size(); clusterIndex++) {
-      for (int key = 0; key < SimulatedDatabase.KEY_COUNT; key++) {
-        completenessByKey.put(KeySpace.computeFirstKey(clusterIndex) + key, new HashMap<>());
-      }
-    }
+  SimulatedHistory(SimulatedRun run) {
+    this.run = run;
   }
 
-  /** The low bits of a run-wide {@code key} are the key in its cluster. */
-  int getAcknowledgedLength(long key) {
-    return databases.get(KeySpace.computeClusterIndex(key)).getAcknowledgedLength((int) key);
+  /** Records a transaction. Its stamps are its rank, and its wall time is that of the worker. */
+  void addTransaction(
+      SimulatedWorker worker, SweepKind sweepKind, SimulatedDatabase.Reply reply, long process) {
+    int rank = transactions.size();
+    transactions.add(
+        new RecordedTransaction(
+            worker.streamId + ":" + rank,
+            process,
+            reply.outcome(),
+            sweepKind,
+            reply.operations(),
+            new Timing(
+                0,
+                2L * rank,
+                reply.outcome() == Outcome.INDETERMINATE ? Timing.NO_END : 2L * rank + 1,
+                1_000 * worker.machine.getWallTimeMillis(),
+                1),
+            run.getNodeName(worker.database, reply.nodeIndex()),
+            null,
+            null));
   }
 
-  void addSweepRead(int nodeIndex, long key, int length) {
-    completenessByKey.get(key).put(nodeIndex, length == getAcknowledgedLength(key));
-  }
-
-  void addConfirmation(long key, int length) {
-    if (length < getAcknowledgedLength(key)) {
-      lossConfirmed = true;
-    } else {
-      completenessByKey.get(key).put(SimulatedDatabase.NODE_COUNT, true);
-    }
-  }
-
-  List<Long> listIncompleteKeys() {
-    return completenessByKey.keySet().stream()
-        .filter(
-            key -> {
-              Map<Integer, Boolean> reads = completenessByKey.get(key);
-              return reads.isEmpty() || reads.containsValue(false);
-            })
-        .toList();
-  }
-
-  Optional<AnomalyType> findAnomaly() {
-    SimulatedDatabase database = databases.getLast();
-    if (database.defect == DatabaseDefect.ANOMALY && database.hasDefectOccurred()) {
-      return Optional.of(AnomalyType.G1A);
-    }
-    return lossConfirmed ? Optional.of(AnomalyType.LOST_WRITE) : Optional.empty();
+  /** Starts a check of what is recorded now. The caller closes it. */
+  LiveCheck openCheck() {
+    return new LiveCheck(createSnapshot(), OPTIONS);
   }
 
   CheckResult checkHistory() {
-    boolean hasMissingAppend =
-        completenessByKey.values().stream()
-            .anyMatch(reads -> !reads.isEmpty() && !reads.containsValue(true));
-    Verdict verdict =
-        findAnomaly().isPresent()
-            ? Verdict.INVALID
-            : hasMissingAppend ? Verdict.UNKNOWN : Verdict.VALID;
-    return new CheckResult(
-        verdict,
-        "The history is " + verdict + ".",
-        List.of(),
-        findAnomaly().map(type -> Map.of(type, List.<Proof>of())).orElse(Map.of()),
-        Map.of(),
-        null,
-        Map.of(),
-        List.of(),
-        null);
+    if (lastResult == null || checkedCount != transactions.size()) {
+      lastResult = Checker.checkTransactions(createSnapshot(), OPTIONS);
+      checkedCount = transactions.size();
+    }
+    return lastResult;
+  }
+
+  private HistorySource createSnapshot() {
+    List<String> records = run.recorders.getEncodedRecords();
+    return new Snapshot(
+        new InMemoryHistory(transactions),
+        IntStream.range(0, records.size())
+            .mapToObj(
+                index -> new ControlRecord(ControlRecord.FIRST_STREAM, index, records.get(index)))
+            .toList());
   }
 }

@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** A machine with its processes and its disk. Like systemd, it keeps its agent running. */
 final class SimulatedMachine {
+  private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+
   final Simulator simulator;
   final SimulatedFleet fleet;
   final String name;
@@ -18,6 +20,7 @@ final class SimulatedMachine {
   /** The agent's directory. */
   final Map<String, SimulatedRunHost> runHostsById = new LinkedHashMap<>();
 
+  int wallClockOffsetMillis;
   boolean hung;
   boolean isolated;
   boolean workersCutOff;
@@ -37,6 +40,7 @@ final class SimulatedMachine {
     this.name = name;
     this.roles = roles;
     simulator = fleet.simulator;
+    wallClockOffsetMillis = simulator.drawInteger(-50, 50);
   }
 
   /** Returns the new process's ID. */
@@ -51,6 +55,10 @@ final class SimulatedMachine {
 
   SimulatedAgent getAgent() {
     return agent;
+  }
+
+  long getWallTimeMillis() {
+    return WALL_CLOCK_ORIGIN_MILLIS + simulator.getNowMillis() + wallClockOffsetMillis;
   }
 
   boolean isPowered() {
@@ -84,7 +92,10 @@ final class SimulatedMachine {
 
   void cutPower() {
     powered = false;
-    processes.forEach(SimulatedProcess::killProcess);
+    for (SimulatedProcess process : listProcesses()) {
+      process.lostPower = true;
+      process.killProcess();
+    }
     runHostsById.values().forEach(SimulatedRunHost::discardRules);
   }
 

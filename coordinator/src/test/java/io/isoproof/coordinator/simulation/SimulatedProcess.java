@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
+import java.time.Duration;
+
 /** One incarnation of a process. */
 abstract class SimulatedProcess {
   static final int KILLED_EXIT_CODE = 137;
@@ -17,6 +19,9 @@ abstract class SimulatedProcess {
 
   /** Whether it exchanges no packets with any other process. */
   boolean isolated;
+
+  /** Whether a power loss ended it. */
+  boolean lostPower;
 
   private final long readyMillis;
   private Integer exitCode;
@@ -41,6 +46,13 @@ abstract class SimulatedProcess {
   /** Returns whether the process exits when its standard input ends. */
   boolean usesPipes() {
     return false;
+  }
+
+  /** Asks it to stop, and returns whether it exited within {@code timeout} or had to be killed. */
+  boolean stopProcess(Duration timeout) {
+    boolean responds = isRunning();
+    exitProcess(responds ? 0 : KILLED_EXIT_CODE);
+    return responds;
   }
 
   final void runTick() {

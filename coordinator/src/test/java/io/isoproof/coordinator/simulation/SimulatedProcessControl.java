@@ -119,8 +119,7 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
-    boolean clean = process.isRunning();
-    process.exitProcess(clean ? 0 : SimulatedProcess.KILLED_EXIT_CODE);
+    boolean clean = process.stopProcess(timeout);
     onExitRequested.run();
     return clean;
   }

@@ -53,6 +53,7 @@ final class SimulatedRecorders {
   }
 
   private final RecorderProcess[] processes;
+  private final SimulatedHistory history;
   private final List<String> encodedRecords = new ArrayList<>();
   private final List<ControlRecord> records = new ArrayList<>();
 
@@ -64,7 +65,8 @@ final class SimulatedRecorders {
   private boolean sealed;
   private long batchCount;
 
-  SimulatedRecorders(int recorderCount) {
+  SimulatedRecorders(int recorderCount, SimulatedHistory history) {
+    this.history = history;
     processes = new RecorderProcess[recorderCount];
   }
 
@@ -141,6 +143,10 @@ final class SimulatedRecorders {
     return records;
   }
 
+  List<String> getEncodedRecords() {
+    return encodedRecords;
+  }
+
   ControlClient.Takeover grantEpoch(Simulator simulator) {
     List.copyOf(minorityRecords.subList(0, simulator.drawInteger(0, minorityRecords.size())))
         .forEach(this::addRecord);
@@ -194,7 +200,7 @@ final class SimulatedRecorders {
         1,
         batchCount,
         0,
-        batchCount * SimulatedWorker.TRANSACTIONS_PER_TICK,
+        history.transactions.size(),
         batchCount << 17,
         full ? 0 : low ? 500L << 20 : 1L << 40,
         low,

@@ -15,6 +15,7 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.state.RunManifest;
+import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ final class SimulatedRun {
   final SimulatedRecorders recorders;
   final List<SimulatedDatabase> databases;
 
-  /** The last cluster, which has the defect. */
+  /** The last cluster. */
   final SimulatedDatabase database;
 
   final SimulatedHistory history;
@@ -70,9 +71,6 @@ final class SimulatedRun {
 
   Map<String, Long> millisByVerdictPhase = Map.of();
 
-  /** Whether the workers' digests are non-zero, which the checker reports as a mismatch. */
-  boolean hasMismatchedDigests;
-
   /** Whether a checker with gaps is always the first to list keys. */
   boolean delaysGaplessListings;
 
@@ -83,24 +81,35 @@ final class SimulatedRun {
   private final Map<RunPhase, Long> startMillisByPhase = new EnumMap<>(RunPhase.class);
   private RunPhase phase = RunPhase.STARTING;
 
-  /** Starts the coordinator and any standby. */
+  /** Starts a run in which only the last cluster has {@code defect}. */
   SimulatedRun(SimulatedFleet fleet, TestConfiguration configuration, DatabaseDefect defect) {
+    this(
+        fleet,
+        configuration,
+        Stream.concat(
+                Collections.nCopies(
+                    configuration.database().countClusters() - 1, DatabaseDefect.NONE)
+                    .stream(),
+                Stream.of(defect))
+            .toList());
+  }
+
+  /** Starts the coordinator and any standby. {@code defects} has one element for each cluster. */
+  SimulatedRun(
+      SimulatedFleet fleet, TestConfiguration configuration, List<DatabaseDefect> defects) {
     this.fleet = fleet;
     this.configuration = configuration;
     simulator = fleet.simulator;
-    hasMismatchedDigests = configuration.seed() % 4 == 3;
+
     runId = "run_" + (fleet.runsById.size() + 1);
-    recorders = new SimulatedRecorders(configuration.recording().recorderCount());
-    int clusterCount = configuration.database().countClusters();
+    history = new SimulatedHistory(this);
+    recorders = new SimulatedRecorders(configuration.recording().recorderCount(), history);
     databases =
-        IntStream.rangeClosed(1, clusterCount)
-            .mapToObj(
-                number ->
-                    new SimulatedDatabase(
-                        this, number == clusterCount ? defect : DatabaseDefect.NONE))
+        IntStream.range(0, defects.size())
+            .mapToObj(index -> new SimulatedDatabase(this, index, defects.get(index)))
             .toList();
     database = databases.getLast();
-    history = new SimulatedHistory(databases);
+
     fleet.runsById.put(runId, this);
     int agentCount =
         (int) fleet.machines.stream().filter(machine -> !machine.roles.isEmpty()).count();
@@ -148,7 +157,7 @@ final class SimulatedRun {
         List.of(ConsistencyModel.SNAPSHOT_ISOLATION),
         true,
         false,
-        /* sweepListLimit= */ seed % 2 == 0 ? Integer.MAX_VALUE : 0,
+        /* sweepListLimit= */ Integer.MAX_VALUE,
         false,
         new TestConfiguration.DatabaseSection(
             "simulated",
@@ -159,7 +168,10 @@ final class SimulatedRun {
             false,
             Collections.nCopies(clusterCount, Map.of())),
         new TestConfiguration.WorkloadSection(
-            8 * clusterCount, workerProcessCount, 100, WorkloadOptions.createStandard(8)),
+            8 * clusterCount,
+            workerProcessCount,
+            100,
+            new WorkloadOptions(1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 0, 2_000)),
         new TestConfiguration.RecordingSection(3, Long.MAX_VALUE, 0),
         faults,
         new TestConfiguration.Timeouts(
@@ -179,6 +191,10 @@ final class SimulatedRun {
     return nodeName.startsWith("n")
         ? database
         : databases.get(Integer.parseInt(nodeName.substring(1, nodeName.indexOf('n'))) - 1);
+  }
+
+  String getNodeName(SimulatedDatabase cluster, int nodeIndex) {
+    return (databases.size() == 1 ? "" : "c" + (cluster.clusterIndex + 1)) + "n" + (nodeIndex + 1);
   }
 
   RunPhase getPhase() {
@@ -273,7 +289,7 @@ final class SimulatedRun {
   }
 
   /** Receives each control record when a majority has it. */
-  void observeRecord(ControlRecord record) {
+  void observeRecord(ControlRecord record, SimulatedMachine writer) {
     if (record instanceof ControlRecord.PhaseStarted start) {
       observePhase(start.phase());
     } else if (record instanceof MetricsSample sample) {
@@ -282,7 +298,7 @@ final class SimulatedRun {
           RunPhase.RUNNING,
           sample.timeMillis()
               - sample.elapsedMillis()
-              - SimulatedCoordinator.WALL_CLOCK_ORIGIN_MILLIS);
+              - (writer.getWallTimeMillis() - simulator.getNowMillis()));
     } else if (record instanceof FaultRecord fault && fault.state() == FaultState.HEALED) {
       assertThat(listEffectiveFaultIds())
           .as("P4: the faults in effect when one is logged as healed")

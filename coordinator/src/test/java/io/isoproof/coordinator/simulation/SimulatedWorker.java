@@ -1,31 +1,41 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.TaskResult;
+import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.TransactionGenerator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /** A worker process. It reaches the database only while a majority of recorders accepts batches. */
 final class SimulatedWorker extends SimulatedProcess {
+  /** The status counts each recorded transaction of the workload this many times. */
   static final int TRANSACTIONS_PER_TICK = 20;
+
+  /** Exceeds the number of keys in a simulated cluster. */
+  static final int MAX_KEY_COUNT = 1_000;
+
   private static final String NO_LATENCIES =
       Histograms.encodeHistogram(new Histogram(Histograms.SIGNIFICANT_DIGITS));
 
+  final int streamId;
+  final SimulatedDatabase database;
+  final KeySpace keySpace;
   private final SimulatedRun run;
-  private final int streamId;
-  private final SimulatedDatabase database;
-  private final long firstKey;
+  private final TransactionGenerator generator;
+  private final SplittableRandom random;
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
   private ActivityTracker activityTracker;
@@ -38,6 +48,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private long workloadOkCount;
   private long failCount;
   private long sweptKeyCount;
+  private long processCount;
   private long recordingMillis;
   private long nextStatusMillis;
 
@@ -53,7 +64,15 @@ final class SimulatedWorker extends SimulatedProcess {
     run.observeStream(streamId);
     int clusterIndex = request.parameters().clusterShare().clusterIndex();
     database = run.databases.get(clusterIndex);
-    firstKey = KeySpace.computeFirstKey(clusterIndex);
+    WorkerParameters parameters = request.parameters();
+    keySpace =
+        new KeySpace(
+            parameters.workload(),
+            parameters.totalWorkerCount(),
+            clusterIndex,
+            run.databases.size());
+    generator = new TransactionGenerator(parameters.workload(), keySpace, streamId);
+    random = new SplittableRandom(simulator.drawInteger(0, 1 << 30));
   }
 
   @Override
@@ -120,87 +139,49 @@ final class SimulatedWorker extends SimulatedProcess {
 
   /** Returns null unless the task is complete. */
   private TaskResult attemptTask() {
-    return switch (task) {
-      case WorkerRequest.Start _ -> {
-        run.observeTransactions(runTransactions(true));
-        yield null;
-      }
-      case WorkerRequest.Probe probe ->
-          runTransactions(false) ? TaskResult.of(probe.taskId()) : null;
-      case WorkerRequest.Sweep sweep -> simulator.drawBoolean(0.5) ? sweepKeys(sweep) : null;
-      case WorkerRequest.ReadRanges ranges -> TaskResult.of(ranges.taskId());
-      case WorkerRequest.Reread reread ->
-          TaskResult.of(
-              reread.taskId(),
-              reread.keys().stream()
-                  .map(key -> readLength(reread.nodeIndex(), Math.toIntExact(key - firstKey)))
-                  .toList());
-      case WorkerRequest.Confirm confirm ->
-          database.findPrimary(this) < 0
-              ? null
-              : TaskResult.of(
-                  confirm.taskId(),
-                  confirm.keys().stream()
-                      .map(key -> confirmKey(Math.toIntExact(key - firstKey)))
-                      .toList());
-      default -> throw new AssertionError(task + " is not a task");
-    };
+    if (!(task instanceof WorkerRequest.Start)) {
+      return new SimulatedSweepTasks(this).attemptTask(task);
+    }
+    List<MicroOperation> operations = new ArrayList<>();
+    generator
+        .generateOperations(random, run.history.transactions.size())
+        .forEach(operation -> operations.add(convertOperation(operation)));
+    operations.add(generateAppend());
+    SimulatedDatabase.Reply reply = database.executeTransaction(this, operations, true);
+    recordTransaction(reply, SweepKind.NONE);
+    workloadOkCount += reply.outcome() == Outcome.OK ? TRANSACTIONS_PER_TICK : 0;
+    run.observeTransactions(reply.outcome() == Outcome.OK);
+    return null;
   }
 
-  private boolean runTransactions(boolean isWorkload) {
-    int key = simulator.drawInteger(0, SimulatedDatabase.KEY_COUNT - 1);
-    boolean committed = database.commitAppend(this, key, isWorkload) != TaskResult.UNREAD;
+  MicroOperation generateAppend() {
+    return convertOperation(generator.generateAppend(random, run.history.transactions.size()));
+  }
+
+  MicroOperation generateAppendTo(long key) {
+    return convertOperation(generator.generateAppendTo(key));
+  }
+
+  private static MicroOperation convertOperation(io.isoproof.api.MicroOperation operation) {
+    return operation instanceof io.isoproof.api.MicroOperation.Append append
+        ? new MicroOperation.Append(append.key(), append.value())
+        : new MicroOperation.Read(operation.key(), null);
+  }
+
+  /** Runs and records a transaction outside the workload, through an ordinary client. */
+  SimulatedDatabase.Reply runTransaction(List<MicroOperation> operations, SweepKind sweepKind) {
+    SimulatedDatabase.Reply reply = database.executeTransaction(this, operations, false);
+    recordTransaction(reply, sweepKind);
+    return reply;
+  }
+
+  void recordTransaction(SimulatedDatabase.Reply reply, SweepKind sweepKind) {
+    run.history.addTransaction(this, sweepKind, reply, (processCount << 16) + streamId);
+    boolean committed = reply.outcome() == Outcome.OK;
+    processCount += reply.outcome() == Outcome.INDETERMINATE ? 1 : 0;
     okCount += committed ? TRANSACTIONS_PER_TICK : 0;
-    workloadOkCount += committed && isWorkload ? TRANSACTIONS_PER_TICK : 0;
     failCount += committed ? 0 : TRANSACTIONS_PER_TICK;
-    return committed;
-  }
-
-  private TaskResult sweepKeys(WorkerRequest.Sweep sweep) {
-    Map<Integer, Long> keyCountsByNode = new TreeMap<>();
-    for (int key = sweep.shareIndex();
-        key < SimulatedDatabase.KEY_COUNT;
-        key += sweep.shareCount()) {
-      for (int nodeIndex : sweep.nodeIndexes()) {
-        if (readLength(nodeIndex, key) != TaskResult.UNREAD) {
-          keyCountsByNode.merge(nodeIndex, 1L, Long::sum);
-        }
-      }
-    }
-    List<Integer> unreadNodes =
-        sweep.nodeIndexes().stream()
-            .filter(index -> run.database.pinsReads && !keyCountsByNode.containsKey(index))
-            .toList();
-    return keyCountsByNode.isEmpty() && !sweep.retry()
-        ? null
-        : new TaskResult(
-            sweep.taskId(),
-            List.of(),
-            keyCountsByNode,
-            unreadNodes,
-            sweep.undigestibleKeys() == null
-                ? List.of()
-                : List.of(
-                    new RangeDigest(
-                        sweep.shareIndex(),
-                        sweep.nodeIndexes().getFirst(),
-                        0,
-                        run.hasMismatchedDigests ? 1 : 0)));
-  }
-
-  private int readLength(int nodeIndex, int key) {
-    int length = database.readLength(this, nodeIndex, key);
-    if (length != TaskResult.UNREAD) {
-      sweptKeyCount++;
-      run.history.addSweepRead(nodeIndex, firstKey + key, length);
-    }
-    return length;
-  }
-
-  private int confirmKey(int key) {
-    int length = database.commitAppend(this, key, false);
-    run.history.addConfirmation(firstKey + key, length);
-    return length;
+    sweptKeyCount += committed && sweepKind != SweepKind.NONE ? reply.operations().size() : 0;
   }
 
   private void printStatus() {
@@ -224,7 +205,7 @@ final class SimulatedWorker extends SimulatedProcess {
             0,
             recordedCount,
             sweptKeyCount,
-            recordedCount,
+            run.history.transactions.size(),
             NO_LATENCIES,
             NO_LATENCIES,
             null,

@@ -1,0 +1,79 @@
+package io.isoproof.coordinator.simulation;
+
+import java.time.Duration;
+
+/** One incarnation of a database node. Even its readiness check needs a quorum. */
+final class SimulatedNode extends SimulatedProcess {
+  private static final int PANIC_EXIT_CODE = 2;
+  private static final int TERMINATED_EXIT_CODE = 143;
+
+  final SimulatedDatabase database;
+  final int index;
+
+  /** Whether it never serves. */
+  boolean broken;
+
+  /** Whether a readiness check of the harness has succeeded on it. */
+  boolean wasReady;
+
+  private final SimulatedRun run;
+  private final long recoveredMillis;
+
+  SimulatedNode(
+      SimulatedMachine machine,
+      String name,
+      SimulatedRun run,
+      SimulatedDatabase database,
+      int recoveryMillis) {
+    super(machine, name);
+    this.run = run;
+    this.database = database;
+    index = parseIndex(name);
+    recoveredMillis = simulator.getNowMillis() + recoveryMillis;
+  }
+
+  static int parseIndex(String nodeName) {
+    return Integer.parseInt(nodeName.substring(nodeName.indexOf('n') + 1)) - 1;
+  }
+
+  @Override
+  void processTick() {
+    if (broken && database.defect == DatabaseDefect.EXITS_AFTER_RESTART) {
+      exitProcess(1);
+    }
+    database.copyLog(this);
+  }
+
+  @Override
+  boolean stopProcess(Duration timeout) {
+    if (isRunning() && hasDefect(DatabaseDefect.PANICS_IN_SHUTDOWN)) {
+      database.markDefect();
+      exitProcess(PANIC_EXIT_CODE);
+      return true;
+    }
+    if (isRunning() && hasDefect(DatabaseDefect.HANGS_IN_SHUTDOWN)) {
+      database.markDefect();
+    } else if (isRunning()) {
+      exitProcess(simulator.drawBoolean(0.5) ? 0 : TERMINATED_EXIT_CODE);
+      return true;
+    }
+    killProcess();
+    return false;
+  }
+
+  boolean hasDefect(DatabaseDefect defect) {
+    return database.defect == defect && index == SimulatedDatabase.DEFECTIVE_NODE_INDEX;
+  }
+
+  boolean isServing() {
+    return isRunning() && !broken && simulator.getNowMillis() >= recoveredMillis;
+  }
+
+  /** Returns whether this node replicates with {@code peer}, which may be null or this node. */
+  boolean isLinked(SimulatedNode peer) {
+    return canReach(peer)
+        && isServing()
+        && peer.isServing()
+        && (equals(peer) || !run.getHost(machine).cutsLink(name, peer.name));
+  }
+}
