@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.checker.LiveCheck;
 import io.isoproof.checker.inference.KeyPage;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;

@@ -259,7 +259,11 @@ final class SimulatedDatabase {
         results.add(outcome == Outcome.OK ? createRead(key, values) : operation);
       }
     }
-    if (isDefectDue && defect == DatabaseDefect.LOST_WRITE && outcome == Outcome.OK) {
+    // Without a read, the transaction is part of no cycle, so only the sweep can find the loss.
+    if (isDefectDue
+        && defect == DatabaseDefect.LOST_WRITE
+        && outcome == Outcome.OK
+        && entries.size() == operations.size()) {
       markDefect();
     } else {
       commitEntries(nodes[primaryIndex], entries, isWorkload, isDefectDue);
