@@ -48,7 +48,7 @@ public final class Agent implements AutoCloseable {
   private final AgentService service;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().daemon().name("agent-timer").factory());
+          4, Thread.ofPlatform().daemon().name("agent-timer").factory());
   private volatile boolean closed;
 
   private Agent(FileChannel lock, Transport transport, AgentService service) {

@@ -10,6 +10,7 @@ import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.process.LinuxProcesses;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.service.ProcessControl;
@@ -17,6 +18,7 @@ import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
 import java.io.File;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -87,7 +89,8 @@ final class LinuxRunHost implements RunHost {
         Stream.concat(statuses.stream(), Stream.of(processes.describeAgent())).toList(),
         activeFaults,
         new File(configuration.directory()).getUsableSpace(),
-        CpuTimes.readMachineTimes());
+        CpuTimes.readMachineTimes(),
+        processes.getLogFollower().listMatches());
   }
 
   @Override
@@ -96,8 +99,13 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
-  public List<String> searchLogs(String name, List<String> patterns) throws IOException {
-    return processes.searchLogs(name, patterns);
+  public boolean pollLogs() {
+    return processes.getLogFollower().pollLogs();
+  }
+
+  @Override
+  public List<LogStatus> readRemainingLogs(Duration timeout) {
+    return processes.getLogFollower().readRemainingLines(timeout);
   }
 
   @Override

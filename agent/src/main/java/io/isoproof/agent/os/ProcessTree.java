@@ -24,9 +24,9 @@ import java.util.function.Predicate;
  */
 public record ProcessTree(long pid, long startTicks, String bootId, String marker) {
   public static final String MARKER_VARIABLE = "ISOPROOF_PROCESS";
+  public static final String CURRENT_BOOT_ID = readBootId();
 
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(20);
-  private static final String CURRENT_BOOT_ID = readBootId();
 
   /** Returns the tree of the running process {@code pid}. */
   public static ProcessTree identify(long pid, String marker) throws IOException {

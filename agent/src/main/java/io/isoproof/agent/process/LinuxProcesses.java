@@ -2,6 +2,7 @@ package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.agent.log.LogFollower;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessTree;
@@ -27,17 +28,26 @@ public final class LinuxProcesses {
   private final Path stateDirectory;
   private final Network network;
   private final ClockOffsets clockOffsets;
-  private final NodePlanner nodePlanner;
+  private final NodeLogFiles logFiles;
+  private final LogFollower logFollower;
   private final LaunchPlanner planner;
   private final UsageSampler usageSampler = new UsageSampler();
 
-  public LinuxProcesses(
-      AgentConfiguration configuration, PluginSettings settings, Network network) {
+  public LinuxProcesses(AgentConfiguration configuration, PluginSettings settings, Network network)
+      throws IOException {
     this.network = network;
     runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     stateDirectory = runDirectory.resolveAgentState(configuration.name());
     clockOffsets = new ClockOffsets(stateDirectory.resolve("clocks"));
-    nodePlanner = new NodePlanner(configuration, settings, network, clockOffsets);
+    logFiles = new NodeLogFiles(runDirectory, settings);
+    logFollower =
+        new LogFollower(
+            logFiles,
+            stateDirectory.resolve("log-cursors"),
+            settings.getPublicAssignment().logPatterns(),
+            settings.getCrashLogPatterns());
+    NodePlanner nodePlanner =
+        new NodePlanner(configuration, settings, network, clockOffsets, logFollower);
     planner = new LaunchPlanner(configuration, settings, network, nodePlanner);
   }
 
@@ -87,15 +97,16 @@ public final class LinuxProcesses {
     return UsageSampler.describeAgent();
   }
 
-  public List<String> searchLogs(String name, List<String> patterns) throws IOException {
-    return nodePlanner.searchLogs(name, patterns);
+  public LogFollower getLogFollower() {
+    return logFollower;
   }
 
   /** Copies each node's log files to the log directory, then optionally deletes its data. */
   public void archiveNodes(List<String> names, boolean deleteData) {
+    logFollower.closeFiles();
     for (String name : names) {
       try {
-        nodePlanner.copyLogFiles(name);
+        logFiles.copyLogFiles(name);
         if (deleteData) {
           DurableFiles.deleteRecursively(runDirectory.resolveNode(name));
         }

@@ -2,6 +2,7 @@ package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.agent.log.LogFollower;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
@@ -10,11 +11,9 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.workload.DatabaseHandles;
-import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -29,17 +28,20 @@ final class NodePlanner {
   private final RunDirectory runDirectory;
   private final Network network;
   private final ClockOffsets clockOffsets;
+  private final LogFollower logFollower;
 
   NodePlanner(
       AgentConfiguration configuration,
       PluginSettings settings,
       Network network,
-      ClockOffsets clockOffsets) {
+      ClockOffsets clockOffsets,
+      LogFollower logFollower) {
     this.configuration = configuration;
     this.settings = settings;
     this.runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     this.network = network;
     this.clockOffsets = clockOffsets;
+    this.logFollower = logFollower;
   }
 
   /** Prepares the node's directory, initializing it if {@code firstStart}, and returns the plan. */
@@ -48,6 +50,7 @@ final class NodePlanner {
     NodeLauncher launcher = settings.createLauncher(name);
     Path directory = runDirectory.resolveNode(name);
     List<String> prefix = createCommandPrefix(node, launcher);
+    logFollower.prepareStart(name, firstStart);
     if (firstStart) {
       DurableFiles.deleteRecursively(directory); // Left by an initialization that was interrupted.
       Files.createDirectories(directory);
@@ -132,51 +135,6 @@ final class NodePlanner {
   private void assignOwner(Path directory, NodeLauncher launcher) throws IOException {
     if (mustLeaveRoot(launcher) && configuration.ownerPid() == null) {
       Commands.runCommand(List.of("chown", "-hR", configuration.nodeUser(), directory.toString()));
-    }
-  }
-
-  /**
-   * Returns the first matching line of the node's output and of each log file that its plugin
-   * names.
-   */
-  List<String> searchLogs(String name, List<String> patterns) throws IOException {
-    Path directory = runDirectory.resolveNode(name);
-    Node node = settings.getPublicAssignment().getNode(name);
-    LogSearcher searcher = new LogSearcher(patterns, settings.createRedactor()::redactSecrets);
-    List<String> matches = new ArrayList<>();
-    searcher.findFirstMatch(runDirectory.resolveLog(name)).ifPresent(matches::add);
-    for (Path logFile :
-        DatabaseHandles.callLauncher(
-            "getLogFiles",
-            () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
-      searcher.findFirstMatch(directory.resolve(logFile)).ifPresent(matches::add);
-    }
-    return matches;
-  }
-
-  /**
-   * Copies the log files that the plugin names to {@code logs/NAME.FILE}, and redacts all of the
-   * node's logs.
-   */
-  void copyLogFiles(String name) throws IOException {
-    Path directory = runDirectory.resolveNode(name);
-    Node node = settings.getPublicAssignment().getNode(name);
-    SecretRedactor redactor = settings.createRedactor();
-    redactor.redactFile(runDirectory.resolveLog(name));
-    for (Path logFile :
-        DatabaseHandles.callLauncher(
-            "getLogFiles",
-            () -> settings.createLauncher(name).getLogFiles(toClusterNode(node), directory))) {
-      Path source = directory.resolve(logFile);
-      if (Files.isRegularFile(source)) {
-        Path target =
-            runDirectory.resolveLog(name).resolveSibling(name + "." + source.getFileName());
-        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
-        redactor.redactFile(target);
-        if (source.normalize().startsWith(directory)) {
-          redactor.redactFile(source);
-        }
-      }
     }
   }
 

@@ -48,7 +48,8 @@ public final class PluginSettings {
             new Cluster(run.runId(), run.cluster().nodes(), testOptions),
             run.recorderAddresses(),
             run.clockOffsetsEnabled(),
-            run.clusterOptions().stream().map(this::selectOverrides).toList());
+            run.clusterOptions().stream().map(this::selectOverrides).toList(),
+            run.logPatterns());
     this.awaitingSecrets = awaitingSecrets;
     acceptSecrets(run);
   }
@@ -122,6 +123,10 @@ public final class PluginSettings {
 
   public int getPortCount() {
     return plugin.getPortCount();
+  }
+
+  List<String> getCrashLogPatterns() {
+    return plugin.getCrashLogPatterns(publicAssignment.cluster().options());
   }
 
   public boolean usesSecrets() {

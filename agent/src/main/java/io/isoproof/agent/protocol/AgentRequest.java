@@ -113,10 +113,8 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /** Writes a line to a checker process's standard input. */
   record SendToChecker(String name, JsonNode message) implements RunRequest<Void> {}
 
-  /**
-   * Returns, for each log of a node, the first line that contains one of the regular expressions.
-   */
-  record SearchLogs(String name, List<String> patterns) implements RunRequest<List<String>> {}
+  /** Reads the followed logs to their present end, for at most about {@code timeout}. */
+  record ReadLogs(Duration timeout) implements RunRequest<List<LogStatus>> {}
 
   /** Stops a process cleanly, and kills it after {@code timeout}. It is not restarted. */
   record StopProcess(String name, Duration timeout) implements RunRequest<Void> {}

@@ -11,9 +11,20 @@ import org.jspecify.annotations.Nullable;
  * @param processes every process that was started in the run, and the agent itself
  * @param activeFaults the faults that are applied or stuck
  * @param machineCpuTimes null if the agent does not measure them
+ * @param logMatches all that were found in the run
  */
 public record AgentStatus(
     List<ProcessStatus> processes,
     List<FaultStatus> activeFaults,
     long freeDiskBytes,
-    @Nullable CpuTimes machineCpuTimes) {}
+    @Nullable CpuTimes machineCpuTimes,
+    List<LogMatch> logMatches) {
+  /** Creates a status without log matches. */
+  public AgentStatus(
+      List<ProcessStatus> processes,
+      List<FaultStatus> activeFaults,
+      long freeDiskBytes,
+      @Nullable CpuTimes machineCpuTimes) {
+    this(processes, activeFaults, freeDiskBytes, machineCpuTimes, List.of());
+  }
+}

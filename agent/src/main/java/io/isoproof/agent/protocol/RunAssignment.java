@@ -21,17 +21,20 @@ import java.util.Optional;
  * @param clockOffsetsEnabled starts nodes with the library that clock offset faults require
  * @param clusterOptions for each cluster under test, the options that override the common ones. The
  *     clusters have equal, consecutive parts of the nodes.
+ * @param logPatterns the regular expressions of {@code health.log-patterns}
  */
 public record RunAssignment(
     String pluginName,
     Cluster cluster,
     List<String> recorderAddresses,
     boolean clockOffsetsEnabled,
-    List<Map<String, String>> clusterOptions) {
+    List<Map<String, String>> clusterOptions,
+    List<String> logPatterns) {
   private static final int MAX_RUN_ID_LENGTH = 32;
 
   public RunAssignment {
     clusterOptions = Objects.requireNonNullElse(clusterOptions, List.of(Map.of()));
+    logPatterns = Objects.requireNonNullElse(logPatterns, List.of());
   }
 
   /** Creates the assignment of a run with one cluster. */
@@ -40,7 +43,7 @@ public record RunAssignment(
       Cluster cluster,
       List<String> recorderAddresses,
       boolean clockOffsetsEnabled) {
-    this(pluginName, cluster, recorderAddresses, clockOffsetsEnabled, List.of(Map.of()));
+    this(pluginName, cluster, recorderAddresses, clockOffsetsEnabled, List.of(Map.of()), List.of());
   }
 
   /** Returns one cluster as its plugin sees it: with its own run ID, and node indexes from 0. */
@@ -85,7 +88,12 @@ public record RunAssignment(
         RecorderPlacement.parseAddresses(recorderAddresses)
             .merge(RecorderPlacement.parseAddresses(addresses));
     return new RunAssignment(
-        pluginName, cluster, merged.formatAddresses(), clockOffsetsEnabled, clusterOptions);
+        pluginName,
+        cluster,
+        merged.formatAddresses(),
+        clockOffsetsEnabled,
+        clusterOptions,
+        logPatterns);
   }
 
   public Optional<Node> findNode(String name) {

@@ -129,7 +129,7 @@ final class ActiveRun {
   private @Nullable Object dispatchRequest(RunRequest<?> request, long epoch) throws IOException {
     return switch (request) {
       case AgentRequest.GetStatus _ -> getStatus();
-      case AgentRequest.SearchLogs(var name, var patterns) -> runHost.searchLogs(name, patterns);
+      case AgentRequest.ReadLogs(var timeout) -> runHost.readRemainingLogs(timeout);
       case AgentRequest.StartProcess start -> supervisor.startProcess(start);
       case AgentRequest.PlaceRecorders(var addresses) -> {
         runHost.mergeRecorders(addresses);
@@ -169,6 +169,12 @@ final class ActiveRun {
 
   void sendDueReport() {
     reportSender.sendDueReport();
+  }
+
+  void followLogs() {
+    if (runHost.pollLogs()) {
+      reportSender.requestReport();
+    }
   }
 
   void expireLeases() {

@@ -64,13 +64,14 @@ public final class AgentService {
   }
 
   /**
-   * Returns the tasks to run about ten times a second: lease expiry, process supervision and
+   * Returns the tasks to run about ten times a second: lease expiry, process supervision, logs and
    * reports. On threads of their own, one that waits for a process does not delay the others.
    */
   public List<Runnable> listPeriodicTasks() {
     return List.of(
         () -> findActiveRun().ifPresent(ActiveRun::expireLeases),
         () -> findActiveRun().ifPresent(run -> run.superviseRun(settings.abandonTimeout())),
+        () -> findActiveRun().ifPresent(ActiveRun::followLogs),
         () -> findActiveRun().ifPresent(ActiveRun::sendDueReport));
   }
 

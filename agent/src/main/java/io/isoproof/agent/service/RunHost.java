@@ -4,9 +4,11 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -41,8 +43,13 @@ public interface RunHost {
   /** Kills the agent's process, and does not return. */
   void killAgent();
 
-  /** Returns, for each log of node {@code name}, the first line that contains a pattern. */
-  List<String> searchLogs(String name, List<String> patterns) throws IOException;
+  /** Reads the new lines of the nodes' logs, and returns whether they have a new match. */
+  default boolean pollLogs() {
+    return false;
+  }
+
+  /** Reads each followed node's logs to their present end, for at most about {@code timeout}. */
+  List<LogStatus> readRemainingLogs(Duration timeout);
 
   /** Collects the log files of the named nodes, then optionally deletes their data. */
   void archiveNodes(List<String> names, boolean deleteData);

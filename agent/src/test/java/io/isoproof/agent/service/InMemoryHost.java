@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
@@ -148,7 +149,7 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public List<String> searchLogs(String name, List<String> patterns) {
+    public List<LogStatus> readRemainingLogs(Duration timeout) {
       return List.of();
     }
 

@@ -6,7 +6,7 @@ import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.coordinator.supervisor.ExitMonitor;
 import io.isoproof.coordinator.supervisor.FaultScheduler;
-import io.isoproof.coordinator.supervisor.LogSearch;
+import io.isoproof.coordinator.supervisor.LogMonitor;
 import io.isoproof.coordinator.supervisor.MetricsSampler;
 import io.isoproof.coordinator.supervisor.NodeSupervisor;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
@@ -56,6 +56,7 @@ final class RunPhases {
   private final WorkerSupervisor workers;
   private final CheckerSupervisor checker;
   private final FaultScheduler faults;
+  private final LogMonitor logs;
   private final MetricsSampler sampler;
   private final SweptClusters sweptClusters;
   private RunPhase phase;
@@ -83,6 +84,7 @@ final class RunPhases {
     checker = new CheckerSupervisor(context, recorders, exitMonitor);
     faults =
         new FaultScheduler(context, predecessorLog, nodes, recorders, this::locateMovableProcesses);
+    logs = new LogMonitor(context, predecessorLog);
     sampler = new MetricsSampler(context, metrics, recorders);
     sweptClusters = new SweptClusters(context, this::isNodeExempt, predecessorLog);
     context
@@ -128,8 +130,8 @@ final class RunPhases {
     if (hasEpoch) {
       recordHistory();
       awaitHeals(context::isAgentLost);
-      new LogSearch(context).searchLogs();
       faults.getFaultLog().reportOpenFaultsAsStuck();
+      logs.finishReading(this::isNodeExempt);
     }
     long sealStartMillis = context.getClockMillis();
     Map<Integer, Long> sealedLengths = hasEpoch ? sealHistory() : null;

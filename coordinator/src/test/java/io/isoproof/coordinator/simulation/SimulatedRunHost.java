@@ -6,6 +6,7 @@ import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunFile;
@@ -14,6 +15,7 @@ import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +133,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   }
 
   @Override
-  public List<String> searchLogs(String name, List<String> patterns) {
+  public List<LogStatus> readRemainingLogs(Duration timeout) {
     return List.of();
   }
 

@@ -23,7 +23,8 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         new Cluster(runId, listNodes(), options),
         placement.listRecorderAddresses(),
         offsetsClocks,
-        configuration.database().clusterOptions());
+        configuration.database().clusterOptions(),
+        configuration.health().logPatterns());
   }
 
   private List<Node> listNodes() {

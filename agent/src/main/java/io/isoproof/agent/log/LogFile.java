@@ -1,0 +1,163 @@
+package io.isoproof.agent.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
+
+/** An open log file, which stays readable when it is renamed or deleted. Not thread-safe. */
+final class LogFile implements Closeable {
+  /** A longer line is read in parts of this size. */
+  static final int BUFFER_BYTES = 64 << 10;
+
+  /** What two parts of a line share, and so the longest match that is always found in it. */
+  static final int OVERLAP_BYTES = 4 << 10;
+
+  private static final int CHECKSUM_BYTES = 1 << 10;
+
+  /** What follows a {@link Segment} in its line. */
+  enum End {
+    /** Nothing. */
+    LINE,
+    /** The rest of a line that exceeds the buffer. */
+    BUFFER,
+    /** Whatever is written next. */
+    FILE
+  }
+
+  /**
+   * A line, or a part of one.
+   *
+   * @param startsLine if false, the first character of {@code text} is only context
+   */
+  record Segment(String text, boolean startsLine, End end) {}
+
+  interface SegmentConsumer {
+    void acceptSegment(String fileName, Segment segment);
+  }
+
+  private final String name;
+  private final RandomAccessFile file;
+  private Cursor cursor = Cursor.START;
+  private boolean behind;
+
+  LogFile(Path path) throws IOException {
+    name = String.valueOf(path.getFileName());
+    file = new RandomAccessFile(path.toFile(), "r");
+  }
+
+  String getName() {
+    return name;
+  }
+
+  Cursor getCursor() {
+    return cursor;
+  }
+
+  void setCursor(Cursor newCursor) {
+    cursor = newCursor;
+  }
+
+  /** Returns whether the last {@link #readLines} stopped before the end of the file. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  Cursor createEndCursor() throws IOException {
+    return createCursor(file.length());
+  }
+
+  /** Returns whether this file has the content that precedes {@code other}. */
+  boolean containsCursor(Cursor other) throws IOException {
+    return other.offset() <= file.length() && createCursor(other.offset()).equals(other);
+  }
+
+  /** Returns whether all of this file is before the cursor of one of {@code others}. */
+  boolean isPartialCopy(Collection<LogFile> others) throws IOException {
+    Cursor end = createEndCursor();
+    for (LogFile other : others) {
+      if (end.offset() > 0 && other.cursor.offset() >= end.offset() && other.containsCursor(end)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Cursor createCursor(long offset) throws IOException {
+    byte[] bytes = new byte[(int) Math.min(offset, CHECKSUM_BYTES)];
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, readBytes(0, bytes));
+    checksum.update(bytes, 0, readBytes(offset - bytes.length, bytes));
+    return new Cursor(offset, checksum.getValue());
+  }
+
+  private int readBytes(long offset, byte[] bytes) throws IOException {
+    file.seek(offset);
+    return Math.max(0, file.read(bytes));
+  }
+
+  /**
+   * Reads from the cursor to the file's present end, or until {@code isExpired}. The cursor stays
+   * before an unterminated last line.
+   *
+   * @return the number of line feeds that the cursor passed
+   */
+  long readLines(SegmentConsumer consumer, BooleanSupplier isExpired) throws IOException {
+    long endOffset = file.length();
+    long offset = cursor.offset();
+    long lineCount = 0;
+    behind = offset < endOffset;
+    if (!behind) {
+      return 0;
+    }
+    byte[] buffer = new byte[BUFFER_BYTES];
+    do {
+      // The byte before the offset tells whether a line starts there.
+      long bufferOffset = Math.max(0, offset - 1);
+      int length = readBytes(bufferOffset, buffer);
+      int start = 0;
+      boolean startsLine = offset == 0;
+      for (int index = 0; index < length; index++) {
+        // A writer without O_APPEND leaves NUL bytes in place of what was truncated.
+        if (buffer[index] == '\n' || buffer[index] == '\r' || buffer[index] == 0) {
+          passSegment(consumer, buffer, start, index, startsLine, End.LINE);
+          lineCount += buffer[index] == '\n' && bufferOffset + index >= offset ? 1 : 0;
+          start = index + 1;
+          startsLine = true;
+        }
+      }
+      if (length < buffer.length) {
+        passSegment(consumer, buffer, start, length, startsLine, End.FILE);
+      } else if (start <= 1) {
+        passSegment(consumer, buffer, start, length, startsLine, End.BUFFER);
+        start = length - OVERLAP_BYTES;
+      }
+      offset = Math.max(offset, bufferOffset + start);
+      behind = length == buffer.length && offset < endOffset;
+    } while (behind && !isExpired.getAsBoolean());
+    Cursor next = createCursor(offset);
+    // After a truncation during the read, the old cursor lets the next poll detect it.
+    if (containsCursor(cursor)) {
+      cursor = next;
+    }
+    return lineCount;
+  }
+
+  private void passSegment(
+      SegmentConsumer consumer, byte[] buffer, int start, int limit, boolean startsLine, End end) {
+    if (limit > start) {
+      consumer.acceptSegment(
+          name, new Segment(new String(buffer, start, limit - start, UTF_8), startsLine, end));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,61 @@
+package io.isoproof.agent.log;
+
+import io.isoproof.agent.os.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Finds the files that the path of a log stands for. */
+public final class LogPaths {
+  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
+
+  /** As in {@code server.log.1}, {@code server.log-20270108} and {@code error.log-old}. */
+  private static final String ROTATION_SUFFIX = "[._-](\\d|old).*";
+
+  private static final Pattern COMPRESSED_NAME = Pattern.compile(".*\\.(gz|bz2|xz|zst|lz4|zip|Z)");
+
+  private LogPaths() {}
+
+  /** Returns the regular files that match the absolute {@code path}, whose names may be globs. */
+  public static List<Path> expandPath(Path path) throws IOException {
+    return listMatches(path).stream().filter(Files::isRegularFile).toList();
+  }
+
+  /** Returns the files of {@link #expandPath} and their rotated forms, unless compressed. */
+  static List<Path> listTextFiles(Path path) throws IOException {
+    List<Path> files = new ArrayList<>(listMatches(path));
+    Pattern rotatedName =
+        Pattern.compile(Pattern.quote(String.valueOf(path.getFileName())) + ROTATION_SUFFIX);
+    for (Path directory : listParents(path)) {
+      DurableFiles.listDirectory(directory).stream()
+          .filter(file -> rotatedName.matcher(String.valueOf(file.getFileName())).matches())
+          .forEach(files::add);
+    }
+    files.removeIf(
+        file -> COMPRESSED_NAME.matcher(file.toString()).matches() || !Files.isRegularFile(file));
+    return files;
+  }
+
+  private static List<Path> listParents(Path path) throws IOException {
+    Path parent = path.getParent();
+    return parent == null ? List.of() : listMatches(parent);
+  }
+
+  private static List<Path> listMatches(Path path) throws IOException {
+    if (!GLOB_CHARACTER.matcher(path.toString()).find() || Files.exists(path)) {
+      return List.of(path);
+    }
+    PathMatcher matcher = path.getFileSystem().getPathMatcher("glob:" + path.getFileName());
+    List<Path> matches = new ArrayList<>();
+    for (Path directory : listParents(path)) {
+      DurableFiles.listDirectory(directory).stream()
+          .filter(entry -> matcher.matches(entry.getFileName()))
+          .forEach(matches::add);
+    }
+    return matches;
+  }
+}

@@ -1,0 +1,253 @@
+package io.isoproof.agent.log;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.protocol.LogMatch;
+import io.isoproof.agent.protocol.LogStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the logs of one node, across its restarts and its agent's. Thread-safe. */
+final class NodeLogs {
+  /**
+   * What a restarted agent continues from.
+   *
+   * @param initialCursors the ends of what the logs held before the run
+   * @param logFileFound whether one of {@link LogSource#listLogFiles} has existed
+   * @param gap why some lines can no longer be read
+   */
+  record State(
+      String bootId,
+      List<Cursor> initialCursors,
+      List<Cursor> cursors,
+      long lineCount,
+      List<LogMatch> matches,
+      boolean logFileFound,
+      @Nullable String gap) {}
+
+  /** A kind of pattern that has no match yet. */
+  private record Search(boolean crash, LineMatcher matcher) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeLogs.class);
+
+  /** How often the plugin is asked for the paths, and the cursors are synced to disk. */
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final String node;
+  private final LogSource source;
+  private final Path stateFile;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final LogFileSet files = new LogFileSet();
+  private final List<Search> searches = new ArrayList<>();
+  private final List<LogMatch> matches = new CopyOnWriteArrayList<>();
+  private final List<Cursor> initialCursors = new ArrayList<>();
+  private List<Path> logFiles = List.of();
+  private long nextRefreshNanos = System.nanoTime();
+  private @Nullable State storedState;
+  private volatile long lineCount;
+  private boolean logFileFound;
+  private @Nullable String gap;
+  private boolean closed;
+
+  /** Continues from {@code stateFile}, if it exists. */
+  NodeLogs(
+      String node,
+      LogSource source,
+      Path stateFile,
+      List<String> patterns,
+      List<String> crashPatterns)
+      throws IOException {
+    this.node = node;
+    this.source = source;
+    this.stateFile = stateFile;
+    if (Files.exists(stateFile)) {
+      restoreState(DurableFiles.readJson(stateFile, State.class));
+    }
+    addSearch(false, patterns);
+    addSearch(true, crashPatterns);
+  }
+
+  private void restoreState(State state) {
+    // A power loss also shortens a log, by what the node had not synced.
+    boolean sameBoot = state.bootId().equals(ProcessTree.CURRENT_BOOT_ID);
+    state.cursors().forEach(cursor -> files.restoreCursor(cursor, sameBoot));
+    initialCursors.addAll(state.initialCursors());
+    matches.addAll(state.matches());
+    lineCount = state.lineCount();
+    logFileFound = state.logFileFound();
+    gap = state.gap();
+  }
+
+  private void addSearch(boolean crash, List<String> patterns) {
+    if (!patterns.isEmpty() && matches.stream().noneMatch(match -> match.crash() == crash)) {
+      try {
+        searches.add(new Search(crash, new LineMatcher(patterns, source::redactSecrets)));
+      } catch (PatternSyntaxException e) {
+        gap = "the pattern " + e.getPattern() + " is invalid: " + e.getDescription();
+      }
+    }
+  }
+
+  /** Leaves out what the logs hold now. Call it before any other method. */
+  void skipExistingContent() {
+    try {
+      logFiles = source.listLogFiles(node);
+      files.updateFiles(listPaths(), List.of());
+      for (LogFile file : files.getFiles()) {
+        file.setCursor(file.createEndCursor());
+      }
+    } catch (IOException | UncheckedIOException | PatternSyntaxException e) {
+      LOGGER.warn("Cannot find the earlier logs of {}: {}", node, e.toString());
+    }
+    initialCursors.addAll(files.listCursors());
+  }
+
+  List<LogMatch> getMatches() {
+    return List.copyOf(matches);
+  }
+
+  /**
+   * Reads what has been written since the last call, for at most about {@code timeout}.
+   *
+   * @param isLogComplete whether an unterminated last line counts as a line, because the node has
+   *     exited or the run is ending
+   */
+  LogStatus readLogs(Duration timeout, boolean isLogComplete) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    if (!acquireLock(timeout)) {
+      return createStatus("the patterns take too long to match");
+    }
+    try {
+      if (closed) {
+        return createStatus("the run has ended on its agent");
+      }
+      return createStatus(readFiles(() -> System.nanoTime() - deadlineNanos > 0, isLogComplete));
+    } catch (IOException | UncheckedIOException | PatternSyntaxException e) {
+      return createStatus("cannot read its logs: " + source.redactSecrets(e.toString()));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean acquireLock(Duration timeout) {
+    try {
+      return lock.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private LogStatus createStatus(@Nullable String problem) {
+    return new LogStatus(node, lineCount, getMatches(), problem);
+  }
+
+  /** Returns why a line may not have been read, if one may. */
+  private @Nullable String readFiles(BooleanSupplier isExpired, boolean isLogComplete)
+      throws IOException {
+    if (searches.isEmpty()) {
+      return gap;
+    }
+    boolean refreshDue = isLogComplete || System.nanoTime() - nextRefreshNanos >= 0;
+    if (refreshDue) {
+      logFiles = source.listLogFiles(node);
+      nextRefreshNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
+    }
+    for (int index = 0; index < logFiles.size() && !logFileFound; index++) {
+      logFileFound = !LogPaths.listTextFiles(logFiles.get(index)).isEmpty();
+    }
+    List<Cursor> previousCursors = files.listCursors();
+    List<LogFile> readableFiles = files.updateFiles(listPaths(), initialCursors);
+    boolean filesChanged = !files.listCursors().equals(previousCursors);
+    if (files.hasLostLines()) {
+      gap = "a log was truncated or deleted before it was read to its end";
+    }
+    int previousMatchCount = matches.size();
+    for (LogFile file : readableFiles) {
+      lineCount +=
+          file.readLines((name, segment) -> matchSegment(name, segment, isLogComplete), isExpired);
+    }
+    if (refreshDue || filesChanged || matches.size() > previousMatchCount) {
+      storeState();
+    }
+    if (gap == null && !logFiles.isEmpty() && !logFileFound) {
+      return "none of its log files exists: " + logFiles;
+    }
+    return Optional.ofNullable(gap)
+        .or(
+            () ->
+                readableFiles.stream()
+                    .filter(LogFile::isBehind)
+                    .findFirst()
+                    .map(file -> file.getName() + " was written faster than it could be searched"))
+        .orElse(null);
+  }
+
+  private List<Path> listPaths() {
+    return Stream.concat(Stream.of(source.resolveOutput(node)), logFiles.stream()).toList();
+  }
+
+  private void matchSegment(String fileName, LogFile.Segment segment, boolean isLogComplete) {
+    for (int index = searches.size() - 1; index >= 0; index--) {
+      Search search = searches.get(index);
+      try {
+        Optional<String> excerpt = search.matcher().findExcerpt(segment, isLogComplete);
+        if (excerpt.isPresent()) {
+          matches.add(new LogMatch(node, search.crash(), fileName + ": " + excerpt.get()));
+          searches.remove(index);
+        }
+      } catch (StackOverflowError _) {
+        gap = "a pattern overflowed the stack on a long line of " + fileName;
+      }
+    }
+  }
+
+  private void storeState() {
+    State state =
+        new State(
+            ProcessTree.CURRENT_BOOT_ID,
+            initialCursors,
+            files.listCursors(),
+            lineCount,
+            getMatches(),
+            logFileFound,
+            gap);
+    try {
+      if (!state.equals(storedState)) {
+        DurableFiles.writeJson(stateFile, state);
+        storedState = state;
+      }
+    } catch (IOException e) {
+      // A restarted agent reads some lines again.
+      LOGGER.warn("Cannot store the position in the logs of {}: {}", node, e.toString());
+    }
+  }
+
+  void closeFiles(Duration timeout) {
+    if (acquireLock(timeout)) {
+      try {
+        closed = true;
+        files.close();
+      } catch (IOException e) {
+        LOGGER.warn("Cannot close the logs of {}: {}", node, e.toString());
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+}

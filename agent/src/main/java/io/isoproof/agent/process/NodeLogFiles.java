@@ -1,0 +1,55 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.agent.log.LogPaths;
+import io.isoproof.agent.log.LogSource;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Node;
+import io.isoproof.workload.DatabaseHandles;
+import io.isoproof.workload.SecretRedactor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/** The nodes' output, and the log files that their plugin names. Thread-safe. */
+record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implements LogSource {
+  @Override
+  public Path resolveOutput(String name) {
+    return runDirectory.resolveLog(name);
+  }
+
+  @Override
+  public List<Path> listLogFiles(String name) throws IOException {
+    RunAssignment run = settings.getPublicAssignment();
+    Node node = run.toClusterNode(run.getNode(name));
+    Path directory = runDirectory.resolveNode(name);
+    return DatabaseHandles.callLauncher(
+            "getLogFiles", () -> settings.createLauncher(name).getLogFiles(node, directory))
+        .stream()
+        .map(directory::resolve)
+        .toList();
+  }
+
+  @Override
+  public String redactSecrets(String text) {
+    return settings.createRedactor().redactSecrets(text);
+  }
+
+  /** Copies the node's log files to {@code logs/NAME.FILE}, and redacts all of its logs. */
+  void copyLogFiles(String name) throws IOException {
+    SecretRedactor redactor = settings.createRedactor();
+    redactor.redactFile(resolveOutput(name));
+    for (Path logFile : listLogFiles(name)) {
+      for (Path source : LogPaths.expandPath(logFile)) {
+        Path target = resolveOutput(name).resolveSibling(name + "." + source.getFileName());
+        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+        redactor.redactFile(target);
+        if (source.normalize().startsWith(runDirectory.resolveNode(name))) {
+          redactor.redactFile(source);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.LogMatch;
+import io.isoproof.agent.protocol.LogStatus;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.LogMatched;
+import io.isoproof.run.log.LogsRead;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Logs what the agents find as they follow their nodes' logs. Owned by the event loop. */
+public final class LogMonitor {
+  /** How long an agent may take to read the lines that it is behind at the end. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+  private record MatchKey(String node, boolean crash) {}
+
+  private final RunContext context;
+  private final boolean hasCrashPatterns;
+  private final Set<MatchKey> loggedMatches = new HashSet<>();
+  private final Map<String, LogStatus> statusesByNode = new HashMap<>();
+  private final Set<String> pendingAgents = new TreeSet<>();
+  private final Set<String> requestedAgents = new HashSet<>();
+
+  public LogMonitor(RunContext context, RunLog predecessorLog) {
+    this.context = context;
+    hasCrashPatterns =
+        context.getConfiguration().health().nodeExits()
+            && !context.database().getCrashLogPatterns().isEmpty();
+    predecessorLog
+        .getLogMatches()
+        .forEach(match -> loggedMatches.add(new MatchKey(match.node(), match.crash())));
+    context
+        .fleet()
+        .addReportListener((_, report) -> report.status().logMatches().forEach(this::logMatch));
+  }
+
+  private void logMatch(LogMatch match) {
+    if (loggedMatches.add(new MatchKey(match.node(), match.crash()))) {
+      String line = context.database().redactSecrets(match.line());
+      context
+          .log()
+          .appendRecord(
+              new LogMatched(context.getWallTimeMillis(), match.node(), match.crash(), line));
+      context.printMessage("a log of %s matches a pattern: %s".formatted(match.node(), line));
+    }
+  }
+
+  /**
+   * Has the agents read the logs to their end, and logs how complete that was.
+   *
+   * @param isNodeExempt whether a node is lost or stuck, so that its logs may remain unread
+   */
+  public void finishReading(Predicate<String> isNodeExempt) {
+    if (!hasCrashPatterns && context.getConfiguration().health().logPatterns().isEmpty()) {
+      return;
+    }
+    context.getPlacement().nodes().forEach(node -> pendingAgents.add(node.agent()));
+    Throttle requestThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
+    context
+        .loop()
+        .runUntil(
+            () -> {
+              if (requestThrottle.tryAcquire()) {
+                pendingAgents.forEach(this::requestStatuses);
+              }
+              return pendingAgents.stream().allMatch(context::isAgentLost);
+            },
+            READ_TIMEOUT.plus(context.getTimeouts().agent().multipliedBy(2)));
+    context.log().appendRecord(summarizeStatuses(isNodeExempt));
+  }
+
+  private void requestStatuses(String agentName) {
+    context
+        .fleet()
+        .findReadyAgent(agentName)
+        .filter(_ -> requestedAgents.add(agentName))
+        .ifPresent(
+            agent ->
+                context
+                    .loop()
+                    .handleCompletion(
+                        agent.sendRequest(new AgentRequest.ReadLogs(READ_TIMEOUT)),
+                        statuses -> {
+                          pendingAgents.remove(agentName);
+                          for (LogStatus status : statuses) {
+                            status.matches().forEach(this::logMatch);
+                            statusesByNode.put(status.node(), status);
+                          }
+                        },
+                        _ -> requestedAgents.remove(agentName)));
+  }
+
+  private LogsRead summarizeStatuses(Predicate<String> isNodeExempt) {
+    int nodeCount = 0;
+    long lineCount = 0;
+    List<String> exemptNodes = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (Placement.Location node : context.getPlacement().nodes()) {
+      LogStatus status = statusesByNode.get(node.name());
+      if (status != null && status.problem() == null) {
+        nodeCount++;
+        lineCount += status.lineCount();
+      } else if (isNodeExempt.test(node.name())) {
+        exemptNodes.add(node.name());
+      } else {
+        String problem =
+            status == null
+                ? "agent " + node.agent() + " did not report on its logs"
+                : status.problem();
+        problems.add(context.database().redactSecrets(node.name() + ": " + problem));
+      }
+    }
+    return new LogsRead(
+        context.getWallTimeMillis(), hasCrashPatterns, nodeCount, lineCount, exemptNodes, problems);
+  }
+}
