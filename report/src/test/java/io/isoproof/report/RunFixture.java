@@ -66,7 +66,8 @@ final class RunFixture {
             ScheduleOptions.NONE,
             new TestConfiguration.Timeouts(
                 TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, null, TIMEOUT),
-            HealthSection.DEFAULT);
+            HealthSection.DEFAULT,
+            null);
     Placement placement = new Placement(List.of(), List.of());
     records.add(
         new ControlRecord.CoordinatorStarted(

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Tests whether packets travel in both directions. A refused connection counts as an answer, so the
  * target process may be down.
  */
-final class TcpProbe {
+public final class TcpProbe {
   private static final String SCRIPT = "echo; exec 3<>\"/dev/tcp/$0/$1\"";
 
   private TcpProbe() {}
 
   /** Connects from this process, with the address {@code source} if it is not null. */
-  static boolean probeFromAgent(
+  public static boolean probeFromAgent(
       @Nullable String source, InetSocketAddress target, Duration timeout) {
     try (Socket socket = new Socket()) {
       if (source != null) {

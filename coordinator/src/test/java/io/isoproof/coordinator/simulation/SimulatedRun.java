@@ -184,7 +184,8 @@ final class SimulatedRun {
             /* sweep= */ Duration.ofSeconds(90),
             /* reread= */ Duration.ofSeconds(3),
             /* check= */ Duration.ofSeconds(120)),
-        HealthSection.DEFAULT);
+        HealthSection.DEFAULT,
+        null);
   }
 
   SimulatedDatabase getDatabase(String nodeName) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
  * @param sweepListLimit the number of keys up to which the sweep records every list, and no digest
  * @param failFast whether the first proven anomaly ends the workload
+ * @param maxLostCount {@code fleet.max-lost}, or null for its default
  */
 public record TestConfiguration(
     String name,
@@ -41,7 +42,8 @@ public record TestConfiguration(
     RecordingSection recording,
     ScheduleOptions faults,
     Timeouts timeouts,
-    HealthSection health) {
+    HealthSection health,
+    @Nullable Integer maxLostCount) {
   public static final String CHECKER_NAME = "checker";
   public static final String COORDINATOR_NAME = "coordinator";
   static final String RECORDER_PREFIX = "r";
@@ -156,6 +158,11 @@ public record TestConfiguration(
     public Duration resolveReread() {
       return requireNonNullElse(reread, DEFAULT_REREAD);
     }
+  }
+
+  /** Returns how many of the machines that have nodes a run may lose, and still pass. */
+  public long resolveMaxLostCount(long nodeMachineCount) {
+    return maxLostCount == null ? Math.max(1, nodeMachineCount / 5) : maxLostCount;
   }
 
   /** Returns the process names of every role except agents, which are known only at run time. */

@@ -78,7 +78,7 @@ public final class TestFileParser {
           "reread",
           "check");
   static final List<String> FLEET_KEYS =
-      List.of("coordinators", "credentials", "agents", "join-timeout");
+      List.of("coordinators", "credentials", "agents", "join-timeout", "max-lost");
   private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
   private static final int DEFAULT_WORKER_COUNT = 32;
   private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
@@ -181,7 +181,11 @@ public final class TestFileParser {
             .parseFaults(root),
         parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration),
         HealthSection.parseSection(
-            root.getMapping("health", HealthSection.KEYS), database.managesNodes()));
+            root.getMapping("health", HealthSection.KEYS), database.managesNodes()),
+        root.getMapping("fleet", FLEET_KEYS)
+            .findValue("max-lost")
+            .map(value -> value.asInteger(0, 100_000))
+            .orElse(null));
   }
 
   private static long parseSeed(YamlValue value) {

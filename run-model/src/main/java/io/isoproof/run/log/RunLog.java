@@ -44,6 +44,8 @@ public final class RunLog {
   private final List<DatabaseInterrupted> interruptions = new ArrayList<>();
   private final Set<List<?>> exitKeys = new HashSet<>();
   private final NodeTimeline nodeTimeline = new NodeTimeline();
+  private final MachineLog machines = new MachineLog();
+  private final Map<Integer, ClusterStartEnded> startsByClusterIndex = new HashMap<>();
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
@@ -124,6 +126,8 @@ public final class RunLog {
       }
       case ControlRecord.AgentLocated location ->
           directoriesByAgent.put(location.agent(), location.directory());
+      case MachineRecord machineRecord -> machines.applyRecord(machineRecord);
+      case ClusterStartEnded end -> startsByClusterIndex.put(end.clusterIndex(), end);
       case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case ActivityRecorded activity -> activities.add(activity);
@@ -189,6 +193,26 @@ public final class RunLog {
 
   public RunPhase getLastPhase() {
     return phases.isEmpty() ? RunPhase.STARTING : phases.getLast().phase();
+  }
+
+  public MachineLog getMachines() {
+    return machines;
+  }
+
+  /**
+   * In the logs of earlier releases, all clusters started with the workload, and none has a record.
+   */
+  public boolean isClusterStarted(int clusterIndex) {
+    return startsByClusterIndex.isEmpty()
+        ? phases.stream().anyMatch(start -> start.phase() == RunPhase.RUNNING)
+        : startsByClusterIndex.containsKey(clusterIndex)
+            && findStartFailure(clusterIndex).isEmpty();
+  }
+
+  /** Returns why the cluster got no workload, if its start-up failed. */
+  public Optional<String> findStartFailure(int clusterIndex) {
+    return Optional.ofNullable(startsByClusterIndex.get(clusterIndex))
+        .map(ClusterStartEnded::failure);
   }
 
   public Map<String, String> getDirectoriesByAgent() {

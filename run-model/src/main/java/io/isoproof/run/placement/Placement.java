@@ -42,6 +42,10 @@ public record Placement(List<Location> recorders, List<Location> nodes) {
     }
   }
 
+  public long countNodeMachines() {
+    return nodes.stream().map(Location::host).distinct().count();
+  }
+
   public List<String> listRecorderAddresses() {
     return toRecorderPlacement().formatAddresses();
   }
