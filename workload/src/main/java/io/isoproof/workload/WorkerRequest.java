@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(WorkerRequest.Start.class),
   @JsonSubTypes.Type(WorkerRequest.Stop.class),
+  @JsonSubTypes.Type(WorkerRequest.Read.class),
+  @JsonSubTypes.Type(WorkerRequest.AppendAndRead.class),
   @JsonSubTypes.Type(WorkerRequest.Probe.class),
   @JsonSubTypes.Type(WorkerRequest.Sweep.class),
   @JsonSubTypes.Type(WorkerRequest.ReadRanges.class),
@@ -33,9 +35,15 @@ public sealed interface WorkerRequest {
    * @param durationMillis the planned duration, after which the process stops the workload itself.
    *     Behind an unreachable agent it gets no {@link Stop}, and would append during the final
    *     sweep.
+   * @param markerKey a key to which the process commits one append, the run's marker; or null
    */
-  record Start(long lagMillis, long originClockMillis, long durationMillis)
+  record Start(
+      long lagMillis, long originClockMillis, long durationMillis, @Nullable Long markerKey)
       implements WorkerRequest {
+    public Start(long lagMillis, long originClockMillis, long durationMillis) {
+      this(lagMillis, originClockMillis, durationMillis, null);
+    }
+
     /**
      * Starts a workload outside a run. It has no planned end, and records no {@link
      * WorkerActivity}.
@@ -45,8 +53,21 @@ public sealed interface WorkerRequest {
     }
   }
 
-  /** Stops the workload or the probe. The phase is IDLE once every completion is recorded. */
+  /** Stops the workload or the task. The phase is IDLE once every completion is recorded. */
   record Stop() implements WorkerRequest {}
+
+  /**
+   * Runs {@code reads} concurrently. None moves to another node or waits for another, so the task
+   * ends whether or not the nodes answer.
+   */
+  record Read(long taskId, List<NodeRead> reads) implements WorkerRequest {}
+
+  /**
+   * For each of {@code keys}, commits a transaction that appends to it and then reads it. Without
+   * keys, commits an ordinary append to a live key. Each is tried on node after node until it
+   * commits.
+   */
+  record AppendAndRead(long taskId, List<Long> keys) implements WorkerRequest {}
 
   /** Runs transactions until one that appends commits. */
   record Probe(long taskId) implements WorkerRequest {}

@@ -11,6 +11,7 @@ import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +189,11 @@ public final class WorkerSlot {
         new WorkerRequest.Start(
             nowMillis - (long) scheduleMillis,
             workloadStartMillis + clockOffsetMillis,
-            context.getConfiguration().duration().toMillis()));
+            context.getConfiguration().duration().toMillis(),
+            context.getConfiguration().durability()
+                    && firstWorkerIndex == clusterShare.firstWorkerIndex()
+                ? KeySpace.computeMarkerKey(getClusterIndex(), context.run().runId())
+                : null));
   }
 
   /** Returns when the process last committed a transaction or swept a key. */

@@ -48,6 +48,8 @@ final class TaskQueue {
           tasks.add(new Task(request, Phase.RUNNING, null));
         }
       }
+      case WorkerRequest.Read read -> addTask(request, Phase.SWEEPING, read.taskId());
+      case WorkerRequest.AppendAndRead append -> addTask(request, Phase.SWEEPING, append.taskId());
       case WorkerRequest.Probe probe -> addTask(request, Phase.PROBING, probe.taskId());
       case WorkerRequest.Sweep sweep -> addTask(request, Phase.SWEEPING, sweep.taskId());
       case WorkerRequest.ReadRanges ranges -> addTask(request, Phase.SWEEPING, ranges.taskId());
