@@ -107,7 +107,7 @@ public final class JunitXml {
           case PASSED -> Status.PASSED;
           case FAILED -> Status.FAILURE;
           case NOT_CHECKED -> Status.ERROR;
-          case SKIPPED -> Status.SKIPPED;
+          case PARTLY_CHECKED, SKIPPED -> Status.SKIPPED;
         };
     return new TestCase("health: " + check.name(), status, check.detail(), check.detail());
   }

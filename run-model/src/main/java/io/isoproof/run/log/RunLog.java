@@ -51,6 +51,7 @@ public final class RunLog {
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
   private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
+  private final SweepLog sweeps = new SweepLog();
   private @Nullable SweepEnded sweep;
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable RereadsEnded rereads;
@@ -151,15 +152,25 @@ public final class RunLog {
           workloadMillis = sample.elapsedMillis();
         }
       }
-      case SweepEnded end -> sweep = end;
+      case ClusterSwept _ -> sweeps.applyRecord(record);
+      case SweepEnded end -> {
+        sweep = end;
+        sweeps.applyRecord(record);
+      }
       case ControlRecord.RangesDigested _ -> {}
       case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
       case ControlRecord.LogsSearched search -> search.convertRecord().forEach(this::applyRecord);
       case LogMatched match ->
           logMatchesByKey.putIfAbsent(List.of(match.node(), match.crash()), match);
       case LogsRead read -> logsRead = read;
-      case RereadsEnded end -> rereads = end;
-      case ConvergenceSampled sampled -> convergence = sampled;
+      case RereadsEnded end -> {
+        rereads = end;
+        sweeps.applyRecord(record);
+      }
+      case ConvergenceSampled sampled -> {
+        convergence = sampled;
+        sweeps.applyRecord(record);
+      }
     }
   }
 
@@ -257,6 +268,11 @@ public final class RunLog {
         ? 0
         : samples.getLast().elapsedMillis()
             + Math.clamp(wallTimeMillis - samples.getLast().timeMillis(), 0, MAX_TAKEOVER_MILLIS);
+  }
+
+  /** Returns the result of each cluster's final sweep, or none if the test has no sweep. */
+  public List<ClusterSwept> listSweeps() {
+    return findRunStart().map(start -> sweeps.listResults(start.configuration())).orElse(List.of());
   }
 
   public Optional<SweepEnded> findSweep() {

@@ -1,27 +1,42 @@
 package io.isoproof.run.outcome;
 
-import io.isoproof.run.log.ConvergenceSampled;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
+import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunLog;
 import java.util.List;
 
-/** The health check {@code convergence}. */
+/** The health check {@code convergence}. It passes only if every node has. */
 final class ConvergenceCheck {
   private static final String NAME = "convergence";
 
   private ConvergenceCheck() {}
 
   static HealthCheck evaluateCheck(RunLog log) {
-    ConvergenceSampled sample = log.findConvergence().orElse(null);
-    if (sample == null) {
+    List<NodeResult> nodes =
+        log.listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()).toList();
+    if (nodes.isEmpty()) {
       return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "the run had no final sweep");
     }
-    return HealthCheck.createResult(
-        NAME,
-        sample.nodes().stream()
-            .filter(node -> node.failure() != null)
-            .map(node -> node.node() + " " + node.failure())
-            .toList(),
-        List.of(),
-        "no node lacks what the sweep read there");
+    List<String> exemptions = describeNodes(nodes, Status.EXEMPT);
+    HealthCheck check =
+        HealthCheck.createResult(
+            NAME,
+            describeNodes(nodes, Status.FAILED),
+            describeNodes(nodes, Status.LAGGING, Status.NOT_CHECKED),
+            "the recent keys were read on %d of %d nodes, and no append is missing there"
+                .formatted(nodes.size() - exemptions.size(), nodes.size()));
+    return check.status() == HealthCheck.Status.PASSED && !exemptions.isEmpty()
+        ? new HealthCheck(
+            NAME,
+            HealthCheck.Status.PARTLY_CHECKED,
+            check.detail() + "; " + HealthCheck.joinFindings(exemptions))
+        : check;
+  }
+
+  private static List<String> describeNodes(List<NodeResult> nodes, Status... statuses) {
+    return nodes.stream()
+        .filter(node -> List.of(statuses).contains(node.status()))
+        .map(node -> node.node() + " " + node.detail())
+        .toList();
   }
 }

@@ -18,6 +18,8 @@ public record HealthCheck(String name, Status status, String detail) {
   public enum Status {
     PASSED,
     FAILED,
+    /** Nothing failed, and evidence is missing only for nodes that are exempt. */
+    PARTLY_CHECKED,
     /** The evidence for a pass is missing, so the run's verdict is unknown. */
     NOT_CHECKED,
     /** The test, or the release that recorded the run, has no step for this check. */

@@ -1,0 +1,52 @@
+package io.isoproof.run.log;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.isoproof.run.schedule.Keywords;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one cluster's final sweep. An unfinished sweep logs it too, with a {@code failure},
+ * whenever it has evidence that a successor could miss. The last record of a cluster counts.
+ *
+ * @param keyCount the number of keys that the sweep covers
+ * @param revealedKey a key with an append that no node had until a confirming append, unless other
+ *     missing appends have since appeared on their own
+ * @param failure why the sweep did not finish, as a clause such as "c3 never committed after the
+ *     last heal"; or null
+ */
+public record ClusterSwept(
+    long timeMillis,
+    int clusterIndex,
+    long durationMillis,
+    long keyCount,
+    List<NodeResult> nodes,
+    @Nullable Long revealedKey,
+    @Nullable String failure)
+    implements ControlRecord {
+
+  /**
+   * What the sweep saw on one node.
+   *
+   * @param readKeyCount the number of keys for which the node itself answered
+   * @param detail a predicate for the node's name that explains {@code status}
+   */
+  public record NodeResult(String node, long readKeyCount, Status status, String detail) {}
+
+  /** Whether a node converged. */
+  public enum Status {
+    PASSED,
+    FAILED,
+    /** Not checked: the node lacked appends when it was last read, but still had time. */
+    LAGGING,
+    NOT_CHECKED,
+    /** Not checked, and need not be: the node is lost or stuck, or the plugin cannot read it. */
+    EXEMPT;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return Keywords.formatKeyword(this);
+    }
+  }
+}
