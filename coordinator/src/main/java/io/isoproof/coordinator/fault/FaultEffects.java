@@ -2,7 +2,9 @@ package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.run.log.FaultRecord;
-import java.util.SortedMap;
+import io.isoproof.run.schedule.FaultSpecification;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,21 @@ public interface FaultEffects {
    */
   String formatHealCommand(String agent);
 
+  /** Returns the agent of each node in the cluster of {@code fault}, or none for another role. */
+  Map<String, String> locateNodes(FaultSpecification fault);
+
   /**
-   * Returns, by agent, why a target of {@code fault} has not passed a readiness check that began at
-   * or after {@code sinceMillis}. Each call may start such checks.
+   * Returns why {@code node} has not passed a readiness check that began at or after {@code
+   * sinceMillis}, or empty if it has. Each call may start such a check.
    */
-  SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis);
+  Optional<String> pollRecovery(String node, long sinceMillis);
+
+  boolean isAgentResponsive(String agent);
+
+  boolean isMachineLost(String agent);
+
+  /** Returns whether {@code node} cannot be expected to recover, because machines are lost. */
+  boolean isNodeExempt(String node);
 
   /**
    * The outcome of a request.

@@ -9,11 +9,14 @@ import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One coordinator's faults. A fault is sent to agents only after its intent is durable, and counts
@@ -25,20 +28,28 @@ public final class FaultLog {
   /** A longer interval between timer calls is a stall of the coordinator, not of the database. */
   private static final long MAX_TIMER_INTERVAL_MILLIS = 1_000;
 
+  /**
+   * When a fault is stuck.
+   *
+   * @param heal for an agent to undo it
+   * @param recovery for a target to be ready again after that
+   */
+  public record Timeouts(Duration heal, Duration recovery) {}
+
   private final FaultEffects effects;
-  private final long healTimeoutMillis;
+  private final Timeouts timeouts;
   private final List<OpenFault> openFaults = new ArrayList<>();
   private final SortedMap<Integer, OpenFault> plannedFaults = new TreeMap<>();
   private long lastTimerMillis;
 
   /** Starts to heal every one of the predecessors' {@code loggedFaults} that is not yet healed. */
-  public FaultLog(FaultEffects effects, Duration healTimeout, List<FaultRecord> loggedFaults) {
+  public FaultLog(FaultEffects effects, Timeouts timeouts, List<FaultRecord> loggedFaults) {
     this.effects = effects;
-    this.healTimeoutMillis = healTimeout.toMillis();
+    this.timeouts = timeouts;
     lastTimerMillis = effects.getClockMillis();
     for (FaultRecord fault : loggedFaults) {
       if (fault.state() != FaultState.HEALED) {
-        OpenFault adopted = new OpenFault(effects, healTimeoutMillis, fault);
+        OpenFault adopted = new OpenFault(effects, timeouts, fault);
         adopted.adoptFault();
         openFaults.add(adopted);
       }
@@ -58,7 +69,7 @@ public final class FaultLog {
         && planned.getRecord().agents().equals(intent.agents())) {
       return false;
     }
-    OpenFault fault = new OpenFault(effects, healTimeoutMillis, intent);
+    OpenFault fault = new OpenFault(effects, timeouts, intent);
     plannedFaults.put(intent.id(), fault);
     fault.logIntent();
     return true;
@@ -78,12 +89,17 @@ public final class FaultLog {
   }
 
   /** Logs the fault of {@code intent} as without effect, and never applies it. */
-  public void skipFault(FaultRecord intent, String reason) {
+  public void rejectFault(FaultRecord intent, String reason) {
     plannedFaults.remove(intent.id());
     long timeMillis = effects.getWallTimeMillis();
     effects.appendRecord(
         intent.toApplied(timeMillis, 0, null, false, "not applied: " + reason).toHealed(timeMillis),
         () -> {});
+  }
+
+  /** Forgets the intent of a fault that will not start. The caller logs why. */
+  public void dropIntent(int faultId) {
+    plannedFaults.remove(faultId);
   }
 
   /**
@@ -109,18 +125,27 @@ public final class FaultLog {
             .filter(fault -> fault.role() == TargetRole.DATABASE)
             .map(FaultSpecification::cluster)
             .collect(Collectors.toSet());
-    Set<String> stoppedTargets =
-        openFaults.stream()
-            .flatMap(fault -> fault.listStoppedTargets().stream())
-            .collect(Collectors.toSet());
+    Set<String> heldNodes = collectHeldNodes(fault -> fault.getRecord().effective());
     openFaults.forEach(
         fault ->
             fault.processTimers(
                 clustersWithFault.contains(fault.getRecord().specification().cluster())
                     ? 0
                     : intervalMillis,
-                stoppedTargets));
+                heldNodes));
     openFaults.removeIf(fault -> fault.getRecord().state() == FaultState.HEALED);
+  }
+
+  /** Returns the nodes that a fault may be keeping from running. */
+  public Set<String> listHeldNodes() {
+    return collectHeldNodes(_ -> true);
+  }
+
+  private Set<String> collectHeldNodes(Predicate<OpenFault> filter) {
+    return openFaults.stream()
+        .filter(filter)
+        .flatMap(fault -> fault.listHeldNodes().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the started faults that are intended, applied or stuck. */
@@ -128,11 +153,36 @@ public final class FaultLog {
     return openFaults.stream().map(OpenFault::getRecord).toList();
   }
 
-  /**
-   * Returns whether every fault is healed, is stuck, or awaits only agents that are {@code exempt}.
-   */
+  /** Returns a fault of the cluster that has ended, and from which it has not yet recovered. */
+  public Optional<FaultRecord> findRecoveringFault(int clusterIndex) {
+    return selectClusterFaults(clusterIndex)
+        .filter(OpenFault::isRecovering)
+        .map(OpenFault::getRecord)
+        .findFirst();
+  }
+
+  private Stream<OpenFault> selectClusterFaults(int clusterIndex) {
+    return openFaults.stream()
+        .filter(
+            fault -> {
+              FaultSpecification specification = fault.getRecord().specification();
+              return specification.role() == TargetRole.DATABASE
+                  && specification.computeClusterIndex() == clusterIndex;
+            });
+  }
+
+  public boolean isNodeStuck(String node) {
+    return openFaults.stream().anyMatch(fault -> fault.getStuckNodes().contains(node));
+  }
+
+  /** Returns whether all that the heals await is stuck, or on agents that are {@code exempt}. */
   public boolean isSettled(Predicate<String> exempt) {
     return openFaults.stream().allMatch(fault -> fault.isSettled(exempt));
+  }
+
+  /** As {@link #isSettled}, for the database faults of one cluster. */
+  public boolean isClusterSettled(int clusterIndex, Predicate<String> exempt) {
+    return selectClusterFaults(clusterIndex).allMatch(fault -> fault.isSettled(exempt));
   }
 
   /** Reports every fault that is not yet healed as stuck, because the log is about to end. */

@@ -1,8 +1,5 @@
 package io.isoproof.coordinator.fault;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.Objects.requireNonNullElseGet;
-
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
@@ -10,9 +7,9 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -29,11 +26,8 @@ final class OpenFault {
   private static final long RETRY_INTERVAL_MILLIS = 500;
 
   private final FaultEffects effects;
-  private final long healTimeoutMillis;
+  private final HealProgress progress;
   private FaultRecord record;
-
-  /** The agents on which the fault may exist, each with its latest reply to a heal request. */
-  private final SortedMap<String, Reply> unhealedAgents = new TreeMap<>();
 
   private final Set<String> applyingAgents = new TreeSet<>();
   private final Set<String> healingAgents = new HashSet<>();
@@ -46,17 +40,14 @@ final class OpenFault {
   private boolean applyRequested;
   private boolean healRequested;
 
-  /** When the last agent confirmed that it has undone the fault. */
-  private @Nullable Long undoMillis;
+  /** Whether an agent could not cut its links, which leaves the others' rules incomplete. */
+  private boolean linksRemain;
 
-  private SortedMap<String, String> unreadyTargetsByAgent = new TreeMap<>();
+  private List<String> stuckNodes = List.of();
 
-  /** The time since {@link #undoMillis} in which the cluster had no other fault. */
-  private long recoveryMillis;
-
-  OpenFault(FaultEffects effects, long healTimeoutMillis, FaultRecord record) {
+  OpenFault(FaultEffects effects, FaultLog.Timeouts timeouts, FaultRecord record) {
     this.effects = effects;
-    this.healTimeoutMillis = healTimeoutMillis;
+    progress = new HealProgress(effects, timeouts, record);
     this.record = record;
     lateness = new LatenessTracker(effects);
   }
@@ -67,7 +58,7 @@ final class OpenFault {
 
   /** Takes over a predecessor's fault, which may or may not have reached its agents. */
   void adoptFault() {
-    markAgentsUnhealed();
+    progress.addAgents(record.agents());
     healStartMillis = effects.getClockMillis();
     if (record.state() == FaultState.INTENDED) {
       boolean endedPredecessor = record.specification().role() == TargetRole.COORDINATOR;
@@ -111,7 +102,7 @@ final class OpenFault {
     applyRequested = true;
     lateness.recordRequest();
     healStartMillis = effects.getClockMillis() + durationMillis;
-    markAgentsUnhealed();
+    progress.addAgents(record.agents());
     applyingAgents.addAll(record.agents());
     for (String agent : record.agents()) {
       effects.applyFault(
@@ -122,10 +113,6 @@ final class OpenFault {
     }
   }
 
-  private void markAgentsUnhealed() {
-    record.agents().forEach(agent -> unhealedAgents.put(agent, Reply.fromFailure("no reply")));
-  }
-
   private void handleApplyReply(String agent, Reply reply) {
     applyingAgents.remove(agent);
     if (reply.state() == FaultStatus.State.APPLIED) {
@@ -134,8 +121,12 @@ final class OpenFault {
       applyProblems.put(agent, reply.detail());
     }
     if (reply.confirmsAbsence()) {
-      unhealedAgents.remove(agent);
+      progress.recordReply(agent, reply);
     }
+    linksRemain |=
+        reply.state() == FaultStatus.State.NO_EFFECT
+            && record.specification().role() == TargetRole.DATABASE
+            && record.specification().kind().dropsPackets();
     if (applyingAgents.isEmpty()) {
       logEffect();
     }
@@ -145,7 +136,11 @@ final class OpenFault {
   private void logEffect() {
     if (record.state() == FaultState.INTENDED) {
       applyingAgents.forEach(agent -> applyProblems.put(agent, "no reply"));
-      logRecord(lateness.createAppliedRecord(record, describeApplyProblems()));
+      logRecord(
+          linksRemain
+              ? record.toApplied(
+                  effects.getWallTimeMillis(), 0, null, false, describeApplyProblems())
+              : lateness.createAppliedRecord(record, describeApplyProblems()));
     }
   }
 
@@ -156,118 +151,88 @@ final class OpenFault {
     if (!applyRequested) {
       return "not applied: the fault ended before a majority of recorders logged its intent";
     }
-    return applyProblems.isEmpty() ? null : formatProblems(applyProblems);
+    return applyProblems.isEmpty() ? null : HealProgress.formatProblems(applyProblems);
   }
 
   void startHealing() {
     healStartMillis = Math.min(healStartMillis, effects.getClockMillis());
   }
 
-  /** Returns whether the fault may be in effect, and is not yet reported as stuck. */
+  /** Returns whether the fault may be in effect somewhere where it is not stuck. */
   boolean isActive() {
-    return !unhealedAgents.isEmpty() && record.state() != FaultState.STUCK;
+    return progress.isActive();
   }
 
-  /** Returns the processes that this fault keeps from running. */
-  List<String> listStoppedTargets() {
-    return record.specification().kind().suspendsProcess() && isActive() && record.effective()
-        ? record.specification().targets()
+  /** Returns whether the fault has ended, and its heal awaits a machine that is not lost. */
+  boolean isRecovering() {
+    return effects.getClockMillis() >= healStartMillis && !progress.awaitsOnlyLostMachines();
+  }
+
+  /** Returns the nodes that this fault may be keeping from running. */
+  List<String> listHeldNodes() {
+    return record.specification().kind().suspendsProcess()
+        ? progress.listAffectedNodes()
         : List.of();
   }
 
-  /** Returns whether the fault is stuck, or its heal awaits only agents that are {@code exempt}. */
-  boolean isSettled(Predicate<String> exempt) {
-    Set<String> awaitedAgents =
-        unhealedAgents.isEmpty() ? unreadyTargetsByAgent.keySet() : unhealedAgents.keySet();
-    return record.state() == FaultState.STUCK
-        || (!awaitedAgents.isEmpty() && awaitedAgents.stream().allMatch(exempt));
+  List<String> getStuckNodes() {
+    return stuckNodes;
   }
 
-  /**
-   * Acts on expired timers.
-   *
-   * @param faultFreeMillis the time since the previous call in which no database fault was active
-   * @param stoppedTargets the processes that other faults keep down, and whose readiness those
-   *     await
-   */
-  void processTimers(long faultFreeMillis, Set<String> stoppedTargets) {
+  /** Returns whether all that the heal awaits is stuck, or on agents that are {@code exempt}. */
+  boolean isSettled(Predicate<String> exempt) {
+    return progress.isSettled(exempt);
+  }
+
+  /** Acts on expired timers. The parameters are those of {@link HealProgress#checkNodes}. */
+  void processTimers(long faultFreeMillis, Set<String> heldNodes) {
     long nowMillis = effects.getClockMillis();
     if (nowMillis < healStartMillis) {
       return;
     }
-    if (unhealedAgents.isEmpty()) {
-      logEffect();
-      if (stoppedTargets.containsAll(record.specification().targets())) {
-        logRecord(record.toHealed(effects.getWallTimeMillis()));
-      } else {
-        pollReadiness(faultFreeMillis);
-      }
-      return;
-    }
     if (nowMillis >= retryMillis) {
       retryMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-      unhealedAgents.keySet().forEach(this::requestHeal);
+      progress.getUnhealedAgents().forEach(this::requestHeal);
     }
-    if (nowMillis >= healStartMillis + healTimeoutMillis) {
-      reportAsStuck();
+    progress.checkAgents(nowMillis - healStartMillis);
+    if (healRequested) {
+      progress.checkNodes(faultFreeMillis, heldNodes);
     }
-  }
-
-  private void pollReadiness(long faultFreeMillis) {
-    undoMillis = requireNonNullElse(undoMillis, effects.getClockMillis());
-    if (healRequested && record.specification().role() == TargetRole.DATABASE) {
-      unreadyTargetsByAgent = effects.pollUnreadyTargets(record, undoMillis);
-    }
-    recoveryMillis += faultFreeMillis;
-    if (unreadyTargetsByAgent.isEmpty()) {
+    if (progress.isComplete()) {
+      logEffect();
       logRecord(record.toHealed(effects.getWallTimeMillis()));
-    } else if (recoveryMillis >= healTimeoutMillis) {
-      reportAsStuck();
+    } else {
+      logStuckParts();
     }
   }
 
   private void requestHeal(String agent) {
     healRequested = true;
     if (healingAgents.add(agent)) {
-      effects.healFault(agent, record, reply -> handleHealReply(agent, reply));
+      effects.healFault(
+          agent,
+          record,
+          reply -> {
+            healingAgents.remove(agent);
+            progress.recordReply(agent, reply);
+          });
     }
   }
 
-  private void handleHealReply(String agent, Reply reply) {
-    healingAgents.remove(agent);
-    if (reply.confirmsAbsence()) {
-      unhealedAgents.remove(agent);
-    } else {
-      unhealedAgents.replace(agent, reply);
-    }
-  }
-
-  /** Logs what the heal still awaits, unless the fault is already reported as stuck. */
+  /** Reports all that the heal still awaits as stuck. */
   void reportAsStuck() {
-    if (record.state() == FaultState.STUCK) {
-      return;
-    }
-    logEffect();
-    SortedMap<String, String> problems = new TreeMap<>(unreadyTargetsByAgent);
-    StringJoiner undoCommands = new StringJoiner("\n");
-    unhealedAgents.forEach(
-        (agent, reply) -> {
-          problems.put(agent, reply.detail());
-          undoCommands.add(
-              requireNonNullElseGet(reply.undoCommand(), () -> effects.formatHealCommand(agent))
-                  + "  # on "
-                  + agent);
-        });
-    logRecord(
-        record.toStuck(
-            formatProblems(problems), unhealedAgents.isEmpty() ? null : undoCommands.toString()));
+    progress.expireDeadlines();
+    logStuckParts();
   }
 
-  private static String formatProblems(SortedMap<String, String> detailsByAgent) {
-    int agentCount = detailsByAgent.size();
-    return detailsByAgent.firstKey()
-        + (agentCount > 1 ? " (first of " + agentCount + " agents): " : ": ")
-        + detailsByAgent.firstEntry().getValue();
+  /** Logs where the fault is stuck, if that has changed. */
+  private void logStuckParts() {
+    Optional<FaultRecord> stuck = progress.createStuckRecord(record);
+    stuckNodes = stuck.map(FaultRecord::listStuckNodes).orElse(List.of());
+    if (stuck.isPresent() && !stuck.get().stuckParts().equals(record.stuckParts())) {
+      logEffect();
+      logRecord(progress.createStuckRecord(record).orElseThrow());
+    }
   }
 
   private void logRecord(FaultRecord newRecord) {

@@ -4,6 +4,7 @@ import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fault.FaultSupport;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -12,17 +13,13 @@ import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunManifest;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Waits for the agents of a new run, and places the run on them. Owned by the event loop. */
 record RunPlanner(
@@ -51,8 +48,10 @@ record RunPlanner(
     Placement placement =
         new PlacementPlanner(manifest.configuration(), agents)
             .planPlacement(manifest.usesFleet(), portsPerNode);
-    warnOfMissingCapabilities(agents, placement);
-    return new RunDescription(manifest.runId(), manifest.configuration(), placement);
+    return new RunDescription(
+        manifest.runId(),
+        new FaultSupport(agents, placement, messageSink).restrictFaults(manifest.configuration()),
+        placement);
   }
 
   private List<AgentDescription> awaitAgents() {
@@ -123,27 +122,5 @@ record RunPlanner(
 
   private static String getRunId(AgentDescription agent) {
     return Objects.requireNonNull(agent.activeRun()).runId();
-  }
-
-  private void warnOfMissingCapabilities(List<AgentDescription> agents, Placement placement) {
-    Set<String> nodeAgents =
-        placement.nodes().stream().map(Placement.Location::agent).collect(Collectors.toSet());
-    Set<FaultKind> kinds =
-        manifest.configuration().generateSchedule().stream()
-            .map(fault -> fault.specification().kind())
-            .collect(Collectors.toCollection(HashSet::new));
-    for (AgentDescription agent : agents) {
-      agent
-          .missingCapabilities()
-          .forEach(
-              (capability, reason) -> {
-                FaultKind kind = FaultKind.valueOf(capability.name());
-                if (nodeAgents.contains(agent.name()) && kinds.remove(kind)) {
-                  messageSink.accept(
-                      "warning: %s faults will have no effect on %s: %s"
-                          .formatted(kind, agent.name(), reason));
-                }
-              });
-    }
   }
 }

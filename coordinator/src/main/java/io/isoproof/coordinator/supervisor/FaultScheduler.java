@@ -4,10 +4,12 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fault.FaultTranslator;
+import io.isoproof.coordinator.fault.MinoritySelector;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -74,10 +76,15 @@ public final class FaultScheduler {
     this.recorders = recorders;
     List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
     effects = new FleetFaultEffects(context, nodes, predecessorLog);
-    faultLog = new FaultLog(effects, context.getTimeouts().heal(), loggedFaults);
+    faultLog =
+        new FaultLog(
+            effects,
+            new FaultLog.Timeouts(context.getTimeouts().heal(), context.getTimeouts().recovery()),
+            loggedFaults);
     schedule = context.getConfiguration().generateSchedule();
     processNames = context.getConfiguration().listProcessNames();
-    handledIndexes.set(0, loggedFaults.isEmpty() ? 0 : loggedFaults.getLast().id());
+    loggedFaults.forEach(fault -> handledIndexes.set(fault.id() - 1));
+    predecessorLog.getSkippedFaults().forEach(skip -> handledIndexes.set(skip.faultId() - 1));
     context.loop().addPeriodicTask(Duration.ZERO, faultLog::processTimers);
   }
 
@@ -93,7 +100,23 @@ public final class FaultScheduler {
             fault -> fault.role() != TargetRole.AGENT && fault.targets().contains(processName));
   }
 
-  /** Starts the faults that are due. One that ended while no coordinator was active is skipped. */
+  /** Returns whether a fault is stuck on {@code node} itself. */
+  public boolean isNodeStuck(String node) {
+    return faultLog.isNodeStuck(node);
+  }
+
+  /** Returns whether each fault of the cluster is healed, stuck, or awaits only silent agents. */
+  public boolean isClusterSettled(int clusterIndex) {
+    return faultLog.isClusterSettled(clusterIndex, agent -> !effects.isAgentResponsive(agent));
+  }
+
+  /** Returns a time after which every heal is complete or stuck. */
+  public Duration computeHealTimeout() {
+    // Both the restart of a node and its readiness may wait for its recovery.
+    return context.getTimeouts().heal().plus(context.getTimeouts().recovery().multipliedBy(2));
+  }
+
+  /** Starts the faults that are due, except those that ended while no coordinator was active. */
   public void startDueFaults(long elapsedMillis) {
     long nowMillis = context.getClockMillis();
     BitSet waitingClusters = new BitSet();
@@ -115,9 +138,7 @@ public final class FaultScheduler {
           continue;
         }
         startFault(
-            resolveFault(index, primaries.orElse(List.of())),
-            nowMillis - latenessMillis,
-            fault.durationMillis());
+            fault, resolveFault(index, primaries.orElse(List.of())), nowMillis - latenessMillis);
       }
       primarySearchByIndex.remove(index);
       handledIndexes.set(index);
@@ -127,15 +148,43 @@ public final class FaultScheduler {
     }
   }
 
-  private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
+  private void startFault(ScheduledFault scheduled, ResolvedFault fault, long scheduledMillis) {
+    Optional<String> skipReason = findSkipReason(scheduled);
+    if (skipReason.isPresent()) {
+      skipFault(fault.intent(), skipReason.get());
+      return;
+    }
     if (wouldStopRecording(fault.intent().specification())) {
       String reason = "with the recorders that are not active, its targets would be a majority";
       context.printMessage("fault %d is not applied: %s".formatted(fault.intent().id(), reason));
-      faultLog.skipFault(fault.intent(), reason);
+      faultLog.rejectFault(fault.intent(), reason);
       return;
     }
     effects.addParts(fault.intent().id(), fault.partsByAgent());
-    faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
+    faultLog.startFault(fault.intent(), scheduledMillis, scheduled.durationMillis());
+  }
+
+  private Optional<String> findSkipReason(ScheduledFault fault) {
+    if (!fault.skippable() || fault.specification().role() != TargetRole.DATABASE) {
+      return Optional.empty();
+    }
+    return faultLog
+        .findRecoveringFault(fault.specification().computeClusterIndex())
+        .map(previous -> "its cluster is still recovering from fault " + previous.id());
+  }
+
+  private void skipFault(FaultRecord intent, String reason) {
+    faultLog.dropIntent(intent.id());
+    FaultSpecification specification = intent.specification();
+    context
+        .log()
+        .appendRecord(
+            new FaultSkipped(context.getWallTimeMillis(), intent.id(), specification, reason));
+    if (specification.cluster() == 0) {
+      context.printMessage(
+          "fault %d skipped: %s (%s)"
+              .formatted(intent.id(), specification.formatDescription(), reason));
+    }
   }
 
   /** Returns whether a fault on a minority of the recorders would leave no majority active. */
@@ -149,28 +198,25 @@ public final class FaultScheduler {
             > minorityCount;
   }
 
-  /** Returns the nodes or recorders that do not run, or that a fault suspends. */
+  /** Returns the processes of the role and cluster of {@code fault} that do not run. */
   private Set<String> listDownProcesses(FaultSpecification fault) {
-    TargetRole role = fault.role();
     Set<String> names = new LinkedHashSet<>();
-
-    if (role == TargetRole.RECORDER) {
-
-      recorders
-          .listRecorders(status -> !RecorderSupervisor.isActive(status))
-          .forEach(recorder -> names.add(recorder.name()));
-    }
     listLocations(fault).stream()
         .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
         .forEach(location -> names.add(location.name()));
-    faultLog.listOpenFaults().stream()
-        .map(FaultRecord::specification)
-        .filter(
-            open ->
-                open.role() == role
-                    && open.cluster() == fault.cluster()
-                    && open.kind().suspendsProcess())
-        .forEach(open -> names.addAll(open.targets()));
+    if (fault.role() == TargetRole.DATABASE) {
+      // A report on a fault's effect can follow its confirmation.
+      names.addAll(faultLog.listHeldNodes());
+    } else {
+      recorders
+          .listRecorders(status -> !RecorderSupervisor.isActive(status))
+          .forEach(recorder -> names.add(recorder.name()));
+      faultLog.listOpenFaults().stream()
+          .map(FaultRecord::specification)
+          .filter(open -> open.role() == fault.role() && open.kind().suspendsProcess())
+          .forEach(open -> names.addAll(open.targets()));
+    }
+    names.retainAll(listCandidates(fault.role(), fault));
     return names;
   }
 
@@ -179,7 +225,6 @@ public final class FaultScheduler {
    * because a successor heals every logged intent and never starts it.
    */
   private void planFaults(long endMillis) {
-    BitSet waitingClusters = new BitSet();
     for (int index = handledIndexes.nextClearBit(0);
         index < schedule.size();
         index = handledIndexes.nextClearBit(index + 1)) {
@@ -188,14 +233,8 @@ public final class FaultScheduler {
           || fault.specification().role() == TargetRole.COORDINATOR) {
         return;
       }
-      if (waitingClusters.get(fault.specification().cluster())) {
-        continue;
-      }
       Optional<List<String>> primaries = pollPrimaries(index);
       if (primaries.isEmpty()) {
-        // A successor skips every fault before the last logged one, so a cluster's intents are
-        // logged in order.
-        waitingClusters.set(fault.specification().cluster());
         continue;
       }
       ResolvedFault resolved = resolveFault(index, primaries.get());
@@ -249,10 +288,11 @@ public final class FaultScheduler {
     if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
       return fault.withTargets(
           selector,
-          Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
-              .distinct()
-              .limit(fault.targets().size())
-              .toList());
+          new MinoritySelector(
+                  fault.role() == TargetRole.DATABASE
+                      ? context.database().getVoterGroups(fault.computeClusterIndex())
+                      : List.of(listCandidates(fault.role(), fault)))
+              .selectTargets(fault.targets(), listDownProcesses(fault)));
     }
     if (selector == TargetSelector.PRIMARIES) {
       if (!primaries.isEmpty()) {

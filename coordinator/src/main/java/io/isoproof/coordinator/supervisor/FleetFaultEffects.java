@@ -13,15 +13,18 @@ import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Connects the fault log to the control stream and the agents. Owned by the event loop. */
 final class FleetFaultEffects implements FaultEffects {
@@ -114,10 +117,36 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
-  public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
-    // A node that has missed its deadline is not excused by a later loss of its machine.
-    boolean missedDeadline = fault.state() == FaultState.STUCK && fault.undoCommand() == null;
-    return nodes.pollUnreadyNodes(fault.specification().targets(), sinceMillis, !missedDeadline);
+  public Map<String, String> locateNodes(FaultSpecification fault) {
+    return fault.role() == TargetRole.DATABASE
+        ? context
+            .getConfiguration()
+            .database()
+            .selectClusterPart(context.getPlacement().nodes(), fault.computeClusterIndex())
+            .stream()
+            .collect(Collectors.toMap(Placement.Location::name, Placement.Location::agent))
+        : Map.of();
+  }
+
+  @Override
+  public Optional<String> pollRecovery(String node, long sinceMillis) {
+    return nodes.pollUnreadyNodes(List.of(node), sinceMillis, false).values().stream().findFirst();
+  }
+
+  @Override
+  public boolean isAgentResponsive(String agent) {
+    return context.fleet().isAgentResponsive(agent);
+  }
+
+  @Override
+  public boolean isMachineLost(String agent) {
+    return context.isAgentLost(agent);
+  }
+
+  @Override
+  public boolean isNodeExempt(String node) {
+    return nodes.pollUnreadyNodes(List.of(node), Long.MIN_VALUE, true).isEmpty()
+        && nodes.isUnreachable(node);
   }
 
   @Override

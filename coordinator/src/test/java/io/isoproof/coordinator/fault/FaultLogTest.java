@@ -16,9 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +28,9 @@ class FaultLogTest {
   private static final long DURATION_MILLIS = 5_000;
 
   private final FakeEffects effects = new FakeEffects();
-  private final FaultLog faultLog = new FaultLog(effects, Duration.ofMinutes(1), List.of());
+  private final FaultLog faultLog =
+      new FaultLog(
+          effects, new FaultLog.Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(3)), List.of());
 
   private static FaultRecord createIntent(String... agents) {
     return FaultRecord.createIntent(1, PAUSE, List.of(agents), 0);
@@ -132,8 +133,28 @@ class FaultLogTest {
     }
 
     @Override
-    public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
-      return new TreeMap<>();
+    public Map<String, String> locateNodes(FaultSpecification fault) {
+      return Map.of();
+    }
+
+    @Override
+    public Optional<String> pollRecovery(String node, long sinceMillis) {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean isAgentResponsive(String agent) {
+      return true;
+    }
+
+    @Override
+    public boolean isMachineLost(String agent) {
+      return false;
+    }
+
+    @Override
+    public boolean isNodeExempt(String node) {
+      return false;
     }
 
     @Override

@@ -13,8 +13,7 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -48,7 +47,7 @@ final class SimulatedCoordinator implements FaultEffects {
     controlStreams.appendRecord(
         epoch, new ControlRecord.CoordinatorStarted(0, epoch, "run", null, null, faults), () -> {});
     lastFaultId = faults.isEmpty() ? 0 : faults.getLast().id();
-    faultLog = new FaultLog(this, HEAL_TIMEOUT, faults);
+    faultLog = new FaultLog(this, new FaultLog.Timeouts(HEAL_TIMEOUT, HEAL_TIMEOUT), faults);
     clock.scheduleRepeatedly(200, whileRunning(faultLog::processTimers));
   }
 
@@ -109,8 +108,28 @@ final class SimulatedCoordinator implements FaultEffects {
   }
 
   @Override
-  public SortedMap<String, String> pollUnreadyTargets(FaultRecord fault, long sinceMillis) {
-    return new TreeMap<>();
+  public Map<String, String> locateNodes(FaultSpecification fault) {
+    return Map.of();
+  }
+
+  @Override
+  public Optional<String> pollRecovery(String node, long sinceMillis) {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean isAgentResponsive(String agent) {
+    return true;
+  }
+
+  @Override
+  public boolean isMachineLost(String agent) {
+    return false;
+  }
+
+  @Override
+  public boolean isNodeExempt(String node) {
+    return false;
   }
 
   @Override

@@ -160,6 +160,25 @@ public record TestConfiguration(
     }
   }
 
+  public TestConfiguration withFaults(ScheduleOptions newFaults) {
+    return new TestConfiguration(
+        name,
+        duration,
+        seed,
+        consistencyModels,
+        durability,
+        sweepAllNodes,
+        sweepListLimit,
+        failFast,
+        database,
+        workload,
+        recording,
+        newFaults,
+        timeouts,
+        health,
+        maxLostCount);
+  }
+
   /** Returns how many of the machines that have nodes a run may lose, and still pass. */
   public long resolveMaxLostCount(long nodeMachineCount) {
     return maxLostCount == null ? Math.max(1, nodeMachineCount / 5) : maxLostCount;

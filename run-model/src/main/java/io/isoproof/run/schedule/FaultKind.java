@@ -19,6 +19,10 @@ public enum FaultKind {
     return this == CRASH || this == RESTART || this == PAUSE;
   }
 
+  public boolean dropsPackets() {
+    return this == PARTITION || this == PACKET_LOSS;
+  }
+
   @JsonValue
   @Override
   public String toString() {

@@ -62,6 +62,12 @@ public record FaultSpecification(
     return targets.stream().map(name -> name.substring(prefixLength)).toList();
   }
 
+  /** Returns whether the fault cuts worker processes from the recorders or from nodes. */
+  public boolean cutsWorkers() {
+    return kind == FaultKind.PARTITION
+        && (role == TargetRole.WORKER || shape == PartitionShape.CLIENTS);
+  }
+
   public int computeClusterIndex() {
     return Math.max(0, cluster - 1);
   }

@@ -1,0 +1,230 @@
+package io.isoproof.coordinator.fault;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.fault.FaultEffects.Reply;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultRecord.StuckPart;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * What the heal of one fault still awaits: agents that have not undone it, and targets that are not
+ * ready again. Each becomes stuck on its own. Owned by the thread of its fault.
+ */
+final class HealProgress {
+  private final FaultEffects effects;
+  private final FaultLog.Timeouts timeouts;
+  private final FaultSpecification fault;
+  private final Map<String, String> agentByNode;
+
+  /** The agents on which the fault may exist, each with its latest reply to a heal request. */
+  private final SortedMap<String, Reply> unhealedAgents = new TreeMap<>();
+
+  private final SortedMap<String, String> problemByUnreadyNode = new TreeMap<>();
+  private final Set<String> overdueAgents = new HashSet<>();
+
+  /** The overdue agents that reported a failure. A later loss does not excuse them. */
+  private final Set<String> failedAgents = new HashSet<>();
+
+  /** The targets that missed their deadline. A later loss does not excuse them. */
+  private final Set<String> overdueNodes = new HashSet<>();
+
+  /** When an agent last confirmed that it has undone the fault. */
+  private long undoMillis;
+
+  /** The time since {@link #undoMillis} in which the cluster had no active fault. */
+  private long recoveryMillis;
+
+  /** Continues from the parts that {@code record} reports as stuck, if any. */
+  HealProgress(FaultEffects effects, FaultLog.Timeouts timeouts, FaultRecord record) {
+    this.effects = effects;
+    this.timeouts = timeouts;
+    fault = record.specification();
+    agentByNode = effects.locateNodes(fault);
+    undoMillis = effects.getClockMillis();
+    for (StuckPart part : record.stuckParts()) {
+      if (record.undoCommand() == null) {
+        overdueNodes.addAll(part.nodes());
+      } else if (!part.lost()) {
+        overdueAgents.add(part.agent());
+      }
+    }
+  }
+
+  void addAgents(List<String> agents) {
+    agents.forEach(agent -> unhealedAgents.put(agent, Reply.fromFailure("no reply")));
+  }
+
+  Set<String> getUnhealedAgents() {
+    return unhealedAgents.keySet();
+  }
+
+  void recordReply(String agent, Reply reply) {
+    if (!reply.confirmsAbsence()) {
+      unhealedAgents.replace(agent, reply);
+    } else if (unhealedAgents.remove(agent) != null) {
+      undoMillis = effects.getClockMillis();
+      recoveryMillis = 0;
+    }
+  }
+
+  /** Notes which agents are overdue, {@code healingMillis} after the start of the heal. */
+  void checkAgents(long healingMillis) {
+    boolean startsNodes =
+        !agentByNode.isEmpty()
+            && (fault.kind() == FaultKind.CRASH || fault.kind() == FaultKind.RESTART);
+    unhealedAgents.forEach(
+        (agent, reply) -> {
+          boolean failed = reply.state() == FaultStatus.State.STUCK;
+          // A service's start command may return only after the node's recovery.
+          boolean mayAwaitRecovery = startsNodes && !failed && effects.isAgentResponsive(agent);
+          if (healingMillis
+              >= timeouts.heal().toMillis()
+                  + (mayAwaitRecovery ? timeouts.recovery().toMillis() : 0)) {
+            overdueAgents.add(agent);
+            if (failed && !effects.isMachineLost(agent)) {
+              failedAgents.add(agent);
+            }
+          }
+        });
+  }
+
+  /**
+   * Polls the targets on which the fault is undone.
+   *
+   * @param faultFreeMillis the time since the previous call in which the cluster had no active
+   *     fault
+   * @param heldNodes the nodes that faults keep down, and whose readiness those faults await
+   */
+  void checkNodes(long faultFreeMillis, Set<String> heldNodes) {
+    recoveryMillis += faultFreeMillis;
+    problemByUnreadyNode.clear();
+    for (String node : listTargetNodes(agent -> !unhealedAgents.containsKey(agent))) {
+      if (!heldNodes.contains(node)
+          && (overdueNodes.contains(node) || !effects.isNodeExempt(node))) {
+        effects
+            .pollRecovery(node, undoMillis)
+            .ifPresentOrElse(
+                problem -> problemByUnreadyNode.put(node, problem),
+                () -> overdueNodes.remove(node));
+      }
+    }
+    if (recoveryMillis >= timeouts.recovery().toMillis()) {
+      overdueNodes.addAll(problemByUnreadyNode.keySet());
+    }
+  }
+
+  /** Ends the wait for everything that is pending. */
+  void expireDeadlines() {
+    overdueAgents.addAll(unhealedAgents.keySet());
+    overdueNodes.addAll(problemByUnreadyNode.keySet());
+  }
+
+  private List<String> listTargetNodes(Predicate<String> agentFilter) {
+    return fault.targets().stream()
+        .filter(node -> agentByNode.containsKey(node) && agentFilter.test(getAgent(node)))
+        .toList();
+  }
+
+  private String getAgent(String node) {
+    return requireNonNull(agentByNode.get(node));
+  }
+
+  /** Returns the targets on which the fault may be in effect. */
+  List<String> listAffectedNodes() {
+    return listTargetNodes(unhealedAgents::containsKey);
+  }
+
+  boolean isComplete() {
+    return unhealedAgents.isEmpty() && problemByUnreadyNode.isEmpty();
+  }
+
+  /** Returns whether the fault may be in effect somewhere where it is not stuck. */
+  boolean isActive() {
+    return !unhealedAgents.keySet().stream().allMatch(this::isAgentStuck);
+  }
+
+  private boolean isAgentStuck(String agent) {
+    return overdueAgents.contains(agent) || effects.isMachineLost(agent);
+  }
+
+  boolean awaitsOnlyLostMachines() {
+    return !isComplete()
+        && problemByUnreadyNode.isEmpty()
+        && unhealedAgents.keySet().stream().allMatch(effects::isMachineLost);
+  }
+
+  /** Returns whether something is pending, and all of it is stuck or on {@code exempt} agents. */
+  boolean isSettled(Predicate<String> exempt) {
+    return !isComplete()
+        && unhealedAgents.keySet().stream().allMatch(exempt.or(this::isAgentStuck))
+        && problemByUnreadyNode.keySet().stream()
+            .allMatch(node -> overdueNodes.contains(node) || exempt.test(getAgent(node)));
+  }
+
+  /** Returns {@code record} with the parts that are stuck now, if there are any. */
+  Optional<FaultRecord> createStuckRecord(FaultRecord record) {
+    SortedMap<String, String> problemsByAgent = new TreeMap<>();
+    List<StuckPart> parts = new ArrayList<>();
+    StringJoiner undoCommands = new StringJoiner("\n");
+    unhealedAgents.forEach(
+        (agent, reply) -> {
+          if (isAgentStuck(agent)) {
+            boolean lost = effects.isMachineLost(agent) && !failedAgents.contains(agent);
+            parts.add(new StuckPart(agent, listStuckNodes(agent, lost), lost));
+            problemsByAgent.put(agent, lost ? "the machine is lost" : reply.detail());
+            undoCommands.add(
+                requireNonNullElseGet(reply.undoCommand(), () -> effects.formatHealCommand(agent))
+                    + "  # on "
+                    + agent);
+          }
+        });
+    SortedMap<String, List<String>> overdueNodesByAgent = new TreeMap<>();
+    problemByUnreadyNode.forEach(
+        (node, problem) -> {
+          if (overdueNodes.contains(node)) {
+            overdueNodesByAgent.computeIfAbsent(getAgent(node), _ -> new ArrayList<>()).add(node);
+            problemsByAgent.merge(getAgent(node), problem, (first, next) -> first + "; " + next);
+          }
+        });
+    overdueNodesByAgent.forEach((agent, nodes) -> parts.add(new StuckPart(agent, nodes, false)));
+    return parts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            record.toStuck(
+                formatProblems(problemsByAgent),
+                undoCommands.length() == 0 ? null : undoCommands.toString(),
+                parts));
+  }
+
+  /** Rules that remain on a running machine affect both its nodes and the targets. */
+  private List<String> listStuckNodes(String agent, boolean lost) {
+    if (!fault.kind().dropsPackets()) {
+      return listTargetNodes(agent::equals);
+    }
+    return agentByNode.keySet().stream()
+        .filter(node -> getAgent(node).equals(agent) || (!lost && fault.targets().contains(node)))
+        .sorted()
+        .toList();
+  }
+
+  static String formatProblems(SortedMap<String, String> detailsByAgent) {
+    int agentCount = detailsByAgent.size();
+    return detailsByAgent.firstKey()
+        + (agentCount > 1 ? " (first of " + agentCount + " agents): " : ": ")
+        + detailsByAgent.firstEntry().getValue();
+  }
+}
