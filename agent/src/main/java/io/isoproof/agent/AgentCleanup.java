@@ -30,23 +30,28 @@ public final class AgentCleanup {
    * those faults. No file of a run is deleted.
    *
    * @param directory a local run's directory, or an agent's directory
+   * @param localOptions a local run's options of scope LOCAL, which may stop its services. A fleet
+   *     agent's are read from its configuration file
    * @throws IOException if an agent that serves a run in {@code directory} is running
    */
-  public static List<FaultStatus> cleanUp(Path directory) throws IOException {
+  public static List<FaultStatus> cleanUp(Path directory, Map<String, String> localOptions)
+      throws IOException {
     List<FaultStatus> statuses = new ArrayList<>();
     for (SavedRun saved : SavedRun.findAll(directory)) {
       try (var _ = lockAgent(saved.configuration())) {
-        statuses.addAll(cleanUpRun(saved));
+        statuses.addAll(cleanUpRun(saved, localOptions));
       }
     }
     return statuses;
   }
 
-  private static List<FaultStatus> cleanUpRun(SavedRun saved) throws IOException {
+  private static List<FaultStatus> cleanUpRun(SavedRun saved, Map<String, String> localOptions)
+      throws IOException {
     UndoLog log = new FileUndoLog(saved.resolveStateDirectory());
     int previousEntryCount = log.readEntries().size();
     Map<Long, FaultStatus> statuses = new TreeMap<>();
-    AgentHost host = new LinuxHost(new Machine(saved.configuration(), false, Map.of()));
+    AgentHost host =
+        new LinuxHost(new Machine(saved.restoreConfiguration(localOptions), false, Map.of()));
     AgentService.cleanUpRun(host, saved.run().runId())
         .forEach(status -> statuses.put(status.faultId(), status));
     for (UndoLog.Entry entry : log.readEntries().stream().skip(previousEntryCount).toList()) {

@@ -82,7 +82,9 @@ record LinuxHost(Machine machine) implements AgentHost {
                     new IOException(
                         "Run " + runId + " is not in " + machine.configuration().directory()));
     AgentConfiguration configuration =
-        saved.ended() ? saved.configuration() : machine.configuration();
+        saved.ended()
+            ? saved.configuration().withDatabaseOptions(machine.configuration().databaseOptions())
+            : machine.configuration();
     return new LinuxRunHost(
         configuration, new PluginSettings(configuration, saved.run(), saved.usesSecrets()));
   }

@@ -1,12 +1,12 @@
 package io.isoproof.agent;
 
-import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.process.LinuxProcesses;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -14,14 +14,21 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Configures the agent process of a run on this machine. */
+/**
+ * The agent process of a run on this machine, across its restarts. It has a session of its own, so
+ * Ctrl-C does not reach it. On {@link #stopAgent}, or soon after the calling process exits, it
+ * heals all faults, stops its processes and exits. If it exits otherwise, its nodes and recorders
+ * keep running for the next incarnation. Owned by one thread.
+ */
 public final class LocalAgent {
   public static final String NAME = "agent";
 
@@ -30,25 +37,28 @@ public final class LocalAgent {
 
   private static final int PORT_RANGE_LENGTH = 100;
 
-  private LocalAgent() {}
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path runDirectory;
+  private final Map<String, String> localOptions;
+  private final Map<String, Object> settings = new HashMap<>();
+  private Process process;
+  private Heartbeat heartbeat;
 
   /**
-   * Writes the agent's configuration and returns its command, which can be started again after the
-   * agent dies. The agent has a session of its own, so Ctrl-C does not reach it. On {@link
-   * #requestStop}, or soon after the calling process exits, it heals all faults, stops its
-   * processes and exits. If it exits otherwise, its nodes and recorders keep running for the next
-   * incarnation.
+   * Starts the first incarnation.
    *
    * @param localOptions the plugin's options of scope LOCAL
    */
-  public static ProcessBuilder prepareProcess(
+  public LocalAgent(
       Path runDirectory,
       List<String> coordinatorAddresses,
       String pluginName,
       List<String> pluginJars,
       Map<String, String> localOptions)
       throws IOException {
-    Map<String, Object> settings = new HashMap<>();
+    this.runDirectory = runDirectory;
+    this.localOptions = localOptions;
     settings.put("name", NAME);
     settings.put("coordinators", coordinatorAddresses);
     settings.put("directory", runDirectory.toString());
@@ -58,33 +68,60 @@ public final class LocalAgent {
     if (!PrivateNamespace.isEntered()) {
       settings.put("first-port", findFreePortRange());
     }
-    AgentConfiguration configuration = AgentConfiguration.load(null, settings);
-    Path file =
-        Files.createDirectories(configuration.resolveStateDirectory()).resolve("agent.yaml");
-    configuration.writeFile(file);
-    Files.deleteIfExists(file.resolveSibling(STOP_FILE));
+    Files.deleteIfExists(
+        Files.createDirectories(resolveStateDirectory(runDirectory)).resolve(STOP_FILE));
+    startIncarnation();
+  }
 
+  /** Starts the process. Its configuration has command text, so it goes through a pipe. */
+  public void startIncarnation() throws IOException {
     Path log = new RunDirectory(runDirectory).resolveLog(NAME);
     Files.createDirectories(log.getParent());
     List<String> command =
         JavaCommand.createCommand(
-            JvmRole.AGENT.listOptions(), List.of("agent", "--configuration=" + file));
-    return new ProcessBuilder(Commands.concatenate(List.of("setsid"), command))
-        .redirectErrorStream(true)
-        .redirectOutput(Redirect.appendTo(log.toFile()));
+            JvmRole.AGENT.listOptions(), List.of("agent", "--configuration=/dev/stdin"));
+    heartbeat = new Heartbeat(resolveHeartbeat(runDirectory), System::nanoTime);
+    process =
+        new ProcessBuilder(Commands.concatenate(List.of("setsid"), command))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .start();
+    Commands.sendJsonLine(process, settings);
+    process.getOutputStream().close();
+  }
+
+  /** Returns the exit code if the process has exited. Kills it if it hangs. */
+  public OptionalInt pollExit() {
+    if (!process.isAlive()) {
+      return OptionalInt.of(process.exitValue());
+    }
+    if (heartbeat.isOverdue()) {
+      process.destroyForcibly();
+    }
+    return OptionalInt.empty();
+  }
+
+  /** Asks the agent to end its run, and cleans up after one that cannot. */
+  public void stopAgent(boolean leaveNodesRunning) throws IOException {
+    try {
+      Files.write(resolveStateDirectory(runDirectory).resolve(STOP_FILE), new byte[0]);
+      Polling.waitUntil(EXIT_TIMEOUT, () -> pollExit().isPresent());
+    } catch (IOException e) {
+      System.err.println("isoproof: warning: cannot ask the agent to stop: " + e);
+    }
+    process.destroyForcibly();
+    Polling.waitUntil(EXIT_TIMEOUT, () -> !process.isAlive());
+    if (!leaveNodesRunning) {
+      AgentCleanup.cleanUp(runDirectory, localOptions);
+    }
   }
 
   public static Path resolveStateDirectory(Path runDirectory) {
     return new RunDirectory(runDirectory).resolveAgentState(NAME);
   }
 
-  public static Path resolveHeartbeat(Path runDirectory) {
+  private static Path resolveHeartbeat(Path runDirectory) {
     return resolveStateDirectory(runDirectory).resolve(HEARTBEAT_FILE);
-  }
-
-  /** Asks the agent to end its run and to exit. */
-  public static void requestStop(Path runDirectory) throws IOException {
-    Files.write(resolveStateDirectory(runDirectory).resolve(STOP_FILE), new byte[0]);
   }
 
   /** Kills the agent of a dead supervisor before it stops the nodes. */
@@ -99,7 +136,8 @@ public final class LocalAgent {
    *
    * @param newNamespacePrefix the result of {@link PrivateNamespace#createCommandPrefix}
    */
-  public static List<String> prepareNamespaces(Path runDirectory, List<String> newNamespacePrefix)
+  public static List<String> prepareNamespaces(
+      Path runDirectory, List<String> newNamespacePrefix, Map<String, String> localOptions)
       throws IOException {
     Path stateDirectory = resolveStateDirectory(runDirectory);
     Optional<Long> nodePid = LinuxProcesses.findLiveNode(stateDirectory);
@@ -108,7 +146,7 @@ public final class LocalAgent {
             ? PrivateNamespace.findRejoinPrefix(nodePid.get(), stateDirectory)
             : Optional.empty();
     if (rejoinPrefix.isEmpty()) {
-      AgentCleanup.cleanUp(runDirectory);
+      AgentCleanup.cleanUp(runDirectory, localOptions);
     }
     return rejoinPrefix.orElse(newNamespacePrefix);
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The file that exists as long as a run may have processes or faults on this machine.
@@ -42,6 +43,15 @@ record SavedRun(
 
   Path resolveStateDirectory() {
     return configuration.resolveRunDirectory(run.runId()).resolveAgentState(configuration.name());
+  }
+
+  /** Returns the configuration with its database options, which are not stored. */
+  AgentConfiguration restoreConfiguration(Map<String, String> localOptions) throws IOException {
+    String file = configuration.sourceFile();
+    return configuration.withDatabaseOptions(
+        file != null && Files.exists(Path.of(file))
+            ? AgentConfiguration.load(Path.of(file), Map.of()).databaseOptions()
+            : Map.of(run.pluginName(), localOptions));
   }
 
   void writeFile() throws IOException {

@@ -1,11 +1,17 @@
 package io.isoproof.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.coordinator.host.MachineHost;
 import io.isoproof.coordinator.launch.SupervisorProcess;
 import io.isoproof.run.state.RunFiles;
+import io.isoproof.transport.Json;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,14 +34,19 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunFiles files = new RunFiles(directory);
+    String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
+    if (line == null) {
+      throw new BadInputException("expected the plugin's local options on standard input");
+    }
+    Map<String, String> localOptions = Json.MAPPER.readerForMapOf(String.class).readValue(line);
     if (listenAddress == null) {
       Heartbeat.startWriting(SupervisorProcess.resolveHeartbeat(files));
       try (var _ = new ParentWatcher(() -> RunLauncher.requestEnd(files, false))) {
-        return RunLauncher.superviseRun(files);
+        return RunLauncher.superviseRun(files, localOptions);
       }
     }
     try (var _ = new ParentWatcher(() -> Runtime.getRuntime().halt(ExitCode.INTERNAL_ERROR))) {
-      MachineHost.coordinateRun(files, listenAddress);
+      MachineHost.coordinateRun(files, listenAddress, localOptions);
     }
     return 0;
   }

@@ -7,13 +7,17 @@ import io.isoproof.agent.LocalAgent;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,6 +49,12 @@ final class HealCommand implements Callable<Integer> {
       description = "Starts no process, so an unfinished run's history stays unsealed.")
   boolean cleanUpOnly;
 
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Repeats a command or another local option that the run's command line set.")
+  Map<String, String> overrides = new LinkedHashMap<>();
+
   @Override
   public Integer call() throws InterruptedException {
     return RunLauncher.translateErrors(
@@ -55,7 +65,7 @@ final class HealCommand implements Callable<Integer> {
                   && !new RunFiles(directory).hasManifest()
                   && Files.isDirectory(directory.resolve("agents"));
           return isAgentDirectory
-              ? reportProblems(cleanUpMachine(requireNonNull(directory)))
+              ? reportProblems(cleanUpMachine(requireNonNull(directory), Map.of()))
               : healRun(RunFiles.openStartedRun(directory));
         });
   }
@@ -66,20 +76,44 @@ final class HealCommand implements Callable<Integer> {
     if (!manifest.usesFleet()) {
       LocalAgent.killOrphanedAgent(files.directory());
     }
-    int finishExitCode = cleanUpOnly || manifest.placement() == null ? 0 : finishRun(files);
+    boolean finishesRun = !cleanUpOnly && manifest.placement() != null && lacksSealedHistory(files);
+    Map<String, String> localOptions = restoreLocalOptions(manifest, finishesRun);
+    int finishExitCode = finishesRun ? finishRun(files, localOptions) : 0;
     return Math.max(
         finishExitCode,
         reportProblems(
-            manifest.usesFleet() ? releaseAgents(files) : cleanUpMachine(files.directory())));
+            manifest.usesFleet()
+                ? releaseAgents(files)
+                : cleanUpMachine(files.directory(), localOptions)));
+  }
+
+  /** Command text is not stored with a run, so it is read from the test file again. */
+  private Map<String, String> restoreLocalOptions(RunManifest manifest, boolean required) {
+    TestFileParser parser = new TestFileParser();
+    overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
+    try {
+      return parser.restoreLocalOptions(
+          manifest.configuration().database().plugin(), manifest.localSettings());
+    } catch (ConfigurationException e) {
+      if (required) {
+        throw new ConfigurationException(
+            "cannot finish the run: "
+                + e.getMessage()
+                + " To heal without finishing, add --clean-up-only.",
+            e);
+      }
+      System.err.println(
+          "isoproof: warning: services get a signal instead of their stop command: "
+              + e.getMessage());
+      return Map.of();
+    }
   }
 
   /** Resumes a run that is not sealed. Returns 0 for every verdict, and else the error's code. */
-  private static int finishRun(RunFiles files) throws IOException, InterruptedException {
-    if (!lacksSealedHistory(files)) {
-      return 0;
-    }
+  private static int finishRun(RunFiles files, Map<String, String> localOptions)
+      throws IOException, InterruptedException {
     files.requestFinish();
-    int exitCode = RunLauncher.launchRun(files);
+    int exitCode = RunLauncher.launchRun(files, localOptions);
     if (exitCode == ExitCode.UNKNOWN && lacksSealedHistory(files)) {
       System.out.println(
           "The history is not sealed. Run this command again when the recorders are back.");
@@ -103,8 +137,9 @@ final class HealCommand implements Callable<Integer> {
     }
   }
 
-  private static List<String> cleanUpMachine(Path directory) throws IOException {
-    List<FaultStatus> faults = AgentCleanup.cleanUp(directory);
+  private static List<String> cleanUpMachine(Path directory, Map<String, String> localOptions)
+      throws IOException {
+    List<FaultStatus> faults = AgentCleanup.cleanUp(directory, localOptions);
     faults.stream()
         .filter(fault -> fault.state() == FaultStatus.State.HEALED)
         .forEach(

@@ -3,6 +3,7 @@ package io.isoproof.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.launch.RunPreparation;
+import io.isoproof.report.JunitXml;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.config.TestFile;
 import io.isoproof.run.config.TestFileParser;
@@ -129,6 +130,19 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    try {
+      return executeRun();
+    } catch (RuntimeException e) {
+      if (directory != null && !dryRun && Files.exists(directory.resolve(JunitXml.FILE_NAME))) {
+        OutputDirectories.ensureError(
+            directory,
+            "A later run in this directory did not start. Read that command's error output.");
+      }
+      throw e;
+    }
+  }
+
+  private int executeRun() throws InterruptedException {
     return RunLauncher.translateErrors(
         directory,
         () -> {
@@ -137,7 +151,9 @@ final class RunCommand implements Callable<Integer> {
             System.out.print(ScheduleFormatter.formatSchedule(test.configuration()));
             return 0;
           }
-          return RunLauncher.launchRun(RunPreparation.createRun(test, directory, standbyNumber));
+          return RunLauncher.launchRun(
+              RunPreparation.createRun(test, directory, standbyNumber),
+              test.localSettings().pluginOptions());
         });
   }
 

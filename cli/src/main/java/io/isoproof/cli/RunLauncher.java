@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,8 @@ final class RunLauncher {
    * Runs or resumes a run to its end. SIGINT and SIGTERM end only the workload: this process still
    * exits with the verdict's code.
    */
-  static int launchRun(RunFiles files) throws IOException, InterruptedException {
+  static int launchRun(RunFiles files, Map<String, String> localOptions)
+      throws IOException, InterruptedException {
     RunManifest manifest = files.readManifest();
     int metricsPort = manifest.localSettings().metricsPort();
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
@@ -73,8 +75,8 @@ final class RunLauncher {
       result =
           ExitCode.accountForOutputError(
               namespacePrefix.isEmpty()
-                  ? superviseRun(files)
-                  : superviseInNamespace(files, namespacePrefix));
+                  ? superviseRun(files, localOptions)
+                  : superviseInNamespace(files, namespacePrefix, localOptions));
     } finally {
       if (result != ExitCode.VALID) {
         OutputDirectories.ensureError(
@@ -101,7 +103,8 @@ final class RunLauncher {
     }
   }
 
-  private static int superviseInNamespace(RunFiles files, List<String> prefix)
+  private static int superviseInNamespace(
+      RunFiles files, List<String> prefix, Map<String, String> localOptions)
       throws IOException, InterruptedException {
     List<String> command =
         JavaCommand.createCommand(
@@ -109,7 +112,7 @@ final class RunLauncher {
             List.of("coordinator", files.directory().toString()));
     Optional<RunOutcome> earlierOutcome = files.readOutcome();
     for (int startCount = 0; startCount < MAX_SUPERVISOR_START_COUNT; startCount++) {
-      OptionalInt exitCode = SupervisorProcess.runIncarnation(files, prefix, command);
+      OptionalInt exitCode = SupervisorProcess.runIncarnation(files, prefix, command, localOptions);
       if (exitCode.isPresent()) {
         return ExitCode.removeOffset(exitCode.getAsInt());
       }
@@ -124,8 +127,9 @@ final class RunLauncher {
             .formatted(MAX_SUPERVISOR_START_COUNT, files.directory()));
   }
 
-  static int superviseRun(RunFiles files) throws IOException, InterruptedException {
-    return printOutcome(new RunSupervisor(files).superviseRun());
+  static int superviseRun(RunFiles files, Map<String, String> localOptions)
+      throws IOException, InterruptedException {
+    return printOutcome(new RunSupervisor(files, localOptions).superviseRun());
   }
 
   /** Prints the outcome, and returns its exit code. */

@@ -38,7 +38,7 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
   private final Transport transport = new Transport(1, null);
   private final BlockingQueue<Connection> registrations = new LinkedBlockingQueue<>();
   private final TestFile test;
-  private final Process agent;
+  private final LocalAgent agent;
 
   ManagedNodes(TestFile test, Path directory) throws IOException {
     this.test = test;
@@ -48,13 +48,12 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
             AgentProtocols.COORDINATOR,
             this);
     agent =
-        LocalAgent.prepareProcess(
-                directory,
-                List.of(Addresses.format(listener.getAddress())),
-                test.configuration().database().plugin(),
-                test.localSettings().pluginJars(),
-                test.localSettings().pluginOptions())
-            .start();
+        new LocalAgent(
+            directory,
+            List.of(Addresses.format(listener.getAddress())),
+            test.configuration().database().plugin(),
+            test.localSettings().pluginJars(),
+            test.localSettings().pluginOptions());
   }
 
   @Override
@@ -89,9 +88,9 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
   }
 
   @Override
-  public void close() {
-    agent.destroy();
-    agent.onExit().join();
-    transport.close();
+  public void close() throws IOException {
+    try (var _ = transport) {
+      agent.stopAgent(false);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.agent.config;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scratchDirectory holds the live checker's scratch files, or null for the run directory
  * @param host the address to advertise, or null for that of the connection to the coordinator
- * @param databaseOptions values of plugin options of scope LOCAL, by plugin name
+ * @param databaseOptions values of plugin options of scope LOCAL, by plugin name. They hold command
+ *     text, so they are never serialized
  * @param javaOptions JVM options of the recorder, worker and checker processes
  * @param nodeUser the user of nodes that refuse to run as root, if the agent is root
  * @param firewall whether the agent may add an nftables table to the machine for each run
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param abandonTimeoutSeconds how long a run continues without any coordinator
  * @param ownerPid for a local run, the process whose exit ends the agent. {@code directory} is then
  *     the run directory itself.
+ * @param sourceFile the regular file that was loaded, if any
  */
 public record AgentConfiguration(
     String name,
@@ -48,14 +51,16 @@ public record AgentConfiguration(
     int firstPort,
     List<Role> roles,
     List<String> pluginJars,
-    Map<String, Map<String, String>> databaseOptions,
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+        Map<String, Map<String, String>> databaseOptions,
     Map<Role, List<String>> javaOptions,
     String nodeUser,
     boolean firewall,
     int firstGroupId,
     @Nullable Integer retainedRunCount,
     int abandonTimeoutSeconds,
-    @Nullable Long ownerPid) {
+    @Nullable Long ownerPid,
+    @Nullable String sourceFile) {
   private static final ObjectMapper YAML =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
@@ -89,6 +94,7 @@ public record AgentConfiguration(
       requireRange("retained-run-count", retainedRunCount, 1, Integer.MAX_VALUE);
     }
 
+    databaseOptions = Objects.requireNonNullElse(databaseOptions, Map.of());
     scratchDirectory =
         scratchDirectory == null ? null : Path.of(scratchDirectory).toAbsolutePath().toString();
     host = host == null ? null : host.replaceFirst("^\\[(.*)]$", "$1");
@@ -113,6 +119,9 @@ public record AgentConfiguration(
     try {
       if (file != null) {
         mergeSettings(settings, YAML.readTree(file.toFile()));
+        if (Files.isRegularFile(file)) {
+          settings.put("source-file", file.toAbsolutePath().toString());
+        }
       }
       mergeSettings(settings, YAML.valueToTree(overrides));
       AgentConfiguration configuration = YAML.treeToValue(settings, AgentConfiguration.class);
@@ -158,8 +167,10 @@ public record AgentConfiguration(
     };
   }
 
-  public void writeFile(Path file) throws IOException {
-    YAML.writeValue(file.toFile(), this);
+  public AgentConfiguration withDatabaseOptions(Map<String, Map<String, String>> options) {
+    return YAML.convertValue(
+        YAML.<ObjectNode>valueToTree(this).set("database-options", YAML.valueToTree(options)),
+        AgentConfiguration.class);
   }
 
   public @Nullable Path resolveCredentials() {

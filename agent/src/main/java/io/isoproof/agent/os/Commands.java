@@ -2,9 +2,11 @@ package io.isoproof.agent.os;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,6 +85,12 @@ public final class Commands {
     } finally {
       destroyProcess(process);
     }
+  }
+
+  /** Writes {@code value} to the input of {@code process}, unless that has exited already. */
+  public static void sendJsonLine(Process process, Object value) {
+    PrintStream input = new PrintStream(process.getOutputStream(), true, UTF_8);
+    input.println(Json.MAPPER.valueToTree(value).toString());
   }
 
   private static String exchangeText(Process process, String input)

@@ -23,12 +23,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks one incarnation to exit, and kills what remains of it.
  *
+ * @param stopCommand empty to send the stop signal
  * @param child null unless this agent incarnation started the process
  * @param serverFinder returns the processes that serve a node's clients
  */
 record CleanStop(
     String name,
     Incarnation incarnation,
+    List<String> stopCommand,
     @Nullable ChildProcess child,
     Supplier<List<ProcessEntry>> serverFinder,
     Path logFile) {
@@ -46,8 +48,7 @@ record CleanStop(
     List<ProcessEntry> root =
         members.stream().filter(member -> member.pid() == tree.pid()).toList();
     // Any member of a node that does not listen yet may be its server.
-    boolean isServerUnknown =
-        servers.isEmpty() && role == Role.NODE && incarnation.stopCommand().isEmpty();
+    boolean isServerUnknown = servers.isEmpty() && role == Role.NODE && stopCommand.isEmpty();
     List<ProcessEntry> targets = isServerUnknown ? members : servers;
     long deadlineNanos = requestExit(role, targets, timeout, onExitRequested);
     awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
@@ -64,14 +65,13 @@ record CleanStop(
     long startNanos = System.nanoTime();
     if (child != null && role == Role.WORKER) {
       child.closeInput();
-    } else if (incarnation.stopCommand().isEmpty()) {
+    } else if (stopCommand.isEmpty()) {
       onExitRequested.run();
       signalServersThenRoot(servers, startNanos + timeout.toNanos() / 2);
       return startNanos + timeout.toNanos();
     } else {
       try {
-        Commands.runWithLog(
-            incarnation.stopCommand(), Path.of(incarnation.workingDirectory()), logFile, timeout);
+        Commands.runWithLog(stopCommand, Path.of(incarnation.workingDirectory()), logFile, timeout);
       } catch (IOException e) {
         LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
       }

@@ -2,17 +2,10 @@ package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
-import java.util.List;
 
 /**
- * One start of a process.
+ * One start of a process. It is written to disk, so it holds no command text.
  *
- * @param stopCommand the command that stops a service, or empty to send {@code stopSignal}
- * @param displayedCommand the start command as shell text, without secrets
+ * @param service whether a command stops the process, instead of {@code stopSignal}
  */
-record Incarnation(
-    ProcessTree tree,
-    Signal stopSignal,
-    List<String> stopCommand,
-    String workingDirectory,
-    String displayedCommand) {}
+record Incarnation(ProcessTree tree, Signal stopSignal, boolean service, String workingDirectory) {}

@@ -48,6 +48,10 @@ final class LaunchPlanner {
     this.nodePlanner = nodePlanner;
   }
 
+  String formatHealCommand() {
+    return Commands.quoteArguments(List.of("isoproof", "heal", configuration.directory()));
+  }
+
   LaunchPlan planLaunch(StartProcess request, boolean firstStart) throws IOException {
     return switch (request) {
       case StartNode node -> nodePlanner.planNode(node.name(), firstStart);

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
-import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
@@ -57,6 +57,7 @@ final class LinuxProcess implements ProcessControl {
 
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
+  private volatile List<String> stopCommand = List.of();
 
   LinuxProcess(
       String name,
@@ -119,7 +120,8 @@ final class LinuxProcess implements ProcessControl {
     ChildProcess started = new ChildProcess(command, plan, logFile, lineConsumer);
     try {
       incarnationStore.accept(
-          createIncarnation(started.getTree(), stopSignal, List.of(), plan, command.arguments()));
+          new Incarnation(
+              started.getTree(), stopSignal, false, plan.workingDirectory().toString()));
       started.releaseBarrier();
     } catch (IOException e) {
       started.closeInput();
@@ -134,30 +136,25 @@ final class LinuxProcess implements ProcessControl {
       throws IOException {
     ProcessTree tree =
         new ServiceStart(name, command, plan.workingDirectory()).startService(logFile);
+    stopCommand = command.stopCommand();
     incarnationStore.accept(
-        createIncarnation(tree, Signal.TERM, command.stopCommand(), plan, command.startCommand()));
+        new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString()));
     planner.refreshSenders();
   }
 
-  private Incarnation createIncarnation(
-      ProcessTree tree,
-      Signal stopSignal,
-      List<String> stopCommand,
-      LaunchPlan plan,
-      List<String> startCommand) {
-    String directory = plan.workingDirectory().toString();
-    String displayedCommand =
-        Commands.quoteArguments(List.of("cd", directory))
-            + " && "
-            + Commands.quoteArguments(redactArguments(startCommand));
-    // The incarnation is written to disk, so a stop command with a secret yields to the signal.
-    boolean hasSecret = !redactArguments(stopCommand).equals(stopCommand);
-    return new Incarnation(
-        tree, stopSignal, hasSecret ? List.of() : stopCommand, directory, displayedCommand);
-  }
-
-  private List<String> redactArguments(List<String> arguments) {
-    return arguments.stream().map(planner::redactSecrets).toList();
+  /** An agent that has adopted a service asks the plugin for its stop command again. */
+  private List<String> resolveStopCommand() {
+    if (getIncarnation().service() && stopCommand.isEmpty()) {
+      try {
+        if (planner.planLaunch(new AgentRequest.StartNode(name), false).command()
+            instanceof NodeCommand.Service service) {
+          stopCommand = service.stopCommand();
+        }
+      } catch (IOException e) {
+        LOGGER.warn("{} gets a signal instead of its stop command: {}", name, e.getMessage());
+      }
+    }
+    return stopCommand;
   }
 
   @Override
@@ -231,7 +228,7 @@ final class LinuxProcess implements ProcessControl {
   @Override
   public String formatUndoCommand(ProcessFault fault) {
     return switch (fault) {
-      case Fault.Crash _, Fault.Restart _ -> "(" + getIncarnation().displayedCommand() + " &)";
+      case Fault.Crash _, Fault.Restart _ -> planner.formatHealCommand();
       case Fault.Pause _ ->
           getTree().findMembers().stream()
               .map(member -> Long.toString(member.pid()))
@@ -262,7 +259,8 @@ final class LinuxProcess implements ProcessControl {
   @Override
   public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
       throws IOException {
-    return new CleanStop(name, getIncarnation(), child, this::findServers, logFile)
+    return new CleanStop(
+            name, getIncarnation(), resolveStopCommand(), child, this::findServers, logFile)
         .stopProcess(role, timeout, onExitRequested);
   }
 

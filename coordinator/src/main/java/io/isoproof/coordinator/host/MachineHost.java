@@ -36,12 +36,18 @@ public final class MachineHost implements CoordinatorHost {
   private final RunFiles files;
   private final String listenAddress;
   private final Transport transport;
+  private final Map<String, String> localOptions;
   private final Map<String, StatusClient> statusClientsByAddress = new HashMap<>();
   private RunManifest manifest;
   private @Nullable DatabasePlugin plugin;
 
   private MachineHost(
-      RunFiles files, RunManifest manifest, String listenAddress, Transport transport) {
+      RunFiles files,
+      RunManifest manifest,
+      String listenAddress,
+      Transport transport,
+      Map<String, String> localOptions) {
+    this.localOptions = localOptions;
     this.files = files;
     this.manifest = manifest;
     this.listenAddress = listenAddress;
@@ -49,10 +55,12 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   /** Starts or resumes the run in {@code files}. The last status printed holds the outcome. */
-  public static void coordinateRun(RunFiles files, String listenAddress) throws IOException {
+  public static void coordinateRun(
+      RunFiles files, String listenAddress, Map<String, String> localOptions) throws IOException {
     RunManifest manifest = files.readManifest();
     try (Transport transport = manifest.openTransport()) {
-      Coordinator.coordinateRun(new MachineHost(files, manifest, listenAddress, transport));
+      Coordinator.coordinateRun(
+          new MachineHost(files, manifest, listenAddress, transport, localOptions));
     } catch (ConfigurationException e) {
       CoordinatorOutput.printStatus(
           RunStatus.createIdle(files.readManifest(), RunOutcome.createBadInput(e)));
@@ -145,7 +153,8 @@ public final class MachineHost implements CoordinatorHost {
 
   @Override
   public DatabaseAccess openDatabase(RunDescription run) throws IOException {
-    return new PluginDatabaseAccess(loadPlugin(), run, manifest.localSettings());
+    return new PluginDatabaseAccess(
+        loadPlugin(), run, manifest.localSettings().withPluginOptions(localOptions));
   }
 
   private DatabasePlugin loadPlugin() throws IOException {

@@ -14,6 +14,7 @@ import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -36,7 +37,11 @@ final class CoordinatorProcess implements AutoCloseable {
   private volatile @Nullable RunOutcome outcome;
 
   /** Starts the process in a session of its own. It exits when this process does. */
-  CoordinatorProcess(RunFiles files, String listenAddress, Consumer<String> messageSink)
+  CoordinatorProcess(
+      RunFiles files,
+      String listenAddress,
+      Map<String, String> localOptions,
+      Consumer<String> messageSink)
       throws IOException {
     this.files = files;
     this.messageSink = messageSink;
@@ -55,6 +60,7 @@ final class CoordinatorProcess implements AutoCloseable {
                 ProcessBuilder.Redirect.appendTo(
                     files.resolveLog(TestConfiguration.COORDINATOR_NAME).toFile()))
             .start();
+    Commands.sendJsonLine(process, localOptions);
     reader =
         Thread.ofPlatform()
             .daemon()

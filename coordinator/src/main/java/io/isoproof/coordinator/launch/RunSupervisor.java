@@ -3,11 +3,7 @@ package io.isoproof.coordinator.launch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.LocalAgent;
-import io.isoproof.agent.os.Heartbeat;
-import io.isoproof.agent.os.Polling;
-import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
@@ -30,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -41,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunSupervisor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration AGENT_EXIT_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_FAILURE_COUNT = 5;
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("HH:mm:ss").withZone(ZoneOffset.UTC);
@@ -52,10 +48,11 @@ public final class RunSupervisor {
   private final RunFiles files;
   private final RunManifest manifest;
   private final Map<String, Integer> failureCountByName = new HashMap<>();
-  private @Nullable Process agent;
-  private @Nullable Heartbeat agentHeartbeat;
+  private final Map<String, String> localOptions;
+  private @Nullable LocalAgent agent;
 
-  public RunSupervisor(RunFiles files) throws IOException {
+  public RunSupervisor(RunFiles files, Map<String, String> localOptions) throws IOException {
+    this.localOptions = localOptions;
     this.files = files;
     manifest = files.readManifest();
   }
@@ -81,7 +78,9 @@ public final class RunSupervisor {
       try {
         return superviseProcesses(messageSink);
       } finally {
-        stopAgent();
+        if (agent != null) {
+          agent.stopAgent(manifest.configuration().database().leaveRunning());
+        }
       }
     }
   }
@@ -106,21 +105,21 @@ public final class RunSupervisor {
       throws IOException, InterruptedException {
     String address =
         manifest.listenAddress() == null ? findFreeLoopbackAddress() : manifest.listenAddress();
-    LocalSettings settings = manifest.localSettings();
-    ProcessBuilder agentBuilder =
+    agent =
         manifest.usesFleet()
             ? null
-            : LocalAgent.prepareProcess(
+            : new LocalAgent(
                 files.directory(),
                 List.of(address),
                 manifest.configuration().database().plugin(),
-                settings.pluginJars(),
-                settings.pluginOptions());
+                manifest.localSettings().pluginJars(),
+                localOptions);
     while (true) {
-      try (CoordinatorProcess coordinator = new CoordinatorProcess(files, address, messageSink)) {
+      try (CoordinatorProcess coordinator =
+          new CoordinatorProcess(files, address, localOptions, messageSink)) {
         do {
-          if (agentBuilder != null) {
-            keepAgentRunning(agentBuilder, messageSink);
+          if (agent != null) {
+            keepAgentRunning(agent, messageSink);
           }
         } while (!coordinator.awaitExit(POLL_INTERVAL));
         Optional<RunOutcome> outcome = coordinator.findOutcome();
@@ -132,20 +131,13 @@ public final class RunSupervisor {
     }
   }
 
-  private void keepAgentRunning(ProcessBuilder builder, Consumer<String> messageSink)
+  private void keepAgentRunning(LocalAgent localAgent, Consumer<String> messageSink)
       throws IOException {
-    if (agent != null) {
-      if (agent.isAlive()) {
-        if (requireNonNull(agentHeartbeat).isOverdue()) {
-          agent.destroyForcibly();
-        }
-        return;
-      }
-      countExit(LocalAgent.NAME, agent.exitValue(), messageSink);
+    OptionalInt exitCode = localAgent.pollExit();
+    if (exitCode.isPresent()) {
+      countExit(LocalAgent.NAME, exitCode.getAsInt(), messageSink);
+      localAgent.startIncarnation();
     }
-    agentHeartbeat =
-        new Heartbeat(LocalAgent.resolveHeartbeat(files.directory()), System::nanoTime);
-    agent = builder.start();
   }
 
   private void countExit(String name, int exitCode, Consumer<String> messageSink) {
@@ -156,23 +148,6 @@ public final class RunSupervisor {
               .formatted(name, MAX_FAILURE_COUNT, files.resolveLog(name), files.directory()));
     }
     messageSink.accept("the %s exited with code %d; restarting it".formatted(name, exitCode));
-  }
-
-  private void stopAgent() throws IOException, InterruptedException {
-    if (agent != null) {
-      Process process = agent;
-      Heartbeat heartbeat = requireNonNull(agentHeartbeat);
-      try {
-        LocalAgent.requestStop(files.directory());
-        Polling.waitUntil(AGENT_EXIT_TIMEOUT, () -> !process.isAlive() || heartbeat.isOverdue());
-      } catch (IOException e) {
-        System.err.println("isoproof: warning: cannot ask the agent to stop: " + e);
-      }
-      process.destroyForcibly().waitFor(AGENT_EXIT_TIMEOUT);
-      if (!manifest.configuration().database().leaveRunning()) {
-        AgentCleanup.cleanUp(files.directory());
-      }
-    }
   }
 
   private static String findFreeLoopbackAddress() throws IOException {

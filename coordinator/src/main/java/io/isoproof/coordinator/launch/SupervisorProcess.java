@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.launch;
 
 import io.isoproof.agent.LocalAgent;
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** Runs a {@link RunSupervisor} as a child process, inside a local run's private namespaces. */
@@ -30,14 +32,19 @@ public final class SupervisorProcess {
    * @return its exit code, or empty if a signal ended it
    */
   public static OptionalInt runIncarnation(
-      RunFiles files, List<String> newNamespacePrefix, List<String> javaCommand)
+      RunFiles files,
+      List<String> newNamespacePrefix,
+      List<String> javaCommand,
+      Map<String, String> localOptions)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("setsid"));
-    command.addAll(LocalAgent.prepareNamespaces(files.directory(), newNamespacePrefix));
+    command.addAll(
+        LocalAgent.prepareNamespaces(files.directory(), newNamespacePrefix, localOptions));
     command.addAll(javaCommand);
     Heartbeat heartbeat = new Heartbeat(resolveHeartbeat(files), System::nanoTime);
     Process process =
         new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE).start();
+    Commands.sendJsonLine(process, localOptions);
     while (!process.waitFor(POLL_INTERVAL)) {
       if (heartbeat.isOverdue()) {
         process.toHandle().destroyForcibly();

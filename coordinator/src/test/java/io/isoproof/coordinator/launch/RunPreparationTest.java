@@ -24,7 +24,7 @@ class RunPreparationTest {
     return RunPreparation.createRun(
         new TestFile(
             FakePlugin.createConfiguration(overrides),
-            new LocalSettings(List.of(), Map.of(), List.of(), Map.of(), false, null, 0)),
+            new LocalSettings(List.of(), Map.of(), null, List.of(), Map.of(), false, null, 0)),
         parent.resolve(name),
         0);
   }

@@ -122,7 +122,7 @@ final class SimulatedRun {
                 agentCount,
                 Duration.ofSeconds(60));
     LocalSettings settings =
-        new LocalSettings(List.of(), Map.of(), List.of(), Map.of(), false, section, 0);
+        new LocalSettings(List.of(), Map.of(), null, List.of(), Map.of(), false, section, 0);
     for (SimulatedMachine machine : fleet.coordinatorMachines) {
       directories.add(
           new SimulatedRunDirectory(

@@ -168,9 +168,9 @@ final class DatabaseParser {
       return value.asChoice(option.allowedValues());
     }
     List<EmbeddedSecret> secrets = EmbeddedSecret.findSecrets(value.asText());
-    if (!secrets.isEmpty()) {
+    if (option.scope() == PluginOption.Scope.TEST && !secrets.isEmpty()) {
       throw value.createError(
-          "the secret of '%s' would be stored in the run directory. Move it to one of the secret options %s. In a command, you can also write $VARIABLE."
+          "the secret of '%s' would be stored in the run directory. Move it to one of the secret options %s."
               .formatted(
                   secrets.getFirst().name(),
                   plugin.getOptions().stream()

@@ -2,6 +2,7 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a test file that stays on the machine that read it. Paths are absolute.
  *
- * @param pluginOptions options of scope LOCAL, which a local run gives to its own agent
+ * @param pluginOptions options of scope LOCAL, which a local run gives to its own agent. They hold
+ *     command text, so they are never serialized
+ * @param optionSource where {@code pluginOptions} came from, or null if there are none
  * @param ignoredOptionNames the local options that a fleet's test file sets without effect, because
  *     its agents start the nodes with their own values
  * @param secrets the sources of the options of scope SECRET
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record LocalSettings(
     List<String> pluginJars,
-    Map<String, String> pluginOptions,
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) Map<String, String> pluginOptions,
+    @Nullable OptionSource optionSource,
     List<String> ignoredOptionNames,
     Map<String, SecretSource> secrets,
     boolean hostNetwork,
@@ -28,8 +32,29 @@ public record LocalSettings(
     int metricsPort) {
 
   public LocalSettings {
+    pluginOptions = requireNonNullElse(pluginOptions, Map.of());
     ignoredOptionNames = requireNonNullElse(ignoredOptionNames, List.of());
   }
+
+  public LocalSettings withPluginOptions(Map<String, String> options) {
+    return new LocalSettings(
+        pluginJars,
+        options,
+        optionSource,
+        ignoredOptionNames,
+        secrets,
+        hostNetwork,
+        fleet,
+        metricsPort);
+  }
+
+  /**
+   * The origin of the options of scope LOCAL.
+   *
+   * @param testFile null if the run has none
+   * @param overriddenNames the options whose values came from the command line instead
+   */
+  public record OptionSource(@Nullable String testFile, List<String> overriddenNames) {}
 
   /**
    * How agents on other machines join.

@@ -11,6 +11,7 @@ import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.config.TestConfiguration.RecordingSection;
 import io.isoproof.run.config.TestConfiguration.Timeouts;
 import io.isoproof.run.config.TestConfiguration.WorkloadSection;
+import io.isoproof.transport.Json;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
 import java.nio.file.Files;
@@ -129,11 +130,51 @@ public final class TestFileParser {
         new LocalSettings(
             databaseParser.getPluginJars(),
             localOptions,
+            localOptions.isEmpty()
+                ? null
+                : createOptionSource(file == null ? null : absoluteFile, localOptions.keySet()),
             ignoredOptionNames,
             databaseParser.parseSecretSources(),
             databaseParser.usesHostNetwork(),
             fleet,
             root.getInteger("metrics-port", 0, 65_535, 0)));
+  }
+
+  private LocalSettings.OptionSource createOptionSource(@Nullable Path file, Set<String> names) {
+    return new LocalSettings.OptionSource(
+        file == null ? null : file.toString(),
+        names.stream().filter(name -> isOverridden("database.options." + name)).toList());
+  }
+
+  private boolean isOverridden(String path) {
+    return overrides.keySet().stream().anyMatch(key -> (path + ".").startsWith(key + "."));
+  }
+
+  /** Returns the options of scope LOCAL of a stored run, from its test file and the overrides. */
+  public Map<String, String> restoreLocalOptions(String pluginName, LocalSettings stored) {
+    LocalSettings.OptionSource source = stored.optionSource();
+    if (source == null) {
+      return stored.pluginOptions();
+    }
+    for (String name : source.overriddenNames()) {
+      if (!isOverridden("database.options." + name)) {
+        throw new ConfigurationException(
+            "the run's command line set '%1$s', and command text is not stored. Add --set database.options.%1$s=VALUE."
+                .formatted(name));
+      }
+    }
+    Path file = source.testFile() == null ? null : Path.of(source.testFile());
+    Node document = file == null ? YamlValue.createEmptyMapping() : YamlValue.parseFile(file);
+    addOverride("the stored run", "database.plugin", pluginName);
+    addOverride(
+        "the stored run",
+        "database.plugin-jars",
+        Json.MAPPER.valueToTree(stored.pluginJars()).toString());
+    YamlMapping root = new YamlValue(document, "", overrides).asMapping(ROOT_KEYS);
+    Path baseDirectory =
+        file == null ? Path.of("").toAbsolutePath() : requireNonNull(file.getParent());
+    return new DatabaseParser(root.getMapping("database", DatabaseParser.KEYS), baseDirectory)
+        .parseLocalOptions();
   }
 
   private static TestConfiguration parseConfiguration(

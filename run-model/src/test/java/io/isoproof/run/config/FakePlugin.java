@@ -19,6 +19,7 @@ public final class FakePlugin implements DatabasePlugin {
   public List<PluginOption> getOptions() {
     return List.of(
         PluginOption.ofChoice("bug", "", "none", "lost-update"),
+        PluginOption.ofText("settings", "", null),
         PluginOption.ofSecret("password", ""),
         PluginOption.ofLocal("program", "", null));
   }

@@ -140,10 +140,31 @@ class TestFileParserTest {
   @Test
   void passwordInsideAStoredOptionIsRefusedWithoutBeingQuoted() {
     assertThatThrownBy(
-            () -> parseText("database: {options: {program: 'ssl=true&sslpassword=hunter2'}}"))
+            () -> parseText("database: {options: {settings: 'ssl=true&sslpassword=hunter2'}}"))
         .isInstanceOf(ConfigurationException.class)
-        .hasMessageContaining("database.options.program: the secret of 'sslpassword'")
+        .hasMessageContaining("database.options.settings: the secret of 'sslpassword'")
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void commandIsNotSerializedAndIsRestoredFromItsSource() throws IOException {
+    LocalSettings stored = storeSettings("database: {options: {program: 'mysql -phunter2'}}");
+    String plugin = new FakePlugin().getName();
+    assertThat(new TestFileParser().restoreLocalOptions(plugin, stored))
+        .containsExactly(Map.entry("program", "mysql -phunter2"));
+
+    parser.addOverride("--set", "database.options.program", "redis-cli -a hunter2");
+    LocalSettings overridden = storeSettings("database: {options: {program: mysql}}");
+    assertThatThrownBy(() -> new TestFileParser().restoreLocalOptions(plugin, overridden))
+        .hasMessageContaining("Add --set database.options.program=VALUE");
+    assertThat(parser.restoreLocalOptions(plugin, overridden))
+        .containsExactly(Map.entry("program", "redis-cli -a hunter2"));
+  }
+
+  private LocalSettings storeSettings(String text) throws IOException {
+    String json = Json.MAPPER.writeValueAsString(parseText(text).localSettings());
+    assertThat(json).doesNotContain("hunter2");
+    return Json.MAPPER.readValue(json, LocalSettings.class);
   }
 
   @Test

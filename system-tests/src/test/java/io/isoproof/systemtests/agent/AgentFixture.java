@@ -295,7 +295,7 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
   @Override
   public void close() throws IOException {
     terminateAgent();
-    AgentCleanup.cleanUp(getAgentDirectory());
+    AgentCleanup.cleanUp(getAgentDirectory(), Map.of());
     transport.close();
   }
 }

@@ -134,14 +134,14 @@ class AgentRecoveryTest {
       List<ProcessEntry> tree = agent.listTree("n1");
       agent.applyFault(1, PAUSE);
       agent.applyFault(2, PARTITION);
-      assertThatThrownBy(() -> AgentCleanup.cleanUp(agent.getAgentDirectory()))
+      assertThatThrownBy(() -> AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of()))
           .hasMessageContaining("already running");
       agent.killAgent();
       assertThat(listPacketRules()).contains("drop");
       assertThatThrownBy(() -> Commands.runCommand(agent.createCommand("doctor"), ""))
           .hasMessageContaining("isoproof heal");
 
-      assertThat(AgentCleanup.cleanUp(agent.getAgentDirectory()))
+      assertThat(AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of()))
           .extracting(FaultStatus::state)
           .containsExactly(FaultStatus.State.HEALED, FaultStatus.State.HEALED);
       assertThat(listPacketRules()).isEmpty();

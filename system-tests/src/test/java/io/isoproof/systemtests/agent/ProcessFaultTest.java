@@ -93,7 +93,7 @@ class ProcessFaultTest {
       Path corruption = Files.createFile(agent.resolveRunFile("nodes/n1/corrupt"));
       FaultStatus stuck = agent.expectState(new AgentRequest.HealFault(4), FaultStatus.State.STUCK);
       assertThat(stuck.detail()).contains("exited with code 1");
-      assertThat(stuck.undoCommand()).contains("ProbeNode");
+      assertThat(stuck.undoCommand()).isEqualTo("isoproof heal " + agent.getAgentDirectory());
       Files.delete(corruption);
       agent.healFault(4);
       agent.awaitNode("n1");
