@@ -11,6 +11,7 @@ import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
@@ -39,6 +40,8 @@ import java.util.concurrent.CompletionException;
  */
 public record Doctor(
     AgentConfiguration configuration, Path directory, long historyBytes, long scratchBytes) {
+  private static final int CAP_SYS_PTRACE = 19;
+
   public List<Finding> examineMachine() {
     List<Finding> findings = new ArrayList<>();
     findings.add(runCheck("versions", ERROR, Doctor::describeVersions));
@@ -48,6 +51,11 @@ public record Doctor(
             "plugins", ERROR, () -> String.join(", ", PluginSettings.checkPlugins(configuration))));
     findings.addAll(
         configuration.coordinators().isEmpty() ? examineForLocalRuns() : examineForFleetRuns());
+    findings.add(
+        runCheck(
+            "node processes",
+            configuration.firewall() ? ERROR : WARNING,
+            Doctor::checkProcessAccess));
     findings.add(runCheck("clock offsets", WARNING, ClockLibrary::describeLibrary));
     findings.add(runCheck("disk", ERROR, this::checkDisk));
     findings.add(runCheck("earlier runs", ERROR, this::checkEarlierRuns));
@@ -65,6 +73,16 @@ public record Doctor(
       Commands.requireProgram(name, "util-linux");
     }
     return "bash and util-linux are installed";
+  }
+
+  /** Only root starts nodes under another user or group, whose sockets /proc then hides. */
+  private static String checkProcessAccess() throws IOException {
+    ProcessEntry process = ProcessEntry.readCurrent();
+    if (process.readUserId().orElseThrow() == 0 && !process.hasCapability(CAP_SYS_PTRACE)) {
+      throw new IOException(
+          "CAP_SYS_PTRACE is missing, so no fault can be confirmed on a server that runs under another user or group. Grant it, as with 'docker run --cap-add SYS_PTRACE'");
+    }
+    return "the agent can find the servers among its nodes' processes";
   }
 
   private static List<Finding> examineForLocalRuns() {

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,8 +24,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Applies network faults through a packet filter, and confirms them with TCP probes. Faults are
- * applied and undone one at a time, so that one does not disturb the probes of another.
+ * Applies network faults through a packet filter, and confirms them with TCP probes. A cluster's
+ * faults are applied and undone one at a time, so that one does not disturb the probes of another.
  */
 final class FilteredNetwork implements Network {
   /** A connection from a local sender. */
@@ -50,7 +49,9 @@ final class FilteredNetwork implements Network {
   private final Supplier<RecorderPlacement> recorderPlacement;
   private final Topology topology;
   private final PacketFilter filter;
-  private final Map<Long, Plan> activePlans = new HashMap<>();
+  private final Map<Long, Plan> activePlans = new ConcurrentHashMap<>();
+  private final Map<Integer, Object> locksByClusterIndex = new ConcurrentHashMap<>();
+  private final Map<String, NodeProcess> processesByNode = new ConcurrentHashMap<>();
   private final Map<Route, ProbeResult> earlyProbes = new ConcurrentHashMap<>();
 
   FilteredNetwork(Supplier<RunAssignment> currentRun, Topology topology, PacketFilter filter) {
@@ -72,8 +73,9 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {
-    topology.registerNode(node, senderFinder);
+  public void registerNode(Node node, NodeProcess process) {
+    processesByNode.put(node.name(), process);
+    topology.registerNode(node, process);
   }
 
   @Override
@@ -92,19 +94,47 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public synchronized String applyFault(
-      long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected) throws IOException {
+  public String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
+      throws IOException {
     Plan plan = planFault(fault);
-    activePlans.put(faultId, plan);
-    if (fault instanceof Fault.PacketLoss loss) {
-      filter.installRules(faultId, plan.rules(), loss.probability(), leaseMillis);
+    synchronized (getClusterLock(plan)) {
+      activePlans.put(faultId, plan);
+      Optional<Route> uncutRoute =
+          fault instanceof Fault.PacketLoss ? Optional.empty() : findWorkingUncutRoute(plan);
+      double probability = fault instanceof Fault.PacketLoss loss ? loss.probability() : 1;
+      synchronized (filter) {
+        filter.installRules(faultId, plan.rules(), probability, leaseMillis);
+      }
       onInjected.run();
-      return confirmPacketLoss(faultId, plan);
+      confirmServers(plan);
+      return fault instanceof Fault.PacketLoss
+          ? confirmPacketLoss(faultId, plan)
+          : confirmPartition(plan, uncutRoute);
     }
-    Optional<Route> uncutRoute = findWorkingUncutRoute(plan);
-    filter.installRules(faultId, plan.rules(), 1, leaseMillis);
-    onInjected.run();
-    return confirmPartition(plan, uncutRoute);
+  }
+
+  private Object getClusterLock(Plan plan) {
+    return locksByClusterIndex.computeIfAbsent(computeClusterIndex(plan), _ -> new Object());
+  }
+
+  private int computeClusterIndex(Plan plan) {
+    return run.findNode(plan.route().targetName()).map(run::computeClusterIndex).orElse(0);
+  }
+
+  /** Fails unless the rules select the real packets of each local node on the plan's links. */
+  private void confirmServers(Plan plan) throws IOException {
+    List<ProcessEntry> table = ProcessEntry.readAll();
+    for (String name :
+        plan.links().stream()
+            .flatMap(link -> Stream.of(link.from(), link.to()))
+            .distinct()
+            .toList()) {
+      NodeProcess process = processesByNode.get(name);
+      if (process != null) {
+        new RuleCoverage(topology, run.getNode(name))
+            .confirmProcesses(process.listProcesses(table));
+      }
+    }
   }
 
   private Plan planFault(NetworkFault fault) throws IOException {
@@ -185,13 +215,12 @@ final class FilteredNetwork implements Network {
   }
 
   /** Returns the first route that neither {@code newPlan} nor an active fault names. */
-  private synchronized Optional<Route> findUncutRoute(Plan newPlan) throws IOException {
+  private Optional<Route> findUncutRoute(Plan newPlan) throws IOException {
     Set<Link> affectedLinks = new HashSet<>(newPlan.links());
     activePlans.values().forEach(plan -> affectedLinks.addAll(plan.links()));
     // Another cluster's faults could interrupt a route to its nodes between two probes.
-    int clusterIndex =
-        run.findNode(newPlan.route().targetName()).map(run::computeClusterIndex).orElse(0);
-    List<String> nodeNames = run.listNodes(clusterIndex).stream().map(Node::name).toList();
+    List<String> nodeNames =
+        run.listNodes(computeClusterIndex(newPlan)).stream().map(Node::name).toList();
     Optional<Link> uncutLink =
         Stream.concat(nodeNames.stream().filter(topology::hasSender), Stream.of(Link.CLIENTS))
             .flatMap(
@@ -211,7 +240,9 @@ final class FilteredNetwork implements Network {
     Polling.Condition packetDropped =
         () -> {
           canReach(plan.route(), PROBE_TIMEOUT); // Generates traffic on an idle link.
-          return filter.countDroppedPackets(faultId) > 0;
+          synchronized (filter) {
+            return filter.countDroppedPackets(faultId) > 0;
+          }
         };
     if (!Polling.waitUntil(CONFIRMATION_TIMEOUT, packetDropped)) {
       throw new IOException(
@@ -221,13 +252,25 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public synchronized String undoFault(long faultId) throws IOException {
-    filter.removeRules(faultId);
-    Plan plan = activePlans.remove(faultId);
-    // The probe is only evidence: another fault or a dead machine may still block the route.
-    return plan == null
-        ? "no rule remains"
-        : "no rule remains; " + describeRoute(plan.route(), canReach(plan.route(), PROBE_TIMEOUT));
+  public String undoFault(long faultId) throws IOException {
+    Plan plan = activePlans.get(faultId);
+    if (plan == null) {
+      removeRules(faultId);
+      return "no rule remains";
+    }
+    synchronized (getClusterLock(plan)) {
+      removeRules(faultId);
+      activePlans.remove(faultId);
+      // The probe is only evidence: another fault or a dead machine may still block the route.
+      return "no rule remains; "
+          + describeRoute(plan.route(), canReach(plan.route(), PROBE_TIMEOUT));
+    }
+  }
+
+  private void removeRules(long faultId) throws IOException {
+    synchronized (filter) {
+      filter.removeRules(faultId);
+    }
   }
 
   private boolean canReach(Route route, Duration timeout) throws IOException {
@@ -244,7 +287,7 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public synchronized void removeAllRules() throws IOException {
+  public void removeAllRules() throws IOException {
     topology.releaseSenders();
     filter.removeAllRules();
   }

@@ -101,8 +101,13 @@ final class NamespaceTopology implements Topology {
             "route add " + host + "/32 dev " + device + " src " + CLIENT_ADDRESS));
   }
 
+  @Override
+  public Path resolveNamespace(String nodeName) {
+    return directory.resolve(nodeName);
+  }
+
   private List<String> createEnterPrefix(String nodeName) {
-    return List.of("nsenter", "--net=" + directory.resolve(nodeName));
+    return List.of("nsenter", "--net=" + resolveNamespace(nodeName));
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.isoproof.agent.network;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.NetworkFaults;
-import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Gives a run's processes their network identities, and drops their packets. Thread-safe. */
@@ -65,11 +63,8 @@ public interface Network extends NetworkFaults {
   /** Returns the command prefix under which the packets of a worker process can be identified. */
   List<String> prepareWorker(String name) throws IOException;
 
-  /**
-   * Sets how to find the server process of {@code node}, which may have another identity than the
-   * prefix gave it.
-   */
-  default void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {}
+  /** Sets how to find the processes of {@code node}. */
+  default void registerNode(Node node, NodeProcess process) {}
 
   /** Updates the rules that identify packets to the nodes' current processes. */
   default void refreshSenders() throws IOException {}

@@ -3,7 +3,6 @@ package io.isoproof.agent.network;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +40,7 @@ final class SharedAddressTopology implements Topology {
 
   private final NftablesFilter filter;
   private final SenderIdentities identities;
-  private final Map<String, Supplier<Optional<ProcessEntry>>> senderFinders =
-      new ConcurrentHashMap<>();
+  private final Map<String, NodeProcess> processesByNode = new ConcurrentHashMap<>();
   private Map<Node, List<SenderIdentities.Match>> installedMatches = Map.of();
   private boolean matchesControlGroups;
 
@@ -90,15 +87,25 @@ final class SharedAddressTopology implements Topology {
   }
 
   @Override
-  public void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {
-    senderFinders.put(node.name(), senderFinder);
+  public void registerNode(Node node, NodeProcess process) {
+    processesByNode.put(node.name(), process);
+  }
+
+  @Override
+  public Path resolveNamespace(String nodeName) {
+    return Path.of("/proc/self/ns/net");
+  }
+
+  @Override
+  public boolean selectsPort(Node node, int port) {
+    return port >= node.port() && port < node.port() + portCount;
   }
 
   @Override
   public synchronized void refreshSenders() throws IOException {
-    senderFinders.forEach(
-        (name, finder) ->
-            finder.get().ifPresent(server -> identities.observeIdentity(name, server)));
+    processesByNode.forEach(
+        (name, process) ->
+            process.findSender().ifPresent(server -> identities.observeIdentity(name, server)));
     updateMarkingRules();
   }
 

@@ -1,14 +1,12 @@
 package io.isoproof.agent.network;
 
 import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * How the packets of each local sender are told apart. A sender is a node name, a worker process
@@ -20,13 +18,21 @@ interface Topology {
   List<String> prepareWorker(String name) throws IOException;
 
   /** See {@link Network#registerNode}. */
-  default void registerNode(Node node, Supplier<Optional<ProcessEntry>> senderFinder) {}
+  default void registerNode(Node node, NodeProcess process) {}
 
   /** See {@link Network#refreshSenders}. */
   default void refreshSenders() throws IOException {}
 
   /** Deletes what identified the senders, after they have exited. */
   default void releaseSenders() {}
+
+  /** Returns the network namespace in which the rules select the packets of a local node. */
+  Path resolveNamespace(String nodeName);
+
+  /** Returns whether the rules select the connections to {@code port} of {@code node}. */
+  default boolean selectsPort(Node node, int port) {
+    return true;
+  }
 
   /** Returns whether this agent prepared the node or worker process {@code name}. */
   boolean hasSender(String name);

@@ -96,11 +96,22 @@ public record ProcessEntry(
     return readStatusField("Gid:");
   }
 
+  /** Returns whether the process has the effective capability {@code number} of capabilities(7). */
+  public boolean hasCapability(int number) {
+    return readStatusText("CapEff:")
+        .filter(mask -> ((Long.parseUnsignedLong(mask, 16) >>> number) & 1) == 1)
+        .isPresent();
+  }
+
   private Optional<Long> readStatusField(String label) {
+    return readStatusText(label).map(Long::valueOf);
+  }
+
+  private Optional<String> readStatusText(String label) {
     return readText(new File(PROC, pid + "/status")).stream()
         .flatMap(String::lines)
         .filter(line -> line.startsWith(label))
-        .map(line -> Long.valueOf(line.split("\\s+", -1)[1]))
+        .map(line -> line.split("\\s+", -1)[1])
         .findFirst();
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.agent.network.NodeProcess;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
@@ -30,12 +31,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The incarnations of one named process on this machine. */
-final class LinuxProcess implements ProcessControl {
+final class LinuxProcess implements ProcessControl, NodeProcess {
   /** The part of a record file that locates the process. The rest is a {@link ProcessRecord}. */
   record StoredIncarnation(StartProcess request, Incarnation incarnation) {}
 
@@ -190,13 +192,23 @@ final class LinuxProcess implements ProcessControl {
   }
 
   /** Returns a server, or the main process of a service that does not listen yet. */
-  Optional<ProcessEntry> findSender() {
+  @Override
+  public Optional<ProcessEntry> findSender() {
     if (latestIncarnation == null || !isAlive()) {
       return Optional.empty();
     }
     return findServers().stream()
         .findFirst()
         .or(() -> ProcessEntry.find(getTree().pid()).filter(_ -> child == null));
+  }
+
+  @Override
+  public List<ProcessEntry> listProcesses(List<ProcessEntry> table) throws IOException {
+    if (latestIncarnation == null || !isAlive()) {
+      return List.of();
+    }
+    confirmServer();
+    return Stream.concat(findServers().stream(), getTree().findMembers(table).stream()).toList();
   }
 
   @Override

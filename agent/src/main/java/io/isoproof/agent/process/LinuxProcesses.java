@@ -89,7 +89,7 @@ public final class LinuxProcesses {
             stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
             runDirectory.resolveLog(name),
             lineConsumer);
-    planner.findNode(name).ifPresent(node -> network.registerNode(node, process::findSender));
+    planner.findNode(name).ifPresent(node -> network.registerNode(node, process));
     return process;
   }
 
