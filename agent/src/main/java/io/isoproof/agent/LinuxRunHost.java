@@ -5,10 +5,13 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.network.Network;
+import io.isoproof.agent.network.TcpProbe;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.process.LinuxProcesses;
+import io.isoproof.agent.process.PluginCalls;
 import io.isoproof.agent.process.PluginSettings;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -18,6 +21,7 @@ import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -91,6 +95,18 @@ final class LinuxRunHost implements RunHost {
         new File(configuration.directory()).getUsableSpace(),
         CpuTimes.readMachineTimes(),
         processes.getLogFollower().listMatches());
+  }
+
+  @Override
+  public boolean executeCall(AgentRequest.DelegatedCall call) throws IOException {
+    return switch (call) {
+      case AgentRequest.ProbeMachine(String host, int port) ->
+          TcpProbe.probeFromAgent(
+              null, new InetSocketAddress(host, port), AgentRequest.ProbeMachine.TIMEOUT);
+      case AgentRequest.CheckReadiness(String name) ->
+          new PluginCalls(settings).checkReadiness(name);
+      case AgentRequest.SetUpCluster(int index) -> new PluginCalls(settings).setUpCluster(index);
+    };
   }
 
   @Override

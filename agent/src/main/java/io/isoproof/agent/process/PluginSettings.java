@@ -3,12 +3,14 @@ package io.isoproof.agent.process;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.PluginOption.Scope;
 import io.isoproof.api.Plugins;
+import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,6 +156,10 @@ public final class PluginSettings {
     options.putAll(localOptions);
     options.putAll(secrets);
     return publicAssignment.createCluster(clusterIndex, options);
+  }
+
+  Database openDatabase(int clusterIndex) throws IOException {
+    return DatabaseHandles.openDatabase(plugin, createCluster(clusterIndex));
   }
 
   NodeLauncher createLauncher(String nodeName) throws IOException {

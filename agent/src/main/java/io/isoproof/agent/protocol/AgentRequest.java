@@ -116,6 +116,24 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /** Reads the followed logs to their present end, for at most about {@code timeout}. */
   record ReadLogs(Duration timeout) implements RunRequest<List<LogStatus>> {}
 
+  /** A call that an agent makes for the coordinator, over the routes of its own machine. */
+  sealed interface DelegatedCall extends RunRequest<Boolean> {}
+
+  /**
+   * Returns whether a machine of the run's fleet answers an attempt to connect, at least with a
+   * reset. No data is sent.
+   */
+  record ProbeMachine(String host, int port) implements DelegatedCall {
+    /** Leaves time for one retransmission. */
+    public static final Duration TIMEOUT = Duration.ofSeconds(2);
+  }
+
+  /** Returns whether the plugin finds the run's node {@code name} ready. */
+  record CheckReadiness(String name) implements DelegatedCall {}
+
+  /** Has the plugin set up one cluster. Returns true, or fails. */
+  record SetUpCluster(int clusterIndex) implements DelegatedCall {}
+
   /** Stops a process cleanly, and kills it after {@code timeout}. It is not restarted. */
   record StopProcess(String name, Duration timeout) implements RunRequest<Void> {}
 

@@ -114,6 +114,10 @@ final class ActiveRun {
     if (request instanceof EndRun endRun) {
       return endRun(endRun);
     }
+    // It starts no process of the run, so the run's end does not wait for it.
+    if (request instanceof AgentRequest.DelegatedCall call && !hasEnded()) {
+      return runHost.executeCall(call);
+    }
     lifetimeLock.readLock().lock();
     try {
       if (hasEnded()) {
@@ -156,7 +160,8 @@ final class ActiveRun {
         supervisor.stopProcess(name, timeout);
         yield null;
       }
-      case EndRun _ -> throw new IllegalArgumentException("EndRun needs the write lock");
+      case EndRun _, AgentRequest.DelegatedCall _ ->
+          throw new IllegalArgumentException(request + " is not served under the read lock");
     };
   }
 

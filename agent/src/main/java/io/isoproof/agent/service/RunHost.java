@@ -3,6 +3,7 @@ package io.isoproof.agent.service;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -39,6 +40,9 @@ public interface RunHost {
 
   /** Adds the agent's own process and the machine's measurements to the arguments. */
   AgentStatus createStatus(List<ProcessStatus> processes, List<FaultStatus> activeFaults);
+
+  /** Serves {@code call}, which may block for long. */
+  boolean executeCall(AgentRequest.DelegatedCall call) throws IOException;
 
   /** Kills the agent's process, and does not return. */
   void killAgent();

@@ -144,6 +144,11 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
+    public boolean executeCall(AgentRequest.DelegatedCall call) {
+      return true;
+    }
+
+    @Override
     public void killAgent() {
       throw new UnsupportedOperationException();
     }

@@ -5,6 +5,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.transport.RequestFailedException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -25,16 +26,22 @@ public final class AgentSession {
   /** How long reports that were created before a process started can still arrive. */
   private static final long STALE_REPORT_MILLIS = 5_000;
 
+  /** A process that fails this often on one machine cannot run there. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
   private enum RunState {
     CLOSED,
     OPENING,
     OPEN
   }
 
+  private record Refusals(int count, String lastReason) {}
+
   private final EventLoop loop;
   private final Map<String, ProcessStatus> processes = new HashMap<>();
   private final Map<String, Long> startMillisByProcess = new HashMap<>();
   private final Set<String> startingProcesses = new HashSet<>();
+  private final Map<String, Refusals> refusalsByProcess = new HashMap<>();
   private final Throttle openThrottle;
   private AgentDescription description;
   private AgentConnection connection;
@@ -180,13 +187,38 @@ public final class AgentSession {
         sendRequest(request),
         process -> {
           startingProcesses.remove(request.name());
+          refusalsByProcess.remove(request.name());
           processes.put(process.name(), process);
           startMillisByProcess.put(process.name(), loop.getClockMillis());
         },
         error -> {
           startingProcesses.remove(request.name());
+          if (error instanceof RequestFailedException) {
+            refusalsByProcess.merge(
+                request.name(),
+                new Refusals(1, EventLoop.describeError(error)),
+                (earlier, last) -> new Refusals(earlier.count() + 1, last.lastReason()));
+          }
           onFailure.accept(error);
         });
+  }
+
+  /** Describes the last failure, if the process has repeatedly exited or been refused here. */
+  public Optional<String> findRepeatedFailure(String processName) {
+    return Optional.ofNullable(refusalsByProcess.get(processName))
+        .filter(refusals -> refusals.count() >= MAX_FAILURE_COUNT)
+        .map(
+            refusals ->
+                "%s cannot start on %s: %s"
+                    .formatted(processName, getName(), refusals.lastReason()))
+        .or(
+            () ->
+                findProcess(processName)
+                    .filter(process -> process.unplannedExitCount() >= MAX_FAILURE_COUNT)
+                    .map(
+                        process ->
+                            "%s exited unexpectedly on %s: %s"
+                                .formatted(processName, getName(), process.lastExit())));
   }
 
   public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {

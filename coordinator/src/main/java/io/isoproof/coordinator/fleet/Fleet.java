@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,8 @@ public final class Fleet {
   private final Consumer<String> messageSink;
 
   private final Map<String, AgentSession> agentsByName = new HashMap<>();
+  private final List<AgentSession> agentsInJoinOrder = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(0);
   private final Map<AgentConnection, AgentSession> agentsByConnection = new HashMap<>();
   private final Set<String> printedRefusals = new HashSet<>();
   private final List<BiConsumer<AgentSession, CoordinatorRequest.Report>> reportListeners =
@@ -98,6 +103,7 @@ public final class Fleet {
     if (agent == null) {
       agent = new AgentSession(loop, description, connection);
       agentsByName.put(description.name(), agent);
+      agentsInJoinOrder.add(agent);
     } else {
       agent.replaceConnection(description, connection);
       messageSink.accept("agent " + agent.getName() + " reconnected from " + description.host());
@@ -237,8 +243,13 @@ public final class Fleet {
     return agentsByName.values().stream().filter(AgentSession::isReady).toList();
   }
 
+  /** Returns the agent if it has ever connected to this coordinator. */
+  public Optional<AgentSession> findAgent(String name) {
+    return Optional.ofNullable(agentsByName.get(name));
+  }
+
   public Optional<AgentSession> findConnectedAgent(String name) {
-    return Optional.ofNullable(agentsByName.get(name)).filter(AgentSession::isConnected);
+    return findAgent(name).filter(AgentSession::isConnected);
   }
 
   public Optional<AgentSession> findReadyAgent(String name) {
@@ -282,14 +293,48 @@ public final class Fleet {
         && requireNonNull(agentsByName.get(agentName)).isRunning(processName);
   }
 
-  /** Returns whether the agent is unreachable, and has not reported for {@code timeout}. */
-  public boolean isAgentLost(String name, Duration timeout) {
-    AgentSession agent = agentsByName.get(name);
-    long lastContactMillis =
-        agent == null
-            ? observationStartMillis
-            : Math.max(observationStartMillis, agent.getLastContactMillis());
-    return findReadyAgent(name).isEmpty()
-        && loop.getClockMillis() - lastContactMillis > timeout.toMillis();
+  /** Returns for how long the coordinator has run without a report of the agent. */
+  public long measureAbsenceMillis(String name) {
+    return loop.getClockMillis()
+        - findAgent(name)
+            .map(agent -> Math.max(observationStartMillis, agent.getLastContactMillis()))
+            .orElse(observationStartMillis);
+  }
+
+  /** Returns one failure, if {@code findFailure} has one for each ready agent that is eligible. */
+  public Optional<String> findFailureOnAllAgents(
+      Predicate<AgentDescription> isEligible,
+      Function<AgentSession, Optional<String>> findFailure) {
+    Optional<String> failure = Optional.empty();
+    for (AgentSession agent : agentsInJoinOrder) {
+      if (agent.isReady() && isEligible.test(agent.getDescription())) {
+        failure = findFailure.apply(agent);
+        if (failure.isEmpty()) {
+          break;
+        }
+      }
+    }
+    return failure;
+  }
+
+  /** Returns whether the agent has joined or reported after {@code clockMillis}. */
+  public boolean hasContactSince(String name, long clockMillis) {
+    return findAgent(name).filter(agent -> agent.getLastContactMillis() > clockMillis).isPresent();
+  }
+
+  /**
+   * Returns at most {@code count} responsive agents on different hosts that satisfy {@code
+   * condition}. Successive calls spread over the fleet.
+   */
+  public List<AgentSession> selectAgents(int count, Predicate<AgentDescription> condition) {
+    Map<String, AgentSession> agentsByHost = new LinkedHashMap<>();
+    int firstIndex = agentsInJoinOrder.isEmpty() ? 0 : random.nextInt(agentsInJoinOrder.size());
+    for (int step = 0; step < agentsInJoinOrder.size() && agentsByHost.size() < count; step++) {
+      AgentSession agent = agentsInJoinOrder.get((firstIndex + step) % agentsInJoinOrder.size());
+      if (condition.test(agent.getDescription()) && isAgentResponsive(agent.getName())) {
+        agentsByHost.putIfAbsent(agent.getDescription().host(), agent);
+      }
+    }
+    return List.copyOf(agentsByHost.values());
   }
 }

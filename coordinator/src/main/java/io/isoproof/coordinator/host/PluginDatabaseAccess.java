@@ -16,9 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
@@ -28,7 +26,6 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   private final RunAssignment assignment;
   private final List<Database> databases = new ArrayList<>();
   private final List<List<List<String>>> voterGroupsByCluster = new ArrayList<>();
-  private final Set<Integer> setUpClusters = ConcurrentHashMap.newKeySet();
   private final SecretRedactor redactor;
 
   PluginDatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
@@ -38,10 +35,10 @@ final class PluginDatabaseAccess implements DatabaseAccess {
 
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
     assignment = run.createAssignment(options);
-    redactor = new SecretRedactor(plugin, assignment.cluster());
-    redactor.redactStandardStreams();
     // Local options are added only now, so that they are not part of the assignment.
     options.putAll(settings.pluginOptions());
+    redactor = new SecretRedactor(plugin, options);
+    redactor.redactStandardStreams();
     plugin
         .getOptions()
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
@@ -101,14 +98,8 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   }
 
   @Override
-  public CompletableFuture<Boolean> setUpDatabase() {
-    return callEachCluster(
-        index -> {
-          if (!setUpClusters.contains(index)) {
-            databases.get(index).setUp();
-            setUpClusters.add(index);
-          }
-        });
+  public CompletableFuture<Boolean> setUpCluster(int clusterIndex) {
+    return startClusterCall(index -> databases.get(index).setUp(), clusterIndex);
   }
 
   @Override
@@ -141,16 +132,18 @@ final class PluginDatabaseAccess implements DatabaseAccess {
     void callCluster(int clusterIndex) throws Exception;
   }
 
+  private static CompletableFuture<Boolean> startClusterCall(ClusterCall call, int clusterIndex) {
+    return SystemScheduler.startBlockingCall(
+        () -> {
+          call.callCluster(clusterIndex);
+          return true;
+        });
+  }
+
   private CompletableFuture<Boolean> callEachCluster(ClusterCall call) {
     return CompletableFuture.allOf(
             IntStream.range(0, databases.size())
-                .mapToObj(
-                    index ->
-                        SystemScheduler.startBlockingCall(
-                            () -> {
-                              call.callCluster(index);
-                              return true;
-                            }))
+                .mapToObj(index -> startClusterCall(call, index))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> true);
   }

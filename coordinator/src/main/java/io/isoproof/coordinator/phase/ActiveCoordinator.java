@@ -145,8 +145,14 @@ final class ActiveCoordinator {
       }
       RunLog predecessorLog = fencePredecessors(context, exitMonitor);
       recorders.startLogging(predecessorLog);
-      phases = new RunPhases(context, predecessorLog, exitMonitor, recorders);
-      return phases.runPhases(manifest.usesFleet());
+      context.machines().startLogging(predecessorLog.getMachines());
+      context.clusters().restoreStates(predecessorLog);
+      phases =
+          new RunPhases(
+              context,
+              predecessorLog,
+              new Supervisors(context, predecessorLog, exitMonitor, recorders));
+      return phases.runPhases();
     } catch (ConfigurationException e) {
       return new RunOutcome(
           RunOutcome.Kind.BAD_INPUT, context.database().redactSecrets(EventLoop.describeError(e)));

@@ -30,6 +30,11 @@ final class VerdictTimer {
                     "takeover", Math.max(0, context.getWallTimeMillis() - start.timeMillis())));
   }
 
+  /** Excludes the time up to now. */
+  void restartTimer() {
+    phaseStartMillis = context.getClockMillis();
+  }
+
   /** Attributes the time since the previous phase's end to {@code phaseName}. */
   void endPhase(String phaseName) {
     long nowMillis = context.getClockMillis();

@@ -27,8 +27,11 @@ public interface DatabaseAccess {
 
   CompletableFuture<Boolean> checkReadiness(Node node);
 
-  /** Sets up each cluster for which no earlier call has succeeded. */
-  CompletableFuture<Boolean> setUpDatabase();
+  default CompletableFuture<Boolean> setUpDatabase() {
+    return setUpCluster(0);
+  }
+
+  CompletableFuture<Boolean> setUpCluster(int clusterIndex);
 
   CompletableFuture<Boolean> tearDownDatabase();
 

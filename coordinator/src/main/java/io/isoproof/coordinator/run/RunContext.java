@@ -9,19 +9,77 @@ import io.isoproof.run.state.RunDescription;
 import java.time.Duration;
 import java.util.Objects;
 
-/** What the parts of an active coordinator share. All of it is owned by {@code loop}. */
-public record RunContext(
-    EventLoop loop,
-    Fleet fleet,
-    ControlLog log,
-    RunDescription run,
-    DatabaseAccess database,
-    CoordinatorHost host) {
+/** What the parts of an active coordinator share. All of it is owned by {@link #loop}. */
+public final class RunContext {
   /** The period at which supervisors compare the actual state with the desired one. */
   public static final Duration RECONCILE_PERIOD = Duration.ofMillis(100);
 
   /** The shortest interval between two attempts to start one process. */
   public static final Duration RESTART_INTERVAL = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final Fleet fleet;
+  private final ControlLog log;
+  private final RunDescription run;
+  private final DatabaseAccess database;
+  private final CoordinatorHost host;
+  private final MachineMonitor machines;
+  private final ReadinessMonitor readiness;
+  private final ClusterStates clusters;
+
+  public RunContext(
+      EventLoop loop,
+      Fleet fleet,
+      ControlLog log,
+      RunDescription run,
+      DatabaseAccess database,
+      CoordinatorHost host) {
+    this.loop = loop;
+    this.fleet = fleet;
+    this.log = log;
+    this.run = run;
+    this.database = database;
+    this.host = host;
+    machines = new MachineMonitor(this);
+    readiness = new ReadinessMonitor(this);
+    clusters = new ClusterStates(this);
+  }
+
+  public EventLoop loop() {
+    return loop;
+  }
+
+  public Fleet fleet() {
+    return fleet;
+  }
+
+  public ControlLog log() {
+    return log;
+  }
+
+  public RunDescription run() {
+    return run;
+  }
+
+  public DatabaseAccess database() {
+    return database;
+  }
+
+  public CoordinatorHost host() {
+    return host;
+  }
+
+  public MachineMonitor machines() {
+    return machines;
+  }
+
+  public ReadinessMonitor readiness() {
+    return readiness;
+  }
+
+  public ClusterStates clusters() {
+    return clusters;
+  }
 
   /** Returns a monotonic clock's reading. */
   public long getClockMillis() {
@@ -49,8 +107,18 @@ public record RunContext(
     return Objects.requireNonNull(host.getManifest().placement());
   }
 
+  /** Returns whether the agent's work must move. Only {@link #isMachineLost} excuses anything. */
+  public boolean isAgentAway(String name) {
+    return fleet.findReadyAgent(name).isEmpty()
+        && fleet.measureAbsenceMillis(name) > getTimeouts().agent().toMillis();
+  }
+
   public boolean isAgentLost(String name) {
-    return fleet.isAgentLost(name, getTimeouts().agent());
+    return isAgentAway(name);
+  }
+
+  public boolean isMachineLost(String agentName) {
+    return machines.isLost(agentName);
   }
 
   public void printMessage(String message) {

@@ -151,7 +151,7 @@ final class CheckerPool {
         .values()
         .removeIf(
             checker ->
-                context.isAgentLost(checker.agent.getName()) || checker.agent.needsStart(NAME));
+                context.isAgentAway(checker.agent.getName()) || checker.agent.needsStart(NAME));
     // A checker that a predecessor started, or whose agent has returned, is adopted.
     context.fleet().listReadyAgents().stream()
         .filter(agent -> !agent.needsStart(NAME))

@@ -67,6 +67,13 @@ public final class CheckerSupervisor {
     return pool.listReadyAgents().stream().findFirst();
   }
 
+  /** Returns why a checker has failed to start, if it has on every agent. */
+  public Optional<String> findStartFailure() {
+    return context
+        .fleet()
+        .findFailureOnAllAgents(_ -> true, agent -> agent.findRepeatedFailure(NAME));
+  }
+
   private void recordAnomaly(String type) {
     if (anomalyTypes.add(type)) {
       context.printMessage("anomaly proven: " + type);

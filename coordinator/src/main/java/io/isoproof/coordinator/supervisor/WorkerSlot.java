@@ -86,7 +86,7 @@ public final class WorkerSlot {
 
   /** Returns the assigned agent, unless it is lost. */
   public Optional<String> findAgentName() {
-    return Optional.ofNullable(agentName).filter(agent -> !context.isAgentLost(agent));
+    return Optional.ofNullable(agentName).filter(agent -> !context.isAgentAway(agent));
   }
 
   Optional<AgentSession> findReadyAgent() {

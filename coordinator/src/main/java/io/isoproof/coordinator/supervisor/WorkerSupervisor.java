@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -90,6 +91,24 @@ public final class WorkerSupervisor {
     return processes.stream().filter(WorkerSlot::isResponsive).count() / (double) processes.size();
   }
 
+  public boolean hasResponsiveMajority(int clusterIndex) {
+    List<WorkerSlot> clusterProcesses = listClusterProcesses(clusterIndex);
+    return 2 * clusterProcesses.stream().filter(WorkerSlot::isResponsive).count()
+        > clusterProcesses.size();
+  }
+
+  /** Returns why a process of the cluster has failed to start, if it has on every worker agent. */
+  public Optional<String> findStartFailure(int clusterIndex) {
+    return context
+        .fleet()
+        .findFailureOnAllAgents(
+            agent -> agent.roles().contains(Role.WORKER),
+            agent ->
+                listClusterProcesses(clusterIndex).stream()
+                    .flatMap(process -> agent.findRepeatedFailure(process.getName()).stream())
+                    .findFirst());
+  }
+
   public List<WorkerSlot> listClusterProcesses(int clusterIndex) {
     return context.getConfiguration().database().selectClusterPart(processes, clusterIndex);
   }
@@ -114,7 +133,7 @@ public final class WorkerSupervisor {
     mode = Mode.INVOKING;
     processes.forEach(WorkerSlot::resetLag);
     processes.stream()
-        .filter(WorkerSlot::isIdle)
+        .filter(process -> process.isIdle() && isClusterStarted(process))
         .forEach(process -> process.sendStart(workloadStartMillis));
   }
 
@@ -261,8 +280,14 @@ public final class WorkerSupervisor {
     }
   }
 
+  private boolean isClusterStarted(WorkerSlot process) {
+    return context.clusters().isStarted(process.getClusterIndex());
+  }
+
   private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
-    if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
+    if (!isClusterStarted(process)) {
+      process.resetLag();
+    } else if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
       process.sendStart(workloadStartMillis);
     } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {
       process.sendRequest(new WorkerRequest.Stop());

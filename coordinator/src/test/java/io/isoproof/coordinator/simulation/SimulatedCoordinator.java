@@ -223,11 +223,7 @@ final class SimulatedCoordinator extends SimulatedProcess
 
   @Override
   public DatabaseAccess openDatabase(RunDescription description) {
-    return new SimulatedDatabaseAccess(
-        this,
-        run.databases,
-        new ArrayList<>(run.databases),
-        description.createAssignment(Map.of()));
+    return new SimulatedDatabaseAccess(this, run.databases, description.createAssignment(Map.of()));
   }
 
   @Override

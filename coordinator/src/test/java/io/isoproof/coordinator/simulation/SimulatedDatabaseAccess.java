@@ -9,10 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A coordinator's plugin calls. Some readiness checks of a node that is not ready never return. */
 record SimulatedDatabaseAccess(
-    SimulatedProcess coordinator,
-    List<SimulatedDatabase> databases,
-    List<SimulatedDatabase> databasesToSetUp,
-    RunAssignment assignment)
+    SimulatedProcess coordinator, List<SimulatedDatabase> databases, RunAssignment assignment)
     implements DatabaseAccess {
   @Override
   public RunAssignment getAssignment() {
@@ -59,9 +56,10 @@ record SimulatedDatabaseAccess(
   }
 
   @Override
-  public CompletableFuture<Boolean> setUpDatabase() {
-    databasesToSetUp.removeIf(database -> database.setUpTables(coordinator));
-    return databasesToSetUp.isEmpty() ? answerLater(true) : coordinator.simulator.failLater(100);
+  public CompletableFuture<Boolean> setUpCluster(int clusterIndex) {
+    return databases.get(clusterIndex).setUpTables(coordinator)
+        ? answerLater(true)
+        : coordinator.simulator.failLater(100);
   }
 
   @Override

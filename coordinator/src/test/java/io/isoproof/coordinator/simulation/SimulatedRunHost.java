@@ -5,6 +5,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -135,6 +136,24 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   @Override
   public List<LogStatus> readRemainingLogs(Duration timeout) {
     return List.of();
+  }
+
+  @Override
+  public boolean executeCall(AgentRequest.DelegatedCall call) throws IOException {
+    return switch (call) {
+      case AgentRequest.ProbeMachine probe ->
+          machine.hasRoute(machine.fleet.getMachine(probe.host()));
+      case AgentRequest.CheckReadiness(String name) ->
+          run.getDatabase(name)
+              .checkReadiness(
+                  machine.getAgent(), assignment.toClusterNode(assignment.getNode(name)).index());
+      case AgentRequest.SetUpCluster(int clusterIndex) -> {
+        if (!run.databases.get(clusterIndex).setUpTables(machine.getAgent())) {
+          throw new IOException("no node commits");
+        }
+        yield true;
+      }
+    };
   }
 
   @Override

@@ -1,0 +1,217 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.api.Node;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.run.ReadinessMonitor;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.schedule.ClusterNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start-up of one cluster. It never blocks, and it skips the nodes of lost machines. Each step
+ * has {@code timeouts.startup}. Owned by the event loop.
+ */
+final class ClusterStart {
+  private static final long SET_UP_RETRY_MILLIS = 250;
+
+  private enum Step {
+    READINESS,
+    SET_UP,
+    WORKERS,
+    ENDED
+  }
+
+  private final RunContext context;
+  private final Supervisors supervisors;
+  private final int clusterIndex;
+  private final List<String> nodeNames;
+  private final List<CompletableFuture<Boolean>> setUpCalls = new ArrayList<>();
+  private Step step = Step.READINESS;
+  private long stepStartMillis;
+  private final long startMillis;
+  private long nextSetUpMillis = Long.MIN_VALUE;
+  private int setUpNodeCount;
+  private @Nullable Throwable lastSetUpError;
+  private boolean misconfigured;
+
+  ClusterStart(RunContext context, Supervisors supervisors, int clusterIndex) {
+    this.context = context;
+    this.supervisors = supervisors;
+    this.clusterIndex = clusterIndex;
+    nodeNames =
+        context.database().getAssignment().listNodes(clusterIndex).stream()
+            .map(Node::name)
+            .toList();
+    startMillis = context.getClockMillis();
+    stepStartMillis = startMillis;
+    if (hasResult()) {
+      step = Step.ENDED;
+    }
+  }
+
+  /** Returns whether the cluster has started or has failed. */
+  boolean hasResult() {
+    return context.clusters().isStarted(clusterIndex) || context.clusters().hasFailed(clusterIndex);
+  }
+
+  /** Returns the failure, if it points to a mistake in the test file or the agents' settings. */
+  Optional<String> findConfigurationError() {
+    return context.clusters().findFailure(clusterIndex).filter(_ -> misconfigured);
+  }
+
+  void pollProgress() {
+    if (step == Step.ENDED) {
+      return;
+    }
+    Optional<String> mistake = detectConfigurationError();
+    if (mistake.isPresent()) {
+      misconfigured = true;
+      failStart(mistake.get());
+    } else if (context.machines().hasLostMajority(clusterIndex)) {
+      failStart(
+          "%d of its %d nodes are on lost machines"
+              .formatted(nodeNames.size() - listRequiredNodes().size(), nodeNames.size()));
+    } else if (pollStep()) {
+      step = Step.values()[step.ordinal() + 1];
+      stepStartMillis = context.getClockMillis();
+      if (step == Step.ENDED) {
+        context.clusters().logStart(clusterIndex);
+      }
+    } else if (context.getClockMillis() - stepStartMillis
+        > context.getTimeouts().startup().toMillis()) {
+      cancelStart();
+    }
+  }
+
+  /** Fails a start-up that is still in progress, with what it waits for as the reason. */
+  void cancelStart() {
+    switch (step) {
+      case READINESS -> failStart(describeUnreadyNodes());
+      case SET_UP ->
+          failStart(
+              "the database set-up did not finish (last error: %s)"
+                  .formatted(
+                      lastSetUpError == null ? "none" : EventLoop.describeError(lastSetUpError)));
+      case WORKERS -> failStart("most of its worker processes did not start");
+      case ENDED -> {}
+    }
+  }
+
+  private boolean pollStep() {
+    return switch (step) {
+      case READINESS -> pollUnreadyNodes().isEmpty();
+      case SET_UP -> pollSetUp();
+      case WORKERS -> supervisors.workers.hasResponsiveMajority(clusterIndex);
+      case ENDED -> false;
+    };
+  }
+
+  private List<String> listRequiredNodes() {
+    return nodeNames.stream().filter(name -> !context.machines().isNodeLost(name)).toList();
+  }
+
+  private List<String> pollUnreadyNodes() {
+    return listRequiredNodes().stream()
+        .filter(name -> !context.readiness().pollReadiness(name, startMillis))
+        .toList();
+  }
+
+  private String describeUnreadyNodes() {
+    List<String> names = pollUnreadyNodes();
+    return names.isEmpty()
+        ? "the database set-up did not begin"
+        : "%d database nodes did not accept connections, such as %s"
+            .formatted(names.size(), context.readiness().describeFailure(names.getFirst()));
+  }
+
+  /** A call that hangs is followed by another after half of the timeout, or after a loss. */
+  private boolean pollSetUp() {
+    if (setUpCalls.stream().anyMatch(call -> call.state() == Future.State.SUCCESS)) {
+      context.clusters().markSetUp(clusterIndex);
+      return true;
+    }
+    long nowMillis = context.getClockMillis();
+    if (!setUpCalls.isEmpty() && setUpCalls.getLast().state() == Future.State.FAILED) {
+      lastSetUpError = setUpCalls.removeLast().exceptionNow();
+      nextSetUpMillis = nowMillis + SET_UP_RETRY_MILLIS;
+    }
+    int nodeCount = listRequiredNodes().size();
+    // The database does not fence a coordinator that has been replaced.
+    if ((nowMillis >= nextSetUpMillis || nodeCount < setUpNodeCount)
+        && pollUnreadyNodes().isEmpty()
+        && supervisors.recorders.isEpochCurrent()) {
+      startSetUp()
+          .ifPresent(
+              call -> {
+                setUpCalls.add(call);
+                setUpNodeCount = nodeCount;
+                nextSetUpMillis = nowMillis + context.getTimeouts().startup().toMillis() / 2;
+              });
+    }
+    return false;
+  }
+
+  /** An agent sets the cluster up if it reaches a node that the coordinator still does not. */
+  private Optional<CompletableFuture<Boolean>> startSetUp() {
+    Optional<AgentSession> agent =
+        listRequiredNodes().stream()
+            .flatMap(name -> context.readiness().findReachingAgent(name, startMillis).stream())
+            .filter(AgentSession::isReady)
+            .findFirst();
+    if (agent.isEmpty()) {
+      return Optional.of(context.database().setUpCluster(clusterIndex));
+    }
+    return agent
+        .filter(
+            _ ->
+                context.getClockMillis() - stepStartMillis
+                    > ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS)
+        .map(session -> session.sendRequest(new AgentRequest.SetUpCluster(clusterIndex)));
+  }
+
+  /** A plugin reports a mistake such as a wrong password as an {@link IllegalArgumentException}. */
+  private Optional<String> detectConfigurationError() {
+    Stream<Throwable> pluginErrors =
+        step == Step.READINESS
+            ? nodeNames.stream().flatMap(name -> context.readiness().findLastError(name).stream())
+            : Stream.ofNullable(lastSetUpError);
+    return pluginErrors
+        .filter(IllegalArgumentException.class::isInstance)
+        .map(error -> "database: " + EventLoop.describeError(error))
+        .findFirst()
+        .or(this::findRepeatedNodeFailure)
+        .or(() -> supervisors.workers.findStartFailure(clusterIndex));
+  }
+
+  private Optional<String> findRepeatedNodeFailure() {
+    return context
+        .getConfiguration()
+        .database()
+        .selectClusterPart(context.getPlacement().nodes(), clusterIndex)
+        .stream()
+        .flatMap(
+            node ->
+                context
+                    .fleet()
+                    .findReadyAgent(node.agent())
+                    .flatMap(agent -> agent.findRepeatedFailure(node.name()))
+                    .stream())
+        .findFirst();
+  }
+
+  private void failStart(String reason) {
+    step = Step.ENDED;
+    context.clusters().logFailure(clusterIndex, reason);
+    if (context.getConfiguration().database().countClusters() > 1) {
+      context.printMessage(ClusterNames.formatName(clusterIndex) + " did not start: " + reason);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.coordinator.run.RunContext;
+import java.util.Optional;
+
+/**
+ * Why the workload ends before its duration, or does not start.
+ *
+ * @param requestedByUser whether a stop or fail-fast is that reason
+ */
+record EarlyEnd(String reason, boolean requestedByUser) {
+  static Optional<EarlyEnd> findCause(RunContext context, Supervisors supervisors) {
+    if (context.host().isFinishRequested()) {
+      return Optional.of(new EarlyEnd("the run's processes died", false));
+    }
+    if (context.host().isStopRequested()) {
+      return Optional.of(new EarlyEnd("a stop was requested", true));
+    }
+    if (context.getConfiguration().failFast()
+        && !supervisors.checker.listAnomalyTypes().isEmpty()) {
+      return Optional.of(new EarlyEnd("an anomaly was proven, and fail-fast is set", true));
+    }
+    return supervisors
+        .recorders
+        .findWorkloadStopReason()
+        .map(reason -> new EarlyEnd(reason, false));
+  }
+}

@@ -1,0 +1,86 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
+import io.isoproof.coordinator.supervisor.RecorderSupervisor;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Placement;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Seals the history, and gets its verdict from a checker. Owned by the event loop. */
+record VerdictPhase(
+    RunContext context, Supervisors supervisors, PhaseLog phases, VerdictTimer timer) {
+  /** Leaves the history unsealed if {@code sweepPrevented}, unless an anomaly is proven. */
+  RunOutcome finishRun(boolean sweepPrevented) {
+    long sealStartMillis = context.getClockMillis();
+    Map<Integer, Long> sealedLengths =
+        context.log().getEpoch() > 0 ? sealHistory(sweepPrevented) : null;
+    timer.endPhase("seal");
+    phases.setPhase(RunPhase.CHECKING);
+    Optional<CheckerMessage.CheckFinished> check =
+        supervisors.checker.finishCheck(
+            sealedLengths,
+            context.host().getManifest().usesFleet() ? context.host().getRunDirectory() : null);
+    context.printMessage(
+        "sealing and checking took "
+            + Quantities.formatMillis(context.getClockMillis() - sealStartMillis));
+    Path directory = context.host().getRunDirectory();
+    if (check.isEmpty()) {
+      return RunOutcome.createUnknown(
+          "No checker finished. Read its log, then run 'isoproof heal " + directory + "'.");
+    }
+    timer.endPhase("check");
+    timer.addToResults();
+    if (sealedLengths != null && check.get().kind() == RunOutcome.Kind.UNKNOWN) {
+      // Without a recorder that is known to have the seal, this outcome would ask for a heal.
+      context
+          .loop()
+          .runUntil(
+              () ->
+                  !supervisors
+                      .recorders
+                      .listRecorders(RecorderSupervisor::hasWholeHistory)
+                      .isEmpty(),
+              context.getTimeouts().agent());
+    }
+    return new RunOutcome(
+        check.get().kind(),
+        check.get().summary().replace(check.get().directory(), directory.toString()),
+        supervisors.recorders.listRecorders(RecorderSupervisor::hasWholeHistory).stream()
+            .map(Placement.Location::name)
+            .toList());
+  }
+
+  /** Returns the sealed stream lengths, or null if the history cannot be sealed. */
+  private @Nullable Map<Integer, Long> sealHistory(boolean sweepPrevented) {
+    supervisors.workers.stopProcesses();
+    supervisors.sampler.stopSampling();
+    phases.enterPhase(RunPhase.SEALING);
+    RecorderSupervisor recorders = supervisors.recorders;
+    Duration timeout = context.getTimeouts().recorderMajority();
+    context.loop().runUntil(() -> recorders.hasMajority() || recorders.isMajorityLost(), timeout);
+    if (!recorders.hasMajority()) {
+      context.printMessage("cannot seal the history: " + recorders.formatStates());
+      return null;
+    }
+    if (sweepPrevented && supervisors.checker.listAnomalyTypes().isEmpty()) {
+      context.printMessage("the history stays unsealed, so that 'isoproof heal' can sweep it");
+      phases.awaitDurableLog();
+      return null;
+    }
+    try {
+      return context.log().sealRun(timeout);
+    } catch (ExecutionException e) {
+      context.printMessage("cannot seal the history: " + EventLoop.describeError(e));
+      return null;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.isoproof.coordinator.phase;
+
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.workload.WorkloadOptions;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Runs the workload with its faults, and ends both. Owned by the event loop. */
+record WorkloadPhase(RunContext context, Supervisors supervisors) {
+  /** Bounds a wait whose failure does not affect the verdict. */
+  static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
+
+  /** Starts the workload's clock, or resumes that of a predecessor. */
+  void startClock(RunLog predecessorLog) {
+    supervisors.sampler.startSampling(
+        predecessorLog.estimateElapsedMillis(context.getWallTimeMillis()));
+  }
+
+  /** Returns why the workload ended before its duration, if it did. */
+  Optional<EarlyEnd> runWorkload() {
+    Optional<EarlyEnd> earlyEnd = EarlyEnd.findCause(context, supervisors);
+    if (earlyEnd.isPresent()) {
+      return earlyEnd;
+    }
+    long elapsedMillis = supervisors.sampler.getElapsedMillis();
+    supervisors.workers.startWorkload(elapsedMillis);
+    context
+        .loop()
+        .runUntil(
+            () -> {
+              if (EarlyEnd.findCause(context, supervisors).isPresent()) {
+                return true;
+              }
+              supervisors.faults.startDueFaults(supervisors.sampler.getElapsedMillis());
+              return false;
+            },
+            context.getConfiguration().duration().minusMillis(elapsedMillis));
+    return EarlyEnd.findCause(context, supervisors);
+  }
+
+  /** Stops the workers, and heals all faults. */
+  void endWorkload() {
+    supervisors.workers.stopWorkload();
+    supervisors.faults.getFaultLog().healAllFaults();
+    awaitHeals(agent -> !context.fleet().isAgentResponsive(agent));
+    WorkloadOptions workload = context.getConfiguration().workload().options();
+    context
+        .loop()
+        .runUntil(
+            () ->
+                supervisors.workers.areAllIdle()
+                    || supervisors.recorders.findRecordingFailure().isPresent(),
+            GRACE_PERIOD.plusMillis(2 * workload.timeoutMillis()));
+  }
+
+  void awaitHeals(Predicate<String> exemptAgents) {
+    context
+        .loop()
+        .runUntil(
+            () -> supervisors.faults.getFaultLog().isSettled(exemptAgents),
+            supervisors.faults.computeHealTimeout());
+  }
+}

@@ -1,0 +1,77 @@
+package io.isoproof.coordinator.run;
+
+import io.isoproof.coordinator.fleet.EventLoop;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats one kind of readiness check for all who await it. Owned by the event loop. */
+final class ReadinessProbe {
+  /** When a call that has not returned is followed by another. It doubles with each such call. */
+  private static final long INITIAL_CALL_TIMEOUT_MILLIS = 4_000;
+
+  private final EventLoop loop;
+  private final long retryIntervalMillis;
+  private final Supplier<CompletableFuture<Boolean>> call;
+  private long callTimeoutMillis = INITIAL_CALL_TIMEOUT_MILLIS;
+  private long nextCallMillis = Long.MIN_VALUE;
+  private long lastCallMillis = Long.MIN_VALUE;
+  private long lastSuccessfulCallMillis = Long.MIN_VALUE;
+  private @Nullable Throwable lastError;
+
+  ReadinessProbe(
+      EventLoop loop, long retryIntervalMillis, Supplier<CompletableFuture<Boolean>> call) {
+    this.loop = loop;
+    this.retryIntervalMillis = retryIntervalMillis;
+    this.call = call;
+  }
+
+  /** Returns whether a check that began at or after {@code sinceMillis} has succeeded. */
+  boolean hasSucceeded(long sinceMillis) {
+    return lastSuccessfulCallMillis >= sinceMillis;
+  }
+
+  /** Returns {@link #hasSucceeded}, and otherwise starts a check if one is due. */
+  boolean pollReadiness(long sinceMillis) {
+    if (hasSucceeded(sinceMillis)) {
+      return true;
+    }
+    if (lastCallMillis < sinceMillis) {
+      callTimeoutMillis = INITIAL_CALL_TIMEOUT_MILLIS;
+      lastError = null;
+      startCall();
+    } else if (loop.getClockMillis() >= nextCallMillis) {
+      startCall();
+    }
+    return false;
+  }
+
+  private void startCall() {
+    long startMillis = loop.getClockMillis();
+    lastCallMillis = startMillis;
+    nextCallMillis = startMillis + callTimeoutMillis;
+    callTimeoutMillis *= 2;
+    loop.handleCompletion(
+        call.get(),
+        ready -> finishCall(startMillis, ready, null),
+        error -> finishCall(startMillis, false, error));
+  }
+
+  private void finishCall(long startMillis, boolean ready, @Nullable Throwable error) {
+    if (ready) {
+      lastSuccessfulCallMillis = Math.max(lastSuccessfulCallMillis, startMillis);
+    }
+    if (error != null) {
+      lastError = error;
+    }
+    if (startMillis == lastCallMillis) {
+      callTimeoutMillis = INITIAL_CALL_TIMEOUT_MILLIS;
+      nextCallMillis = startMillis + retryIntervalMillis;
+    }
+  }
+
+  Optional<Throwable> findLastError() {
+    return Optional.ofNullable(lastError);
+  }
+}
