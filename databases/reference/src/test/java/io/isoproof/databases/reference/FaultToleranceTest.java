@@ -2,8 +2,12 @@ package io.isoproof.databases.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.api.Client;
+import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
 import io.isoproof.databases.reference.MirroredKeyWorkload.Violation;
+import io.isoproof.databases.reference.peer.VoteOnlyPeer;
 import io.isoproof.databases.reference.protocol.Varints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs three node processes under load, and checks what the clients saw. */
@@ -33,6 +38,7 @@ class FaultToleranceTest {
   private static final int WORKER_COUNT = 16;
   private static final int COMMITS_PER_STEP = 1_000;
   private static final Duration ELECTION_OBSERVATION_PERIOD = Duration.ofSeconds(3);
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
 
   private final MirroredKeyWorkload workload = new MirroredKeyWorkload();
   @TempDir private Path directory;
@@ -54,6 +60,7 @@ class FaultToleranceTest {
       workload.awaitCommits(COMMITS_PER_STEP);
       killLeader();
       cluster.killNodes(cluster.getNodes());
+      cluster.clearSharedMemory(cluster.getNodes());
       for (Node node : cluster.getNodes()) {
         appendTornEntry(node);
       }
@@ -83,9 +90,9 @@ class FaultToleranceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodeWithAnOldOrEmptyDiskElectsNoLeaderThatLacksItsAcknowledgedWrites(boolean emptyDisk)
-      throws Exception {
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void nodeWithAnOldOrEmptyDiskElectsNoLeaderThatLacksItsAcknowledgedWrites(
+      boolean emptyDisk, boolean rebooted) throws Exception {
     try (var _ = startLoad(3, Map.of())) {
       Node restoredNode = cluster.getNodes().get(0);
       Node laggingNode = cluster.getNodes().get(1);
@@ -102,14 +109,93 @@ class FaultToleranceTest {
       cluster.killNodes(List.of(restoredNode, intactNode));
       FileUtils.deleteFully(cluster.getDirectory(restoredNode));
       Files.move(backup, cluster.getDirectory(restoredNode));
+      if (rebooted) {
+        cluster.clearSharedMemory(cluster.getNodes());
+      }
 
       // These two nodes are a majority, and neither has the last commits.
       cluster.startNodes(List.of(restoredNode, laggingNode));
       Thread.sleep(ELECTION_OBSERVATION_PERIOD);
+      assertThat(cluster.getDatabase().isReady(restoredNode)).isFalse();
       cluster.startNodes(List.of(intactNode));
       workload.awaitCommits(COMMITS_PER_STEP);
     }
     assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  /**
+   * A leader counts its own log, and a follower acknowledges, so each records its bounds itself.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatLostItsDiskElectsNoNodeThatStartsForTheFirstTime(boolean wasLeader)
+      throws Exception {
+    cluster = new LocalCluster(directory, 3, Map.of());
+    List<Node> firstNodes = cluster.getNodes().subList(0, 2);
+    try (var _ = startLoad(firstNodes)) {
+      int leaderIndex = cluster.awaitLeader().index();
+      Node emptiedNode = firstNodes.get(wasLeader ? leaderIndex : 1 - leaderIndex);
+      cluster.killNodes(firstNodes);
+      FileUtils.deleteFully(cluster.getDirectory(emptiedNode));
+
+      cluster.startNodes(List.of(emptiedNode, cluster.getNodes().getLast()));
+      Thread.sleep(ELECTION_OBSERVATION_PERIOD);
+
+      assertThat(cluster.getDatabase().findPrimaries()).isEmpty();
+      assertThat(cluster.getDatabase().isReady(emptiedNode)).isFalse();
+      cluster.startNodes(List.of(firstNodes.get(1 - emptiedNode.index())));
+      workload.awaitCommits(COMMITS_PER_STEP);
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  @Test
+  void majorityStartsAndRecoversFromCrashesWhileTheOtherNodeIsLost() throws Exception {
+    cluster = new LocalCluster(directory, 3, Map.of());
+    List<Node> majority = cluster.getNodes().subList(1, 3);
+    try (var _ = startLoad(majority)) {
+      for (List<Node> crashedNodes :
+          List.of(List.of(majority.getFirst()), List.of(majority.getLast()), majority)) {
+        cluster.killNodes(crashedNodes);
+        cluster.startNodes(crashedNodes);
+        workload.awaitCommits(COMMITS_PER_STEP);
+        for (Node node : majority) {
+          assertThat(cluster.getDatabase().isReady(node)).isTrue();
+        }
+      }
+    }
+    assertThat(workload.findViolations(cluster)).isEmpty();
+  }
+
+  @Test
+  void firstLeaderReplacesItsUnreplicatedFirstEntry() throws Exception {
+    cluster = new LocalCluster(directory, 3, Map.of());
+    Node firstLeader = cluster.getNodes().getFirst();
+    try (var voter = new VoteOnlyPeer(LocalCluster.RUN_ID, cluster.getNodes().get(1))) {
+      cluster.startNodes(List.of(firstLeader));
+      LocalCluster.waitUntil(voter::hasSeenLeader);
+      Thread.sleep(ELECTION_OBSERVATION_PERIOD);
+      cluster.killNodes(List.of(firstLeader));
+    }
+    cluster.startNodes(cluster.getNodes().subList(1, 3));
+    try (Client client = cluster.getDatabase().openClient(firstLeader, CALL_TIMEOUT)) {
+      client.executeTransaction(
+          new Transaction(List.of(new MicroOperation.Append(1, 7)), firstLeader));
+    }
+
+    cluster.startNodes(List.of(firstLeader));
+
+    LocalCluster.waitUntil(() -> cluster.getDatabase().isReady(firstLeader));
+    MicroOperation.Read read = new MicroOperation.Read(1);
+    try (Client client =
+        cluster.getDatabase().openPinnedClient(firstLeader, CALL_TIMEOUT).orElseThrow()) {
+      LocalCluster.waitUntil(
+          () -> {
+            client.executeTransaction(new Transaction(List.of(read), firstLeader));
+            return read.getResult().length > 0;
+          });
+    }
+    assertThat(read.getResult()).containsExactly(7);
   }
 
   @Test
@@ -118,6 +204,7 @@ class FaultToleranceTest {
       killLeader();
       Node restartedNode = killLeader();
       FileUtils.deleteFully(cluster.getDirectory(restartedNode));
+      cluster.clearSharedMemory(List.of(restartedNode));
       cluster.startNodes(List.of(restartedNode));
       cluster.awaitCatchUp();
       killLeader();
@@ -187,7 +274,11 @@ class FaultToleranceTest {
 
   private Workers startLoad(int nodeCount, Map<String, String> options) throws Exception {
     cluster = new LocalCluster(directory, nodeCount, options);
-    cluster.startNodes(cluster.getNodes());
+    return startLoad(cluster.getNodes());
+  }
+
+  private Workers startLoad(List<Node> nodes) throws Exception {
+    cluster.startNodes(nodes);
     cluster.awaitCatchUp();
     Workers workers = new Workers(cluster, WORKER_COUNT, workload::runTransaction);
     workload.awaitCommits(COMMITS_PER_STEP);

@@ -7,8 +7,11 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
+import io.isoproof.databases.reference.peer.BoundsFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,6 +25,9 @@ import java.util.stream.IntStream;
  * Node processes on loopback, started through the plugin's launcher. Owned by the test's thread.
  */
 final class LocalCluster implements AutoCloseable {
+  static final String RUN_ID = "test";
+  private static final String START_LINE = "The test starts the node\n";
+
   private final DatabasePlugin plugin = new ReferencePlugin();
   private final Path directory;
 
@@ -40,7 +46,7 @@ final class LocalCluster implements AutoCloseable {
         IntStream.range(0, nodeCount)
             .mapToObj(index -> new Node(index, "n" + (index + 1), subnet + (index + 1), 17_400))
             .toList();
-    cluster = new Cluster("test", nodes, options);
+    cluster = new Cluster(RUN_ID, nodes, options);
     database = plugin.openDatabase(cluster);
   }
 
@@ -82,6 +88,8 @@ final class LocalCluster implements AutoCloseable {
 
   void startNodes(List<Node> nodes) throws Exception {
     for (Node node : nodes) {
+      Files.writeString(
+          getLogFile(node), START_LINE, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
       var command =
           (NodeCommand.Foreground)
               plugin
@@ -98,21 +106,29 @@ final class LocalCluster implements AutoCloseable {
               .start());
     }
     for (Node node : nodes) {
-      waitUntil(() -> !processes.get(node).isAlive() || database.isReady(node));
+      waitUntil(() -> !processes.get(node).isAlive() || hasLoggedSinceStart(node, "Listening on"));
       assertThat(processes.get(node).isAlive())
           .as("%s", Files.readString(getLogFile(node)))
           .isTrue();
     }
   }
 
-  /** Waits until every node has caught up since its last start, so that any minority may fail. */
+  /** Waits until every started node has caught up, so that any minority may fail. */
   void awaitCatchUp() throws Exception {
-    for (Node node : getNodes()) {
-      waitUntil(
-          () -> {
-            String log = Files.readString(getLogFile(node));
-            return log.lastIndexOf("Caught up") > log.lastIndexOf("Starting from the checkpoint");
-          });
+    for (Node node : processes.keySet()) {
+      waitUntil(() -> hasLoggedSinceStart(node, "Caught up"));
+    }
+  }
+
+  private boolean hasLoggedSinceStart(Node node, String text) throws IOException {
+    String log = Files.readString(getLogFile(node));
+    return log.lastIndexOf(text) > log.lastIndexOf(START_LINE);
+  }
+
+  /** Does to the stopped {@code nodes} what a reboot of their machines does. */
+  void clearSharedMemory(Collection<Node> nodes) throws IOException {
+    for (Node node : nodes) {
+      Files.delete(BoundsFile.resolvePath(cluster.runId(), node));
     }
   }
 

@@ -8,10 +8,12 @@ import java.nio.charset.StandardCharsets;
  * The reply to {@link Frames#STATUS}.
  *
  * @param leaderTerm the term in which the node leads, or {@link Frames#NO_TERM}
+ * @param caughtUp whether the node has caught up since its start
  * @param leaderName the leader that the node knows, or an empty string
  */
-record NodeStatus(long leaderTerm, String leaderName) {
+record NodeStatus(long leaderTerm, boolean caughtUp, String leaderName) {
   static NodeStatus readFrom(ByteBuf body) {
-    return new NodeStatus(body.readLong(), body.toString(StandardCharsets.UTF_8));
+    return new NodeStatus(
+        body.readLong(), body.readBoolean(), body.toString(StandardCharsets.UTF_8));
   }
 }

@@ -47,7 +47,10 @@ public final class ReferenceDatabase implements Database {
 
   @Override
   public boolean isReady(Node node) {
-    return locator.requestStatus(node).handle((_, error) -> error == null).join();
+    return locator
+        .requestStatus(node)
+        .handle((status, error) -> error == null && status.caughtUp())
+        .join();
   }
 
   /** Waits for the first election, by committing an empty transaction. */

@@ -8,11 +8,15 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.util.NetUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls the other nodes until this node has caught up. Owned by the recovery thread. */
+/**
+ * Polls the other nodes until this node has caught up and has a leader. Owned by the recovery
+ * thread.
+ */
 final class PeerStatusPoller implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerStatusPoller.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -20,8 +24,14 @@ final class PeerStatusPoller implements Runnable {
   private final List<RaftPeer> peers;
   private final RecoveryGuard guard;
   private final Supplier<PeerStatus> localStatus;
+  private final DivisionInfo raftState;
 
-  PeerStatusPoller(List<RaftPeer> peers, RecoveryGuard guard, Supplier<PeerStatus> localStatus) {
+  PeerStatusPoller(
+      List<RaftPeer> peers,
+      RecoveryGuard guard,
+      Supplier<PeerStatus> localStatus,
+      DivisionInfo raftState) {
+    this.raftState = raftState;
     this.peers = peers;
     this.guard = guard;
     this.localStatus = localStatus;
@@ -29,11 +39,19 @@ final class PeerStatusPoller implements Runnable {
 
   @Override
   public void run() {
-    LOGGER.info(
-        "Waiting for all {} peers, or for a caught-up majority with a leader", peers.size());
+    guard
+        .getBoundsFile()
+        .getEarlierBounds()
+        .ifPresentOrElse(
+            bounds -> LOGGER.info("Shared memory has {}", bounds),
+            () ->
+                LOGGER.info(
+                    "Waiting for all {} peers, or for a caught-up majority with a leader",
+                    peers.size()));
     try {
-      // A later poll lowers the bounds if they name an uncommitted entry that has since been lost.
-      while (!localStatus.get().caughtUp()) {
+      // A later poll lowers the bounds if they name an uncommitted entry that has since been lost,
+      // or a term in which no leader was elected.
+      while (!localStatus.get().caughtUp() || raftState.getLeaderId() == null) {
         RecoveryBounds.deriveBounds(requestStatuses(), peers.size()).ifPresent(guard::updateBounds);
         Thread.sleep(POLL_INTERVAL);
       }

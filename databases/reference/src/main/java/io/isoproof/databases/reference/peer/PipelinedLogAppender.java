@@ -43,15 +43,21 @@ final class PipelinedLogAppender extends LogAppenderBase {
   private static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(20);
 
   private final Semaphore quorumSlots;
+  private final BoundsFile boundsFile;
   private final long leaderTerm = getServer().getInfo().getCurrentTerm();
   private final Semaphore notifications = new Semaphore(0);
   private volatile @Nullable Socket socket;
   private boolean holdsQuorumSlot;
 
   PipelinedLogAppender(
-      RaftServer.Division server, LeaderState state, FollowerInfo follower, Semaphore quorumSlots) {
+      RaftServer.Division server,
+      LeaderState state,
+      FollowerInfo follower,
+      Semaphore quorumSlots,
+      BoundsFile boundsFile) {
     super(server, state, follower);
     this.quorumSlots = quorumSlots;
+    this.boundsFile = boundsFile;
   }
 
   /** Replies arrive in request order, so they need no call IDs. */
@@ -192,7 +198,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
 
   private void sendEntries(PeerConnection connection, AppendEntriesRequestProto request)
       throws IOException {
-
+    boundsFile.addCommittedEntries(getRaftLog()); // The request reveals the commit index.
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     getFollower().increaseNextIndex(getFollower().getNextIndex() + request.getEntriesCount());
     // Followers have no use for the commit index and address of every other node.

@@ -16,6 +16,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 record RecoveryBounds(long term, long voteTerm, TermIndex lastEntry) {
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
 
+  /** The bounds of a node that has never run. */
+  static final RecoveryBounds INITIAL = new RecoveryBounds(0, 0, NO_ENTRY);
+
   /**
    * Returns the bounds if {@code replies} come from all {@code peerCount} other nodes, or from
    * enough caught-up ones to intersect every majority. The latter must include the latest leader,
@@ -43,6 +46,14 @@ record RecoveryBounds(long term, long voteTerm, TermIndex lastEntry) {
         Math.min(term, other.term),
         Math.min(voteTerm, other.voteTerm),
         isReachedBy(other.lastEntry) ? lastEntry : other.lastEntry);
+  }
+
+  /** Returns the higher of each pair of bounds, which cover what either covers. */
+  RecoveryBounds uniteWith(RecoveryBounds other) {
+    return new RecoveryBounds(
+        Math.max(term, other.term),
+        Math.max(voteTerm, other.voteTerm),
+        isReachedBy(other.lastEntry) ? other.lastEntry : lastEntry);
   }
 
   boolean isReachedBy(TermIndex entry) {

@@ -8,26 +8,40 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Raft assumes that a node keeps what it has synced, but a node cannot tell an old or empty disk
  * from a current one. After every start, this class therefore rejects the Raft requests that could
  * contradict an earlier vote or acknowledgement. Thread-safe.
  */
-final class RecoveryGuard {
-  private @Nullable RecoveryBounds bounds;
-  private long proposedTerm;
+public final class RecoveryGuard {
+  private final BoundsFile boundsFile;
+  private volatile boolean caughtUp;
+
+  public RecoveryGuard(BoundsFile boundsFile) {
+    this.boundsFile = boundsFile;
+  }
+
+  BoundsFile getBoundsFile() {
+    return boundsFile;
+  }
+
+  /** Returns whether this node's log has reached its bounds, at the last {@link #getStatus}. */
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
 
   synchronized void updateBounds(RecoveryBounds newBounds) {
-    bounds = bounds == null ? newBounds : bounds.intersectWith(newBounds);
+    boundsFile.limitEarlierBounds(newBounds);
   }
 
   /** Throws unless this node may follow the leader of {@code leaderTerm}. */
   synchronized void checkLeaderTerm(long leaderTerm) throws IOException {
-    if (leaderTerm < requireBounds().term()) {
-      throw new IOException("Leader term " + leaderTerm + " is below " + bounds);
+    RecoveryBounds required = requireBounds();
+    if (leaderTerm < required.term()) {
+      throw new IOException("Leader term " + leaderTerm + " is below " + required);
     }
+    boundsFile.addTerm(leaderTerm);
   }
 
   /** Throws unless this node may vote for the sender of {@code request}, which can be itself. */
@@ -38,9 +52,11 @@ final class RecoveryGuard {
       throw new IOException("The candidate's last entry " + lastEntry + " is below " + required);
     }
     if (request.getPreVote()) {
-      proposedTerm = Math.max(proposedTerm, request.getCandidateTerm() + 1);
+      boundsFile.addPreVote(request.getCandidateTerm() + 1);
     } else if (request.getCandidateTerm() <= required.voteTerm()) {
       throw new IOException("This node may have voted in term " + request.getCandidateTerm());
+    } else {
+      boundsFile.addTerm(request.getCandidateTerm());
     }
   }
 
@@ -52,14 +68,16 @@ final class RecoveryGuard {
     synchronized (division) {
       long term = division.getInfo().getCurrentTerm();
       TermIndex lastEntry = getLastEntry(division);
+      RecoveryBounds bounds = boundsFile.getEarlierBounds().orElse(null);
       if (bounds == null) {
         return new PeerStatus(false, false, term, term, lastEntry);
       }
+      caughtUp = bounds.isReachedBy(lastEntry);
       return new PeerStatus(
-          bounds.isReachedBy(lastEntry),
+          caughtUp,
           division.getInfo().isLeader(),
           Math.max(term, bounds.term()),
-          Collections.max(List.of(term, proposedTerm, bounds.voteTerm())),
+          Collections.max(List.of(term, boundsFile.getProposedTerm(), bounds.voteTerm())),
           lastEntry);
     }
   }
@@ -75,9 +93,11 @@ final class RecoveryGuard {
   }
 
   private RecoveryBounds requireBounds() throws IOException {
-    if (bounds == null) {
-      throw new IOException("Too few peers have reported their status since this node started");
-    }
-    return bounds;
+    return boundsFile
+        .getEarlierBounds()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "Too few peers have reported their status since this node started"));
   }
 }

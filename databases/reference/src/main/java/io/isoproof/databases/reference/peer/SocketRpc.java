@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SocketRpc implements RaftServerRpc {
   static final int APPEND_ENTRIES = 1;
   static final int INSTALL_SNAPSHOT = 2;
-  private static final int REQUEST_VOTE = 3;
+  static final int REQUEST_VOTE = 3;
   private static final int START_ELECTION = 4;
 
   /** Has no request message. The reply is a {@link PeerStatus}. */
@@ -45,11 +46,12 @@ final class SocketRpc implements RaftServerRpc {
   private final RaftServer server;
   private final InetSocketAddress address;
   private final Map<RaftPeerId, String> peerAddresses = new ConcurrentHashMap<>();
-  private final RecoveryGuard guard = new RecoveryGuard();
+  private final RecoveryGuard guard;
   private volatile @Nullable PeerListener listener;
 
-  SocketRpc(RaftServer server, InetSocketAddress address) {
+  SocketRpc(RaftServer server, InetSocketAddress address, RecoveryGuard guard) {
     this.server = server;
+    this.guard = guard;
     this.address = address;
   }
 
@@ -83,7 +85,7 @@ final class SocketRpc implements RaftServerRpc {
     Thread.ofPlatform()
         .daemon()
         .name("recovery")
-        .start(new PeerStatusPoller(peers, guard, () -> getStatus(division)));
+        .start(new PeerStatusPoller(peers, guard, () -> getStatus(division), division.getInfo()));
   }
 
   private RaftServer.Division getDivision() throws IOException {
@@ -205,7 +207,14 @@ final class SocketRpc implements RaftServerRpc {
   private synchronized MessageLite serveAppend(AppendEntriesRequestProto request)
       throws IOException {
     guard.checkLeaderTerm(request.getLeaderTerm());
-    return server.appendEntries(request);
+    AppendEntriesReplyProto reply = server.appendEntries(request);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && request.getEntriesCount() > 0) {
+      guard
+          .getBoundsFile()
+          .addAcknowledgement(TermIndex.valueOf(request.getEntriesList().getLast()));
+    }
+    return reply;
   }
 
   private synchronized MessageLite serveInstallation(InstallSnapshotRequestProto request)

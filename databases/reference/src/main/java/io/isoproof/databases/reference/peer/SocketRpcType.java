@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -16,13 +17,12 @@ import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The factory of this transport, which Ratis instantiates by class name. Thread-safe. */
-public final class SocketRpcType implements RpcType, ServerFactory {
+public final class SocketRpcType implements RpcType {
   private static final String ADDRESS_PROPERTY = "isoproof.reference.address";
+  private static final String GUARD_PARAMETER = "isoproof.reference.guard";
 
   /** With a spare slot, one slow or failed follower delays no commit. */
   private static final int SPARE_QUORUM_SLOTS = 1;
-
-  private @Nullable Semaphore quorumSlots;
 
   /** Makes a Ratis server use this transport, and listen on {@code address}. */
   public static void configureServer(RaftProperties properties, String address) {
@@ -30,9 +30,11 @@ public final class SocketRpcType implements RpcType, ServerFactory {
     properties.set(ADDRESS_PROPERTY, address);
   }
 
-  @Override
-  public RpcType getRpcType() {
-    return this;
+  /** Returns the parameters that give a Ratis server's transport its {@code guard}. */
+  public static Parameters createParameters(RecoveryGuard guard) {
+    Parameters parameters = new Parameters();
+    parameters.put(GUARD_PARAMETER, guard, RecoveryGuard.class);
+    return parameters;
   }
 
   @Override
@@ -42,21 +44,36 @@ public final class SocketRpcType implements RpcType, ServerFactory {
 
   @Override
   public RpcFactory newFactory(Parameters parameters) {
-    return this;
+    return new Factory(
+        Objects.requireNonNull(parameters.get(GUARD_PARAMETER, RecoveryGuard.class)));
   }
 
-  @Override
-  public RaftServerRpc newRaftServerRpc(RaftServer server) {
-    return new SocketRpc(
-        server, NetUtils.createSocketAddr(server.getProperties().get(ADDRESS_PROPERTY)));
-  }
+  private static final class Factory implements ServerFactory {
+    private final RecoveryGuard guard;
+    private @Nullable Semaphore quorumSlots;
 
-  @Override
-  public synchronized LogAppender newLogAppender(
-      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    if (quorumSlots == null) {
-      quorumSlots = new Semaphore(server.getGroup().getPeers().size() / 2 + SPARE_QUORUM_SLOTS);
+    Factory(RecoveryGuard guard) {
+      this.guard = guard;
     }
-    return new PipelinedLogAppender(server, state, follower, quorumSlots);
+
+    @Override
+    public RpcType getRpcType() {
+      return new SocketRpcType();
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+      return new SocketRpc(
+          server, NetUtils.createSocketAddr(server.getProperties().get(ADDRESS_PROPERTY)), guard);
+    }
+
+    @Override
+    public synchronized LogAppender newLogAppender(
+        RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+      if (quorumSlots == null) {
+        quorumSlots = new Semaphore(server.getGroup().getPeers().size() / 2 + SPARE_QUORUM_SLOTS);
+      }
+      return new PipelinedLogAppender(server, state, follower, quorumSlots, guard.getBoundsFile());
+    }
   }
 }

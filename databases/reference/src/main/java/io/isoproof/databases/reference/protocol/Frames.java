@@ -20,7 +20,8 @@ import java.util.function.Supplier;
 public final class Frames {
   /**
    * Request type. The body is the run ID. The reply is the 64-bit term in which the node leads, or
-   * {@link #NO_TERM}, then the name of the leader if the node knows one.
+   * {@link #NO_TERM}, then a byte that is 1 if it has caught up, then the name of the leader if the
+   * node knows one.
    */
   public static final byte STATUS = 1;
 

@@ -2,6 +2,9 @@ package io.isoproof.databases.reference.replication;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.databases.reference.peer.BoundsFile;
+import io.isoproof.databases.reference.peer.RecoveryGuard;
+import io.isoproof.databases.reference.peer.SocketRpcType;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.transaction.CommitBatch;
@@ -32,6 +35,7 @@ public final class Replica {
 
   private final TransactionEngine engine;
   private final Supplier<Duration> minEntryInterval;
+  private final RecoveryGuard guard;
   private final StoreStateMachine stateMachine;
   private final MetadataRepair metadataRepair;
   private final RaftServer server;
@@ -57,11 +61,14 @@ public final class Replica {
     this.minEntryInterval = minEntryInterval;
     CheckpointTransfer transfer = new CheckpointTransfer(checkpoints, cluster.nodes());
     transfer.startServer(node);
+    BoundsFile boundsFile = new BoundsFile(BoundsFile.resolvePath(cluster.runId(), node));
+    guard = new RecoveryGuard(boundsFile);
     stateMachine =
         new StoreStateMachine(
             engine,
             checkpoints,
             transfer,
+            boundsFile,
             Math.min(MAX_ENTRIES_PER_CHECKPOINT, retainedEntryCount));
     RaftGroup group = RaftSettings.createGroup(cluster);
     groupId = group.getGroupId();
@@ -72,6 +79,7 @@ public final class Replica {
             .setServerId(RaftSettings.getPeerId(node))
             .setGroup(group)
             .setProperties(RaftSettings.createProperties(node, directory, retainedEntryCount))
+            .setParameters(SocketRpcType.createParameters(guard))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(stateMachine)
             .build();
@@ -86,6 +94,11 @@ public final class Replica {
   public long getLeaderTerm() {
     long term = stateMachine.getLastLeaderTerm();
     return raftState.isLeaderReady() && raftState.getCurrentTerm() == term ? term : Frames.NO_TERM;
+  }
+
+  /** Returns whether this node's log has what the node may have acknowledged before this start. */
+  public boolean isCaughtUp() {
+    return guard.isCaughtUp();
   }
 
   /** Returns the name of the node that this one believes to be the leader. */

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.replication;
 
+import io.isoproof.databases.reference.peer.BoundsFile;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.storage.Checkpoint;
 import io.isoproof.databases.reference.storage.CheckpointStore;
@@ -47,6 +48,7 @@ final class StoreStateMachine extends BaseStateMachine {
   private final TransactionEngine engine;
   private final CheckpointStore checkpoints;
   private final CheckpointTransfer transfer;
+  private final BoundsFile boundsFile;
   private final int checkpointInterval;
   private final ExecutorService checkpointThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("checkpoint").factory());
@@ -63,7 +65,9 @@ final class StoreStateMachine extends BaseStateMachine {
       TransactionEngine engine,
       CheckpointStore checkpoints,
       CheckpointTransfer transfer,
+      BoundsFile boundsFile,
       int checkpointInterval) {
+    this.boundsFile = boundsFile;
     this.checkpointInterval = checkpointInterval;
     this.engine = engine;
     this.checkpoints = checkpoints;
@@ -117,11 +121,20 @@ final class StoreStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext context) {
     LogEntryProto entry = context.getLogEntry();
+    boundsFile.addCommittedEntries(getRaftLog()); // Clients learn of the commit in the next step.
     engine.applyEntry(
         new LogPosition(entry.getTerm(), entry.getIndex()),
         ByteBuffer.wrap(entry.getStateMachineLogEntry().getLogData().toByteArray()));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private RaftLog getRaftLog() {
+    try {
+      return getServer().join().getDivision(getGroupId()).getRaftLog();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -4,7 +4,9 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.databases.reference.peer.BoundsFile;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +37,16 @@ public final class ReferenceLauncher implements NodeLauncher {
   }
 
   @Override
-  public NodeCommand prepareStart(Node node, Path directory, boolean firstStart) {
+  public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
+      throws IOException {
+    Path boundsPath = BoundsFile.resolvePath(cluster.runId(), node);
+    // The node cannot tell its last stop from a restart. Without the file, it asks its peers.
+    boundsPath.toFile().deleteOnExit();
+    if (firstStart) {
+      try (BoundsFile boundsFile = new BoundsFile(boundsPath)) {
+        boundsFile.initializeBounds();
+      }
+    }
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);

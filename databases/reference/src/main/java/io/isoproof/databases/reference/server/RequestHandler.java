@@ -70,7 +70,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       throw new IllegalArgumentException("The client does not belong to run " + runId);
     }
     ByteBuf reply =
-        Frames.createFrame(channel, requestId, Frames.OK).writeLong(replica.getLeaderTerm());
+        Frames.createFrame(channel, requestId, Frames.OK)
+            .writeLong(replica.getLeaderTerm())
+            .writeBoolean(replica.isCaughtUp());
     replica
         .findLeaderName()
         .ifPresent(name -> reply.writeCharSequence(name, StandardCharsets.UTF_8));
@@ -103,6 +105,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void readAppliedState(ChannelHandlerContext context, long requestId, ByteBuf request) {
+    if (!replica.isCaughtUp()) {
+      throw new IllegalStateException("This node has not caught up since its start");
+    }
     long[] keys =
         TransactionCodec.readOperations(request).stream().mapToLong(MicroOperation::key).toArray();
     ByteBuf reply = Frames.createFrame(context.channel(), requestId, Frames.OK);

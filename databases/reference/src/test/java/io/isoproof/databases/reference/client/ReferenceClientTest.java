@@ -209,6 +209,7 @@ class ReferenceClientTest {
             reply
                 .writeByte(Frames.OK)
                 .writeLong(reportedTerm.getAsLong())
+                .writeBoolean(true)
                 .writeBytes(node.name().getBytes(StandardCharsets.UTF_8)));
         return;
       }
