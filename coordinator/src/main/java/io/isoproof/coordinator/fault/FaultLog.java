@@ -40,6 +40,7 @@ public final class FaultLog {
   private final Timeouts timeouts;
   private final List<OpenFault> openFaults = new ArrayList<>();
   private final SortedMap<Integer, OpenFault> plannedFaults = new TreeMap<>();
+  private final SortedMap<Integer, FaultRecord> inheritedIntents = new TreeMap<>();
   private long lastTimerMillis;
 
   /** Starts to heal every one of the predecessors' {@code loggedFaults} that is not yet healed. */
@@ -49,11 +50,48 @@ public final class FaultLog {
     lastTimerMillis = effects.getClockMillis();
     for (FaultRecord fault : loggedFaults) {
       if (fault.state() != FaultState.HEALED) {
-        OpenFault adopted = new OpenFault(effects, timeouts, fault);
-        adopted.adoptFault();
-        openFaults.add(adopted);
+        adoptFault(fault);
       }
     }
+  }
+
+  private void adoptFault(FaultRecord fault) {
+    OpenFault adopted = new OpenFault(effects, timeouts, fault);
+    adopted.adoptFault();
+    openFaults.add(adopted);
+  }
+
+  /**
+   * Keeps a predecessor's {@code intent}, which may have reached its agents, until {@link
+   * #resumeFault}, {@link #abandonIntent} or {@link #healAllFaults}.
+   */
+  public void inheritIntent(FaultRecord intent) {
+    inheritedIntents.put(intent.id(), intent);
+  }
+
+  public Optional<FaultRecord> findInheritedIntent(int faultId) {
+    return Optional.ofNullable(inheritedIntents.get(faultId));
+  }
+
+  /** Starts an inherited intent. An agent that has already applied it only reports that. */
+  public void resumeFault(int faultId, long scheduledMillis, long durationMillis) {
+    OpenFault fault =
+        new OpenFault(effects, timeouts, requireNonNull(inheritedIntents.remove(faultId)));
+    openFaults.add(fault);
+    fault.markAgentsUnhealed();
+    fault.logIntent();
+    fault.startFault(scheduledMillis, durationMillis);
+  }
+
+  /**
+   * Gives up a fault that has not started. A predecessor's intent is healed, and any other
+   * withdrawn.
+   */
+  public void abandonIntent(int faultId) {
+    if (plannedFaults.remove(faultId) != null) {
+      effects.withdrawIntent(faultId);
+    }
+    Optional.ofNullable(inheritedIntents.remove(faultId)).ifPresent(this::adoptFault);
   }
 
   /**
@@ -107,8 +145,8 @@ public final class FaultLog {
    * applied.
    */
   public void healAllFaults() {
-    plannedFaults.keySet().forEach(effects::withdrawIntent);
-    plannedFaults.clear();
+    List.copyOf(plannedFaults.keySet()).forEach(this::abandonIntent);
+    List.copyOf(inheritedIntents.keySet()).forEach(this::abandonIntent);
     openFaults.forEach(OpenFault::startHealing);
   }
 

@@ -58,7 +58,7 @@ final class OpenFault {
 
   /** Takes over a predecessor's fault, which may or may not have reached its agents. */
   void adoptFault() {
-    progress.addAgents(record.agents());
+    markAgentsUnhealed();
     healStartMillis = effects.getClockMillis();
     if (record.state() == FaultState.INTENDED) {
       boolean endedPredecessor = record.specification().role() == TargetRole.COORDINATOR;
@@ -102,7 +102,7 @@ final class OpenFault {
     applyRequested = true;
     lateness.recordRequest();
     healStartMillis = effects.getClockMillis() + durationMillis;
-    progress.addAgents(record.agents());
+    markAgentsUnhealed();
     applyingAgents.addAll(record.agents());
     for (String agent : record.agents()) {
       effects.applyFault(
@@ -111,6 +111,10 @@ final class OpenFault {
           durationMillis + LEASE_MARGIN_MILLIS,
           reply -> handleApplyReply(agent, reply));
     }
+  }
+
+  void markAgentsUnhealed() {
+    progress.addAgents(record.agents());
   }
 
   private void handleApplyReply(String agent, Reply reply) {

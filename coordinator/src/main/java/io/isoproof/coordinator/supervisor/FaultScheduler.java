@@ -10,7 +10,9 @@ import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.PartitionShape;
@@ -46,6 +48,9 @@ public final class FaultScheduler {
   /** How long after its scheduled start a fault waits for a first answer about the primaries. */
   private static final long PRIMARY_TIMEOUT_MILLIS = 500;
 
+  /** A fault that is later than this ends on time, but lasts at least this long. */
+  private static final long MAX_TOLERATED_LATENESS_MILLIS = 1_000;
+
   private final RunContext context;
   private final RecorderSupervisor recorders;
   private final FleetFaultEffects effects;
@@ -56,7 +61,7 @@ public final class FaultScheduler {
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
   private final Throttle planningThrottle;
 
-  /** The faults that were started or skipped. A fault waits only for those of its own cluster. */
+  /** The faults that were started, skipped or missed. */
   private final BitSet handledIndexes = new BitSet();
 
   /**
@@ -80,12 +85,24 @@ public final class FaultScheduler {
         new FaultLog(
             effects,
             new FaultLog.Timeouts(context.getTimeouts().heal(), context.getTimeouts().recovery()),
-            loggedFaults);
+            loggedFaults.stream().filter(fault -> !isResumable(fault, predecessorLog)).toList());
     schedule = context.getConfiguration().generateSchedule();
     processNames = context.getConfiguration().listProcessNames();
-    loggedFaults.forEach(fault -> handledIndexes.set(fault.id() - 1));
+    for (FaultRecord fault : loggedFaults) {
+      if (isResumable(fault, predecessorLog)) {
+        faultLog.inheritIntent(fault);
+      } else {
+        handledIndexes.set(fault.id() - 1);
+      }
+    }
     predecessorLog.getSkippedFaults().forEach(skip -> handledIndexes.set(skip.faultId() - 1));
     context.loop().addPeriodicTask(Duration.ZERO, faultLog::processTimers);
+  }
+
+  private static boolean isResumable(FaultRecord fault, RunLog predecessorLog) {
+    return fault.state() == FaultState.INTENDED
+        && fault.specification().role() == TargetRole.DATABASE
+        && predecessorLog.getLastPhase() == RunPhase.RUNNING;
   }
 
   public FaultLog getFaultLog() {
@@ -118,42 +135,69 @@ public final class FaultScheduler {
 
   /** Starts the faults that are due, except those that ended while no coordinator was active. */
   public void startDueFaults(long elapsedMillis) {
-    long nowMillis = context.getClockMillis();
-    BitSet waitingClusters = new BitSet();
     for (int index = handledIndexes.nextClearBit(0);
-        index < schedule.size();
+        index < schedule.size() && schedule.get(index).startMillis() <= elapsedMillis;
         index = handledIndexes.nextClearBit(index + 1)) {
-      ScheduledFault fault = schedule.get(index);
-      long latenessMillis = elapsedMillis - fault.startMillis();
-      if (latenessMillis < 0) {
-        break;
+      if (tryStartFault(index, elapsedMillis - schedule.get(index).startMillis())) {
+        primarySearchByIndex.remove(index);
+        handledIndexes.set(index);
       }
-      if (waitingClusters.get(fault.specification().cluster())) {
-        continue;
-      }
-      if (latenessMillis < fault.durationMillis() + 2 * PRIMARY_TIMEOUT_MILLIS) {
-        Optional<List<String>> primaries = pollPrimaries(index);
-        if (primaries.isEmpty() && latenessMillis < PRIMARY_TIMEOUT_MILLIS) {
-          waitingClusters.set(fault.specification().cluster());
-          continue;
-        }
-        startFault(
-            fault, resolveFault(index, primaries.orElse(List.of())), nowMillis - latenessMillis);
-      }
-      primarySearchByIndex.remove(index);
-      handledIndexes.set(index);
     }
     if (planningThrottle.tryAcquire()) {
       planFaults(elapsedMillis + PLANNING_LEAD_MILLIS);
     }
   }
 
-  private void startFault(ScheduledFault scheduled, ResolvedFault fault, long scheduledMillis) {
+  /** Returns false if the fault at {@code index} must wait for its primaries or its agents. */
+  private boolean tryStartFault(int index, long latenessMillis) {
+    ScheduledFault scheduled = schedule.get(index);
+    int faultId = index + 1;
+    long remainingMillis = scheduled.durationMillis() - latenessMillis;
+    if (remainingMillis <= -MAX_TOLERATED_LATENESS_MILLIS) {
+      faultLog.abandonIntent(faultId);
+      return true;
+    }
+    long scheduledMillis = context.getClockMillis() - latenessMillis;
+    long durationMillis =
+        latenessMillis <= MAX_TOLERATED_LATENESS_MILLIS
+            ? scheduled.durationMillis()
+            : Math.min(
+                scheduled.durationMillis(),
+                Math.max(remainingMillis, MAX_TOLERATED_LATENESS_MILLIS));
+    boolean mayAwaitAgents =
+        remainingMillis > 0 && latenessMillis < context.getTimeouts().agent().toMillis();
     Optional<String> skipReason = findSkipReason(scheduled);
+    Optional<FaultRecord> inherited = faultLog.findInheritedIntent(faultId);
+    if (inherited.isPresent()) {
+      Map<String, Fault> parts = splitFault(inherited.get().specification());
+      if (skipReason.isEmpty() && parts.keySet().containsAll(inherited.get().agents())) {
+        effects.addParts(faultId, parts);
+        faultLog.resumeFault(faultId, scheduledMillis, durationMillis);
+        return true;
+      }
+      if (!mayAwaitAgents) {
+        faultLog.abandonIntent(faultId);
+      }
+      return !mayAwaitAgents;
+    }
+    Optional<List<String>> primaries = pollPrimaries(index);
+    if (primaries.isEmpty() && latenessMillis < PRIMARY_TIMEOUT_MILLIS) {
+      return false;
+    }
+    ResolvedFault fault = resolveFault(index, primaries.orElse(List.of()));
     if (skipReason.isPresent()) {
       skipFault(fault.intent(), skipReason.get());
-      return;
+    } else if (fault.partsByAgent().isEmpty()
+        && scheduled.specification().role() == TargetRole.DATABASE
+        && mayAwaitAgents) {
+      return false;
+    } else {
+      startFault(fault, scheduledMillis, durationMillis);
     }
+    return true;
+  }
+
+  private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
     if (wouldStopRecording(fault.intent().specification())) {
       String reason = "with the recorders that are not active, its targets would be a majority";
       context.printMessage("fault %d is not applied: %s".formatted(fault.intent().id(), reason));
@@ -161,7 +205,7 @@ public final class FaultScheduler {
       return;
     }
     effects.addParts(fault.intent().id(), fault.partsByAgent());
-    faultLog.startFault(fault.intent(), scheduledMillis, scheduled.durationMillis());
+    faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
   }
 
   private Optional<String> findSkipReason(ScheduledFault fault) {
@@ -222,7 +266,7 @@ public final class FaultScheduler {
 
   /**
    * Plans the faults that start before {@code endMillis}. It stops at a crash of the coordinator,
-   * because a successor heals every logged intent and never starts it.
+   * because a successor starts no logged intent of the harness's own processes.
    */
   private void planFaults(long endMillis) {
     for (int index = handledIndexes.nextClearBit(0);
@@ -234,7 +278,7 @@ public final class FaultScheduler {
         return;
       }
       Optional<List<String>> primaries = pollPrimaries(index);
-      if (primaries.isEmpty()) {
+      if (primaries.isEmpty() || faultLog.findInheritedIntent(index + 1).isPresent()) {
         continue;
       }
       ResolvedFault resolved = resolveFault(index, primaries.get());

@@ -1,0 +1,260 @@
+package io.isoproof.agent.log;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.protocol.LogMatch;
+import io.isoproof.agent.protocol.LogStatus;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogFollowerTest implements LogSource {
+  private static final String LOG = "server.log";
+  private static final String ROTATED_LOG = "server.log.1";
+
+  @TempDir private Path directory;
+  private String logPath = LOG;
+  private List<String> patterns = List.of("PANIC");
+  private LogFollower follower;
+
+  @Override
+  public Path resolveOutput(String node) {
+    return directory.resolve("output");
+  }
+
+  @Override
+  public List<Path> listLogFiles(String node) {
+    return List.of(directory.resolve(logPath));
+  }
+
+  @Override
+  public String redactSecrets(String text) {
+    return text.replace("hunter2", "[redacted]");
+  }
+
+  private void startAgent() throws IOException {
+    follower = new LogFollower(this, directory.resolve("state"), patterns, List.of("signal 11"));
+  }
+
+  private void startRun() throws IOException {
+    startAgent();
+    follower.prepareStart("n1", true);
+  }
+
+  @AfterEach
+  void stopAgent() {
+    follower.closeFiles();
+  }
+
+  private void appendText(String fileName, String text) throws IOException {
+    Files.createDirectories(directory.resolve(fileName).getParent());
+    Files.writeString(directory.resolve(fileName), text, CREATE, APPEND);
+  }
+
+  private void rotateLog(boolean copiesAndTruncates) throws IOException {
+    if (copiesAndTruncates) {
+      Files.copy(directory.resolve(LOG), directory.resolve(ROTATED_LOG));
+    } else {
+      Files.move(directory.resolve(LOG), directory.resolve(ROTATED_LOG));
+    }
+    Files.writeString(directory.resolve(LOG), "");
+  }
+
+  private LogStatus readStatus() {
+    return follower.readRemainingLines(Duration.ofMinutes(1)).getFirst();
+  }
+
+  private void verifyMatch(String expectedText) {
+    assertThat(readStatus().matches())
+        .singleElement()
+        .extracting(LogMatch::line)
+        .asString()
+        .contains(expectedText);
+  }
+
+  private void verifyPass(long expectedLineCount) {
+    assertThat(readStatus()).isEqualTo(new LogStatus("n1", expectedLineCount, List.of(), null));
+  }
+
+  @Test
+  void pollReportsTheFirstMatchOfEachKindWithoutSecrets() throws IOException {
+    startRun();
+    appendText(LOG, "started\n");
+    assertThat(follower.pollLogs()).isFalse();
+
+    appendText(LOG, "PANIC: hunter2\r\nPANIC: again\n");
+    appendText("output", "terminated by signal 11\n");
+
+    assertThat(follower.pollLogs()).isTrue();
+    assertThat(follower.listMatches())
+        .containsExactlyInAnyOrder(
+            new LogMatch("n1", false, "server.log: PANIC: [redacted]"),
+            new LogMatch("n1", true, "output: terminated by signal 11"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lineThatIsRotatedBeforeAnyPollMatches(boolean copiesAndTruncates) throws IOException {
+    startRun();
+    appendText(LOG, "PANIC\n");
+    rotateLog(copiesAndTruncates);
+    verifyMatch("PANIC");
+  }
+
+  @Test
+  void lineInAFileThatIsDeletedBetweenPollsMatches() throws IOException {
+    appendText(LOG, "");
+    startRun();
+    appendText(LOG, "PANIC\n");
+    Files.delete(directory.resolve(LOG));
+    verifyMatch("PANIC");
+  }
+
+  @Test
+  void fileThatIsOverwrittenWithLongerContentIsReadFromItsStart() throws IOException {
+    appendText(LOG, "an earlier run\n");
+    startRun();
+    Files.writeString(directory.resolve(LOG), "PANIC\n" + "started\n".repeat(10));
+    verifyMatch("PANIC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contentFromBeforeTheRunNeverMatches(boolean copiesAndTruncates) throws IOException {
+    appendText(LOG, "PANIC in an earlier run\n");
+    appendText("server.log.2", "PANIC in the run before that\n");
+    startRun();
+    appendText(LOG, "started\n");
+    verifyPass(1);
+
+    rotateLog(copiesAndTruncates);
+    appendText(LOG, "reopened\n");
+    verifyPass(2);
+
+    stopAgent();
+    startAgent();
+    verifyPass(2);
+  }
+
+  @Test
+  void unfinishedCopyOfContentFromBeforeTheRunDoesNotMatch() throws IOException {
+    appendText(LOG, "PANIC in an earlier run\nstopped\n");
+    startRun();
+    appendText(ROTATED_LOG, "PANIC in an earlier run\n");
+    verifyPass(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lineThatIsRotatedWhileTheAgentIsDownMatches(boolean copiesAndTruncates) throws IOException {
+    appendText(LOG, "started\n");
+    startRun();
+    stopAgent();
+    appendText(LOG, "PANIC\n");
+    rotateLog(copiesAndTruncates);
+
+    startAgent();
+    verifyMatch("PANIC");
+  }
+
+  @Test
+  void matchSurvivesTheAgentAndTheFile() throws IOException {
+    startRun();
+    appendText(LOG, "PANIC\n");
+    follower.pollLogs();
+    stopAgent();
+    Files.delete(directory.resolve(LOG));
+
+    startAgent();
+    assertThat(follower.listMatches()).hasSize(1);
+  }
+
+  @Test
+  void truncationWithoutACopyWhileTheAgentIsDownIsAGap() throws IOException {
+    appendText(LOG, "started\n");
+    startRun();
+    stopAgent();
+    Files.writeString(directory.resolve(LOG), "");
+
+    startAgent();
+    assertThat(readStatus().problem()).contains("truncated");
+  }
+
+  @Test
+  void globFindsNewFilesButNotCompressedOnes() throws IOException {
+    logPath = "log*/server-*";
+    startRun();
+    appendText("logs/server-1", "started\n");
+    appendText("logs/server-0.gz", "PANIC\n");
+    verifyPass(1);
+
+    appendText("logs/server-2", "PANIC\n");
+    verifyMatch("server-2: PANIC");
+  }
+
+  @Test
+  void logFileThatNeverExistsIsAProblem() throws IOException {
+    startRun();
+    assertThat(readStatus().problem()).contains("none of its log files exists", LOG);
+  }
+
+  @Test
+  void lineAfterAHoleOfNulBytesMatchesFromItsStart() throws IOException {
+    patterns = List.of("^PANIC$");
+    startRun();
+    try (RandomAccessFile file = new RandomAccessFile(directory.resolve(LOG).toFile(), "rw")) {
+      file.setLength(150_000_000);
+    }
+    appendText(LOG, "PANIC\n");
+    verifyMatch("PANIC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {LogFile.BUFFER_BYTES - 2, LogFile.BUFFER_BYTES, 20_000_000})
+  void matchAnywhereInALongLineIsQuoted(int offset) throws IOException {
+    patterns = List.of(".*PANIC.*");
+    startRun();
+    appendText(LOG, "x".repeat(offset) + "PANIC" + "y".repeat(100_000) + "\n");
+    verifyMatch("xPANIC");
+    assertThat(follower.listMatches().getFirst().line()).hasSizeLessThan(600);
+  }
+
+  @Test
+  void anchorsDoNotMatchInsideALongLine() throws IOException {
+    patterns = List.of("^x", "x$");
+    startRun();
+    appendText(LOG, "[" + "x".repeat(5 * LogFile.BUFFER_BYTES) + "]\n");
+    verifyPass(1);
+  }
+
+  @Test
+  void unterminatedLineMatchesOnlyIfItsRestCannotChangeThat() throws IOException {
+    patterns = List.of("ERROR(?!.*benign)");
+    startRun();
+    appendText(LOG, "ERROR: ben");
+    assertThat(follower.pollLogs()).isFalse();
+    appendText(LOG, "ign\n");
+    verifyPass(1);
+
+    appendText(LOG, "ERROR: fatal");
+    verifyMatch("ERROR: fatal");
+  }
+
+  @Test
+  void backlogThatOutlastsTheTimeoutIsAProblemUntilItIsRead() throws IOException {
+    startRun();
+    appendText(LOG, "a line\n".repeat(100_000));
+    assertThat(follower.readRemainingLines(Duration.ZERO).getFirst().problem()).contains("faster");
+    verifyPass(100_000);
+  }
+}
