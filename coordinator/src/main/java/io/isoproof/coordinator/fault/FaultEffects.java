@@ -46,7 +46,7 @@ public interface FaultEffects {
   boolean isMachineLost(String agent);
 
   /** Returns whether {@code node} cannot be expected to recover, because machines are lost. */
-  boolean isNodeExempt(String node);
+  boolean isNodeExempt(String node, int clusterIndex);
 
   /**
    * The outcome of a request.

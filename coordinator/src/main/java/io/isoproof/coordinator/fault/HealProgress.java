@@ -114,7 +114,8 @@ final class HealProgress {
     problemByUnreadyNode.clear();
     for (String node : listTargetNodes(agent -> !unhealedAgents.containsKey(agent))) {
       if (!heldNodes.contains(node)
-          && (overdueNodes.contains(node) || !effects.isNodeExempt(node))) {
+          && (overdueNodes.contains(node)
+              || !effects.isNodeExempt(node, fault.computeClusterIndex()))) {
         effects
             .pollRecovery(node, undoMillis)
             .ifPresentOrElse(

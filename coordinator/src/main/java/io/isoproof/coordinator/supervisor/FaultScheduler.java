@@ -212,9 +212,16 @@ public final class FaultScheduler {
     if (!fault.skippable() || fault.specification().role() != TargetRole.DATABASE) {
       return Optional.empty();
     }
+    if (!isClusterStarted(fault.specification())) {
+      return Optional.of("its cluster has not started");
+    }
     return faultLog
         .findRecoveringFault(fault.specification().computeClusterIndex())
         .map(previous -> "its cluster is still recovering from fault " + previous.id());
+  }
+
+  private boolean isClusterStarted(FaultSpecification fault) {
+    return context.clusters().isStarted(fault.computeClusterIndex());
   }
 
   private void skipFault(FaultRecord intent, String reason) {
@@ -383,6 +390,9 @@ public final class FaultScheduler {
           .collect(
               Collectors.toMap(
                   name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
+    }
+    if (fault.role() == TargetRole.DATABASE && !isClusterStarted(fault)) {
+      return Map.of();
     }
     Map<String, String> agentByProcess = new HashMap<>();
     if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {

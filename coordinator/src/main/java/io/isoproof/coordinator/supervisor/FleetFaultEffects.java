@@ -130,7 +130,9 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public Optional<String> pollRecovery(String node, long sinceMillis) {
-    return nodes.pollUnreadyNodes(List.of(node), sinceMillis, false).values().stream().findFirst();
+    return context.readiness().pollReadiness(node, sinceMillis)
+        ? Optional.empty()
+        : Optional.of(context.readiness().describeFailure(node) + " is not ready again");
   }
 
   @Override
@@ -140,13 +142,14 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public boolean isMachineLost(String agent) {
-    return context.isAgentLost(agent);
+    return context.isMachineLost(agent);
   }
 
   @Override
-  public boolean isNodeExempt(String node) {
-    return nodes.pollUnreadyNodes(List.of(node), Long.MIN_VALUE, true).isEmpty()
-        && nodes.isUnreachable(node);
+  public boolean isNodeExempt(String node, int clusterIndex) {
+    return context.machines().isNodeLost(node)
+        || context.machines().hasLostMajority(clusterIndex)
+        || nodes.isUnreachable(node);
   }
 
   @Override

@@ -75,7 +75,7 @@ public final class LogMonitor {
               if (requestThrottle.tryAcquire()) {
                 pendingAgents.forEach(this::requestStatuses);
               }
-              return pendingAgents.stream().allMatch(context::isAgentLost);
+              return pendingAgents.stream().allMatch(context::isMachineLost);
             },
             READ_TIMEOUT.plus(context.getTimeouts().agent().multipliedBy(2)));
     context.log().appendRecord(summarizeStatuses(isNodeExempt));

@@ -153,7 +153,7 @@ class FaultLogTest {
     }
 
     @Override
-    public boolean isNodeExempt(String node) {
+    public boolean isNodeExempt(String node, int clusterIndex) {
       return false;
     }
 

@@ -128,7 +128,7 @@ final class SimulatedCoordinator implements FaultEffects {
   }
 
   @Override
-  public boolean isNodeExempt(String node) {
+  public boolean isNodeExempt(String node, int clusterIndex) {
     return false;
   }
 

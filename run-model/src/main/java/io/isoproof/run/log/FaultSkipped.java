@@ -3,8 +3,8 @@ package io.isoproof.run.log;
 import io.isoproof.run.schedule.FaultSpecification;
 
 /**
- * A random fault left the plan, because its cluster was still recovering from an earlier one. This
- * cancels its intent.
+ * A random fault left the plan, because its cluster was still starting or recovering. This cancels
+ * its intent.
  *
  * @param faultId the fault's position in the schedule, from 1
  */
