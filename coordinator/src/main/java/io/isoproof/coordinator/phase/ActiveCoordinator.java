@@ -137,9 +137,10 @@ final class ActiveCoordinator {
       boolean hasPredecessor = manifest.placement() != null;
       ExitMonitor exitMonitor = new ExitMonitor(context, hasPredecessor);
       fleet.addReportListener(new HangDetector(context)::processReport);
-      RecorderSupervisor recorders = new RecorderSupervisor(context, client, exitMonitor);
+      RecorderSupervisor recorders =
+          new RecorderSupervisor(context, client, exitMonitor, hasPredecessor);
       fleet.openRun(context.database().getAssignment(), 0);
-      if (!hasPredecessor && !awaitRecorders(context, exitMonitor, recorders)) {
+      if (!hasPredecessor && !awaitRecorders(context, recorders)) {
         return RunOutcome.createUnknown(
             "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
       }
@@ -159,8 +160,7 @@ final class ActiveCoordinator {
     }
   }
 
-  private boolean awaitRecorders(
-      RunContext context, ExitMonitor exitMonitor, RecorderSupervisor recorders) {
+  private boolean awaitRecorders(RunContext context, RecorderSupervisor recorders) {
     messageSink.accept(
         "starting recorders: "
             + context.getPlacement().recorders().stream()
@@ -170,11 +170,12 @@ final class ActiveCoordinator {
                 .collect(Collectors.joining(", ")));
     loop.runUntil(
         () -> {
-          exitMonitor.rejectRepeatedFailure();
-          return recorders.areAllActive() || host.isStopRequested();
+          recorders.findStartFailure().ifPresent(StartupPhase::rejectRun);
+          return recorders.hasMajority() || host.isStopRequested();
         },
         context.getTimeouts().startup());
-    return recorders.areAllActive();
+    loop.runUntil(() -> recorders.areAllActive() || host.isStopRequested(), RECONNECTION_TIMEOUT);
+    return recorders.hasMajority();
   }
 
   /** Returns the predecessors' log, or an empty one if no majority of recorders answers. */

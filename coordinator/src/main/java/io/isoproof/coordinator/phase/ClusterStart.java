@@ -188,7 +188,7 @@ final class ClusterStart {
         .map(error -> "database: " + EventLoop.describeError(error))
         .findFirst()
         .or(this::findRepeatedNodeFailure)
-        .or(() -> supervisors.workers.findStartFailure(clusterIndex));
+        .or(supervisors.workers::findStartFailure);
   }
 
   private Optional<String> findRepeatedNodeFailure() {

@@ -93,7 +93,7 @@ final class StartupPhase {
             false));
   }
 
-  private static void rejectRun(String reason) {
+  static void rejectRun(String reason) {
     throw new ConfigurationException(reason);
   }
 }

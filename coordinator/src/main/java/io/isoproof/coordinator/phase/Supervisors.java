@@ -12,6 +12,7 @@ import io.isoproof.coordinator.supervisor.WorkerSupervisor;
 import io.isoproof.coordinator.supervisor.WorkloadMetrics;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.RunLog;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -50,6 +51,10 @@ final class Supervisors {
         .addPeriodicTask(
             RunContext.RECONCILE_PERIOD,
             () -> workers.moveCutOffProcesses(this::isRecordingStallExpected));
+    context
+        .loop()
+        .addPeriodicTask(
+            Duration.ofSeconds(1), () -> workers.moveStalledProcesses(faults::isClusterSettled));
   }
 
   /** Returns whether no phase waits for the node: it is stuck, or its machine is lost. */

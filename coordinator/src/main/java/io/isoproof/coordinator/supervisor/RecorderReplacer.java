@@ -27,21 +27,27 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a recorder whose machine is lost to a spare agent, and adopts the moves of other
+ * Moves a recorder that cannot work on its machine to a spare agent, and adopts the moves of other
  * coordinators. It needs no coordinator epoch, because the recorders that grant one may be waiting
  * for the replacement. Owned by the event loop.
+ *
+ * <p>The recorders' first start needs all of them. Without a spare, the missing one becomes a
+ * <i>guest</i> on the agent of another. A guest runs only while the others have no active majority,
+ * so that a majority of recorders still means a majority of machines.
  */
 final class RecorderReplacer {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
   private final RunContext context;
+  private final boolean hasPredecessor;
 
-  /** When each recorder was placed, or when it or its agent was last heard from. */
-  private final long[] contactMillis;
+  /** When each recorder was placed, or was last seen not to be failing. */
+  private final long[] workingMillis;
 
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
   private final Throttle stopThrottle;
@@ -49,10 +55,13 @@ final class RecorderReplacer {
   /** Null until this coordinator can append to the log. */
   private @Nullable Set<Location> loggedLocations;
 
-  RecorderReplacer(RunContext context) {
+  private boolean guestsSuspended;
+
+  RecorderReplacer(RunContext context, boolean hasPredecessor) {
     this.context = context;
-    contactMillis = new long[getLocations().size()];
-    Arrays.fill(contactMillis, context.getClockMillis());
+    this.hasPredecessor = hasPredecessor;
+    workingMillis = new long[getLocations().size()];
+    Arrays.fill(workingMillis, context.getClockMillis());
     stopThrottle = context.createThrottle(STOP_TIMEOUT);
   }
 
@@ -65,8 +74,7 @@ final class RecorderReplacer {
   /** Adopts the later locations that the recorders' client or any agent knows. */
   void learnPlacement(RecorderPlacement clientPlacement) {
     adoptPlacement(
-        context.fleet().listConnectedAgents().stream()
-            .filter(agent -> agent.servesRun(context.run().runId()))
+        listServingAgents().stream()
             .flatMap(agent -> Stream.ofNullable(agent.getDescription().activeRun()))
             .map(RunAssignment::recorderAddresses)
             .distinct()
@@ -77,53 +85,112 @@ final class RecorderReplacer {
     }
   }
 
-  /** Replaces the lost recorders, given fresh {@code statuses} of the current placement. */
-  void replaceLostRecorders(List<RecorderStatus> statuses) {
+  /** Replaces the failed recorders, given fresh {@code statuses} of the current placement. */
+  void replaceFailedRecorders(List<RecorderStatus> statuses) {
+    guestsSuspended =
+        isMajority(
+            statuses, status -> RecorderSupervisor.isActive(status) && !isGuest(status.index()));
     long nowMillis = context.getClockMillis();
+    boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
-      int index = status.index();
-      if (RecorderSupervisor.isReachable(status)
-          || context.fleet().isAgentResponsive(getLocations().get(index).agent())) {
-        contactMillis[index] = nowMillis;
-      } else if (nowMillis - contactMillis[index] > context.getTimeouts().agent().toMillis()
-          && isReplacementUseful(statuses)) {
-        replaceRecorder(
-            index, statuses.stream().mapToLong(RecorderStatus::usedBytes).max().orElse(0));
+      if (!isFailing(status, statuses)) {
+        workingMillis[status.index()] = nowMillis;
+      } else if (nowMillis - workingMillis[status.index()]
+              > context.getTimeouts().agent().toMillis()
+          && (firstStart || isReplacementUseful(status.index(), statuses))
+          && replaceRecorder(status.index(), statuses, firstStart)) {
+        return; // The statuses still count the disk that was given up.
       }
     }
+  }
+
+  /** Returns whether the recorder is a guest that is not needed now. */
+  boolean isSuspended(int index) {
+    return guestsSuspended && isGuest(index);
+  }
+
+  /** Of the recorders on one agent of a fleet, all but the earliest are guests. */
+  private boolean isGuest(int index) {
+    Location location = getLocations().get(index);
+    return location.placementEpoch() > 0
+        && getLocations().stream()
+            .filter(other -> other.agent().equals(location.agent()))
+            .min(Comparator.comparingInt(Location::placementEpoch))
+            .filter(location::equals)
+            .isEmpty();
+  }
+
+  /** A recorder that only a fault or a route keeps from answering stays where it is. */
+  private boolean isFailing(RecorderStatus status, List<RecorderStatus> statuses) {
+    if (RecorderSupervisor.isReachable(status)) {
+      return status.full()
+          && isMajority(statuses, other -> RecorderSupervisor.isActive(other) && !other.lowSpace());
+    }
+    Location location = getLocations().get(status.index());
+    return isSuspended(status.index())
+        || !context.fleet().isAgentResponsive(location.agent())
+        || context
+            .fleet()
+            .findAgent(location.agent())
+            .flatMap(agent -> agent.findRepeatedFailure(location.name()))
+            .isPresent();
+  }
+
+  /** Returns whether nothing can have been recorded, because no coordinator has had an epoch. */
+  private boolean isFirstStart(List<RecorderStatus> statuses) {
+    if (context.log().getEpoch() > 0 || statuses.stream().anyMatch(RecorderStatus::complete)) {
+      return false;
+    }
+    List<AgentSession> serving = listServingAgents();
+    return !hasPredecessor
+        || (!context.host().isFinishRequested()
+            && !serving.isEmpty()
+            && serving.stream().allMatch(agent -> agent.getDescription().epoch() == 0));
   }
 
   /**
    * A replacement gives up the old disk for good, so a majority of complete ones must remain. A
    * sealed run would end before the replacement had caught up.
    */
-  private static boolean isReplacementUseful(List<RecorderStatus> statuses) {
-    int majoritySize = Quorums.getMajoritySize(statuses.size());
-    return statuses.stream().filter(RecorderStatus::complete).count() >= majoritySize
-        && statuses.stream()
-                .filter(RecorderSupervisor::isActive)
-                .filter(RecorderStatus::sealed)
-                .count()
-            < majoritySize;
+  private static boolean isReplacementUseful(int index, List<RecorderStatus> statuses) {
+    return isMajority(statuses, status -> status.index() != index && status.complete())
+        && !isMajority(statuses, status -> RecorderSupervisor.isActive(status) && status.sealed());
   }
 
-  private void replaceRecorder(int index, long storedBytes) {
-    Location lost = getLocations().get(index);
-    Optional<AgentDescription> spare = findSpare(lost.name(), storedBytes);
-    if (spare.isPresent() && lost.placementEpoch() < CrashVector.MAX_PLACEMENT_EPOCH) {
+  private static boolean isMajority(
+      List<RecorderStatus> statuses, Predicate<RecorderStatus> condition) {
+    return statuses.stream().filter(condition).count() >= Quorums.getMajoritySize(statuses.size());
+  }
+
+  /** Returns whether the recorder has moved. */
+  private boolean replaceRecorder(int index, List<RecorderStatus> statuses, boolean allowsGuest) {
+    Location failed = getLocations().get(index);
+    long storedBytes = statuses.stream().mapToLong(RecorderStatus::usedBytes).max().orElse(0);
+    Optional<AgentDescription> spare = findSpare(failed, storedBytes, allowsGuest);
+    if (spare.isPresent() && failed.placementEpoch() < CrashVector.MAX_PLACEMENT_EPOCH) {
       AgentDescription agent = spare.get();
       String address = Addresses.format(agent.host(), agent.firstPort() + index);
-      var location = new RecorderLocation(address, lost.placementEpoch() + 1, agent.name());
+      var location = new RecorderLocation(address, failed.placementEpoch() + 1, agent.name());
       adoptPlacement(context.getPlacement().toRecorderPlacement().mergeLocation(index, location));
-    } else if (spare.isEmpty() && locationsWithoutSpare.add(lost)) {
-      context.printMessage(
-          "recorder %s is lost with agent %s. To replace it, start another agent with the role 'recorder' and disk space for the history"
-              .formatted(lost.name(), lost.agent()));
+      return true;
     }
+    if (spare.isEmpty()
+        && context.host().getManifest().usesFleet()
+        && locationsWithoutSpare.add(failed)) {
+      context.printMessage(
+          "recorder %s %s. To replace it, start another agent with the role 'recorder' and disk space for the history"
+              .formatted(
+                  failed.name(),
+                  isGuest(index)
+                      ? "has no machine of its own"
+                      : "is lost with agent " + failed.agent()));
+    }
+    return false;
   }
 
   /** Prefers a host without a recorder, then the most specialized agent, then the idlest. */
-  private Optional<AgentDescription> findSpare(String recorderName, long storedBytes) {
+  private Optional<AgentDescription> findSpare(
+      Location failed, long storedBytes, boolean allowsGuest) {
     long requiredBytes =
         Math.max(storedBytes, PlacementPlanner.estimateHistoryBytes(context.getConfiguration()));
     List<String> usedAgents = getLocations().stream().map(Location::agent).toList();
@@ -134,12 +201,13 @@ final class RecorderReplacer {
                 agent.getDescription().roles().contains(Role.RECORDER)
                     && agent.getDescription().hasDiskSpace(requiredBytes, 0)
                     && context.fleet().isAgentResponsive(agent.getName())
-                    && !usedAgents.contains(agent.getName())
-                    && agent.findProcess(recorderName).stream()
+                    && (allowsGuest || !usedAgents.contains(agent.getName()))
+                    && agent.findRepeatedFailure(failed.name()).isEmpty()
+                    && agent.findProcess(failed.name()).stream()
                         .allMatch(RecorderReplacer::isStopped))
         .min(
-            Comparator.comparing(
-                    (AgentSession agent) -> usedHosts.contains(agent.getDescription().host()))
+            Comparator.comparing((AgentSession agent) -> usedAgents.contains(agent.getName()))
+                .thenComparing(agent -> usedHosts.contains(agent.getDescription().host()))
                 .thenComparingInt(agent -> agent.getDescription().roles().size())
                 .thenComparingLong(
                     agent ->
@@ -166,10 +234,10 @@ final class RecorderReplacer {
       context.printMessage("cannot save the recorders' placement: " + EventLoop.describeError(e));
     }
     context.fleet().setRecorderAddresses(context.getPlacement().listRecorderAddresses());
-    for (int index = 0; index < contactMillis.length; index++) {
+    for (int index = 0; index < workingMillis.length; index++) {
       Location location = getLocations().get(index);
       if (!location.equals(previous.recorders().get(index))) {
-        contactMillis[index] = context.getClockMillis();
+        workingMillis[index] = context.getClockMillis();
         context.printMessage(
             "recorder %s moves from %s to %s, in placement epoch %d"
                 .formatted(
@@ -195,12 +263,20 @@ final class RecorderReplacer {
   /** Makes a machine that has returned available as a spare. Safety does not depend on this. */
   private void stopReplacedRecorders() {
     for (AgentSession agent : context.fleet().listReadyAgents()) {
-      for (Location location : getLocations()) {
-        if (!location.agent().equals(agent.getName()) && agent.isRunning(location.name())) {
+      for (int index = 0; index < workingMillis.length; index++) {
+        Location location = getLocations().get(index);
+        if ((!location.agent().equals(agent.getName()) || isSuspended(index))
+            && !agent.findProcess(location.name()).stream().allMatch(RecorderReplacer::isStopped)) {
           agent.postRequest(new AgentRequest.StopProcess(location.name(), STOP_TIMEOUT));
         }
       }
     }
+  }
+
+  private List<AgentSession> listServingAgents() {
+    return context.fleet().listConnectedAgents().stream()
+        .filter(agent -> agent.servesRun(context.run().runId()))
+        .toList();
   }
 
   private List<Location> getLocations() {

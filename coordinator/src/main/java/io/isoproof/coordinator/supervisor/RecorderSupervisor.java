@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.recorder.ControlClient;
@@ -51,12 +52,13 @@ public final class RecorderSupervisor {
   private boolean polling;
   private long pollCount;
 
-  public RecorderSupervisor(RunContext context, ControlClient client, ExitMonitor exitMonitor) {
+  public RecorderSupervisor(
+      RunContext context, ControlClient client, ExitMonitor exitMonitor, boolean hasPredecessor) {
     this.context = context;
     this.client = client;
     lastMajorityMillis = context.getClockMillis();
     this.exitMonitor = exitMonitor;
-    replacer = new RecorderReplacer(context);
+    replacer = new RecorderReplacer(context, hasPredecessor);
     List<Placement.Location> locations = context.getPlacement().recorders();
     long maxBytes = context.getConfiguration().recording().maxBytes();
     shortages =
@@ -95,7 +97,11 @@ public final class RecorderSupervisor {
     context
         .fleet()
         .findReadyAgent(location.agent())
-        .filter(agent -> agent.needsStart(location.name()) && throttle.tryAcquire())
+        .filter(
+            agent ->
+                agent.needsStart(location.name())
+                    && !replacer.isSuspended(index)
+                    && throttle.tryAcquire())
         .ifPresent(
             agent ->
                 exitMonitor.startProcess(
@@ -140,7 +146,7 @@ public final class RecorderSupervisor {
     if (hasMajority()) {
       lastMajorityMillis = context.getClockMillis();
     }
-    replacer.replaceLostRecorders(statuses);
+    replacer.replaceFailedRecorders(statuses);
   }
 
   private RecorderStatus discardIfReplaced(RecorderStatus status) {
@@ -168,6 +174,18 @@ public final class RecorderSupervisor {
     context
         .loop()
         .handleCompletion(client.getWorkerStreamLengths(STATUS_TIMEOUT), consumer, _ -> {});
+  }
+
+  /** Returns why a recorder has failed to start, if one has on every recorder agent. */
+  public Optional<String> findStartFailure() {
+    return context
+        .fleet()
+        .findFailureOnAllAgents(
+            agent -> agent.roles().contains(Role.RECORDER),
+            agent ->
+                context.getPlacement().recorders().stream()
+                    .flatMap(recorder -> agent.findRepeatedFailure(recorder.name()).stream())
+                    .findFirst());
   }
 
   public boolean areAllActive() {

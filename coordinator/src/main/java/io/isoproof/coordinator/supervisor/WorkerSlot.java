@@ -13,13 +13,15 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One share of the workers, across the processes that run it in turn. Owned by the event loop. */
 public final class WorkerSlot {
   /** A process prints a status each second. One that is silent for this long gets no task. */
-  private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+  private static final long STATUS_TIMEOUT_MILLIS = 10_000;
 
   /**
    * Two status periods and a margin. After this long without progress, no phase waits for a
@@ -36,6 +38,7 @@ public final class WorkerSlot {
   private final ClusterShare clusterShare;
   private final Throttle restartThrottle;
   private final Throttle resendThrottle;
+  private final Set<String> formerHosts = new HashSet<>();
   private @Nullable String agentName;
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
@@ -48,6 +51,10 @@ public final class WorkerSlot {
   /** The process's monotonic clock minus the coordinator's, by the least delayed status. */
   private long clockOffsetMillis;
 
+  /** When the process last committed, or had a known reason not to. */
+  private long commitMillis;
+
+  private boolean movedSinceCommit;
   private int streamId = -1;
   private boolean awaitingLog;
 
@@ -84,9 +91,24 @@ public final class WorkerSlot {
     return streamId;
   }
 
-  /** Returns the assigned agent, unless it is lost. */
+  /** Returns the assigned agent, unless it is away. */
   public Optional<String> findAgentName() {
     return Optional.ofNullable(agentName).filter(agent -> !context.isAgentAway(agent));
+  }
+
+  /** Returns the host of the assigned agent. */
+  public Optional<String> findHost() {
+    return Optional.ofNullable(agentName)
+        .flatMap(context.fleet()::findAgent)
+        .map(agent -> agent.getDescription().host());
+  }
+
+  boolean hasLeftHost(String host) {
+    return formerHosts.contains(host);
+  }
+
+  boolean isAwaitingLog() {
+    return awaitingLog;
   }
 
   Optional<AgentSession> findReadyAgent() {
@@ -152,6 +174,10 @@ public final class WorkerSlot {
             > status.okCount() + status.sweptKeyCount()) {
       progressMillis = statusMillis;
     }
+    if (status != null && newStatus.appendOkCount() > status.appendOkCount()) {
+      commitMillis = statusMillis;
+      movedSinceCommit = false;
+    }
     if (status == null || !newStatus.recordingStalled()) {
       resetRecordingStall();
     }
@@ -161,6 +187,21 @@ public final class WorkerSlot {
       scheduleMillis = Math.min((double) statusMillis, scheduleMillis + 1_000 * count / targetRate);
     }
     status = newStatus;
+  }
+
+  /** Returns whether the process has been able to record, but not to commit, for too long. */
+  boolean pollCommitStall(boolean expectsCommits) {
+    if (!expectsCommits || !canRecord()) {
+      commitMillis = context.getClockMillis();
+    }
+    return statusMillis - commitMillis > context.getTimeouts().agent().toMillis();
+  }
+
+  /** Permits one move between two commits. */
+  boolean tryAcquireMove() {
+    boolean permitted = !movedSinceCommit;
+    movedSinceCommit = true;
+    return permitted;
   }
 
   void resetRecordingStall() {
@@ -174,6 +215,7 @@ public final class WorkerSlot {
 
   /** Makes the next incarnation start on any agent. The current one is stopped when it reports. */
   void abandonAgent() {
+    findHost().ifPresent(formerHosts::add);
     agentName = null;
     status = null;
   }
@@ -203,13 +245,13 @@ public final class WorkerSlot {
 
   boolean isResponsive() {
     return status != null
-        && context.getClockMillis() - statusMillis < SILENCE_TIMEOUT_MILLIS
+        && context.getClockMillis() - statusMillis < STATUS_TIMEOUT_MILLIS
         && agentName != null
         && context.fleet().isProcessRunning(agentName, name);
   }
 
   /** Returns whether the process has stopped printing, although its agent reports that it runs. */
-  boolean isSilent() {
+  boolean hasStatusTimedOut() {
     return status != null
         && !isResponsive()
         && agentName != null

@@ -13,28 +13,24 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps every worker process running: restarts one that exits, and moves one whose agent is lost or
- * is cut off from the recorders. Owned by the event loop.
+ * Keeps every worker process running: restarts one that exits, and moves one whose agent is away,
+ * or that cannot start, record or commit on its machine. Owned by the event loop.
  */
 public final class WorkerSupervisor {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /** How long a process may fail to record while the coordinator can. */
   private static final long RECORDING_STALL_TIMEOUT_MILLIS = 5_000;
-
-  /** After this time, an agent that was cut off gets workers again if no other agent can. */
-  private static final long CUT_OFF_RETRY_MILLIS = 120_000;
 
   private enum Mode {
     WAITING,
@@ -49,7 +45,7 @@ public final class WorkerSupervisor {
   private final WorkloadMetrics metrics;
   private final List<WorkerSlot> processes = new ArrayList<>();
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
-  private final Map<String, Long> cutOffMillisByAgent = new HashMap<>();
+  private final WorkerAgents agents;
   private Mode mode;
   private long workloadStartMillis;
   private long invocationTotal;
@@ -62,6 +58,7 @@ public final class WorkerSupervisor {
     this.context = context;
     this.exitMonitor = exitMonitor;
     this.metrics = metrics;
+    agents = new WorkerAgents(context);
     mode = context.log().canWorkersRecord() ? Mode.WAITING : Mode.CLOSED;
     for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
       processes.add(new WorkerSlot(context, processes.size(), name));
@@ -97,16 +94,9 @@ public final class WorkerSupervisor {
         > clusterProcesses.size();
   }
 
-  /** Returns why a process of the cluster has failed to start, if it has on every worker agent. */
-  public Optional<String> findStartFailure(int clusterIndex) {
-    return context
-        .fleet()
-        .findFailureOnAllAgents(
-            agent -> agent.roles().contains(Role.WORKER),
-            agent ->
-                listClusterProcesses(clusterIndex).stream()
-                    .flatMap(process -> agent.findRepeatedFailure(process.getName()).stream())
-                    .findFirst());
+  /** Returns why a process has failed to start, if one has on every worker agent. */
+  public Optional<String> findStartFailure() {
+    return agents.findStartFailure();
   }
 
   public List<WorkerSlot> listClusterProcesses(int clusterIndex) {
@@ -165,36 +155,65 @@ public final class WorkerSupervisor {
   }
 
   private void evacuateAgent(String agent) {
-    if (cutOffMillisByAgent.put(agent, context.getClockMillis()) == null) {
-      context.printMessage("the workers on " + agent + " are cut off from the recorders");
-    }
-    if (!listEligibleAgents().isEmpty()) {
+    agents.addRecordingFailure(agent);
+    if (!agents.listEligibleAgents().isEmpty()) {
       processes.stream()
           .filter(process -> process.findAgentName().filter(agent::equals).isPresent())
           .forEach(WorkerSlot::abandonAgent);
     }
   }
 
-  private List<AgentDescription> listWorkerAgents(Predicate<String> condition) {
-    return context.fleet().listReadyAgents().stream()
-        .map(AgentSession::getDescription)
-        .filter(
-            agent ->
-                agent.roles().contains(Role.WORKER)
-                    && context.fleet().isAgentResponsive(agent.name())
-                    && condition.test(agent.name()))
-        .toList();
+  /**
+   * Moves a process that has committed nothing for {@code timeouts.agent}, once until it commits
+   * again, because only its machine may lack a route to the nodes.
+   *
+   * @param isClusterSettled tells by its index whether no fault explains a cluster's silence
+   */
+  public void moveStalledProcesses(IntPredicate isClusterSettled) {
+    for (int index = 0; index < context.getConfiguration().database().countClusters(); index++) {
+      List<WorkerSlot> clusterProcesses = listClusterProcesses(index);
+      boolean expectsCommits =
+          mode == Mode.INVOKING
+              && context.clusters().isStarted(index)
+              && isClusterSettled.test(index);
+      List<WorkerSlot> stalled =
+          clusterProcesses.stream()
+              .filter(process -> process.pollCommitStall(expectsCommits))
+              .toList();
+      // If all are stalled, the database is the likely cause, so only one process tests that.
+      stalled.stream()
+          .limit(stalled.size() == clusterProcesses.size() ? 1 : stalled.size())
+          .filter(WorkerSlot::tryAcquireMove)
+          .forEach(this::moveProcess);
+    }
   }
 
-  /** Returns the agents that were never cut off, or else those that were not recently. */
-  private List<AgentDescription> listEligibleAgents() {
-    List<AgentDescription> agents =
-        listWorkerAgents(name -> !cutOffMillisByAgent.containsKey(name));
-    long retryMillis = context.getClockMillis() - CUT_OFF_RETRY_MILLIS;
-    return agents.isEmpty()
-        ? listWorkerAgents(
-            name -> cutOffMillisByAgent.getOrDefault(name, retryMillis) <= retryMillis)
-        : agents;
+  /**
+   * Restarts {@code process} on another machine, if possible one on which it has not run.
+   *
+   * @return false if no other machine can run workers
+   */
+  public boolean moveProcess(WorkerSlot process) {
+    if (mode == Mode.CLOSED || process.isAwaitingLog()) {
+      return mode != Mode.CLOSED;
+    }
+    List<AgentDescription> others =
+        agents.listEligibleAgents().stream()
+            .filter(agent -> process.findHost().filter(agent.host()::equals).isEmpty())
+            .toList();
+    List<AgentDescription> unused =
+        others.stream().filter(agent -> !process.hasLeftHost(agent.host())).toList();
+    Optional<AgentDescription> target =
+        agents
+            .createPlanner(unused.isEmpty() ? others : unused, processes)
+            .placeProcess(Role.WORKER);
+    target.ifPresent(
+        agent -> {
+          process.stopProcess(STOP_TIMEOUT);
+          process.abandonAgent();
+          startProcess(process, agent.name());
+        });
+    return target.isPresent();
   }
 
   private boolean isOnUnresponsiveAgent(WorkerSlot process) {
@@ -207,9 +226,9 @@ public final class WorkerSupervisor {
    */
   private void replaceUnresponsiveProcesses(List<WorkerSlot> clusterProcesses) {
     if (clusterProcesses.stream().allMatch(this::isOnUnresponsiveAgent)
-        && !listEligibleAgents().isEmpty()) {
+        && !agents.listEligibleAgents().isEmpty()) {
       clusterProcesses.forEach(WorkerSlot::abandonAgent);
-    } else if (clusterProcesses.stream().allMatch(WorkerSlot::isSilent)) {
+    } else if (clusterProcesses.stream().allMatch(WorkerSlot::hasStatusTimedOut)) {
       clusterProcesses.forEach(process -> process.stopProcess(Duration.ZERO));
     }
   }
@@ -225,24 +244,22 @@ public final class WorkerSupervisor {
     if (missing.isEmpty()) {
       return;
     }
-    PlacementPlanner planner = createPlanner();
+    for (WorkerSlot process : missing) {
+      if (process
+              .findReadyAgent()
+              .filter(agent -> agents.detectStartFailure(agent, process.getName()))
+              .isPresent()
+          && !agents.listEligibleAgents().isEmpty()) {
+        process.abandonAgent();
+      }
+    }
+    PlacementPlanner planner = agents.createPlanner(agents.listCandidates(), processes);
     for (WorkerSlot process : missing) {
       process
           .findAgentName()
           .or(() -> planner.placeProcess(Role.WORKER).map(AgentDescription::name))
           .ifPresent(agent -> startProcess(process, agent));
     }
-  }
-
-  private PlacementPlanner createPlanner() {
-    List<AgentDescription> agents = listEligibleAgents();
-    PlacementPlanner planner =
-        new PlacementPlanner(
-            context.getConfiguration(), agents.isEmpty() ? listWorkerAgents(_ -> true) : agents);
-    planner.addPlacement(context.getPlacement());
-    processes.forEach(
-        process -> process.findAgentName().ifPresent(agent -> planner.addLoad(agent, Role.WORKER)));
-    return planner;
   }
 
   private void startProcess(WorkerSlot process, String agent) {

@@ -78,8 +78,10 @@ final class SimulatedRecorders {
       processes[request.index()] = started;
     } else if (started.location.compareTo(previous.location) > 0) {
       processes[request.index()] = started;
-      assertThat(isMajority((int) Stream.of(processes).filter(peer -> peer.complete).count()))
-          .as("a replacement leaves a majority of complete disks")
+      assertThat(
+              epoch == 0
+                  || isMajority((int) Stream.of(processes).filter(peer -> peer.complete).count()))
+          .as("after the first record, a replacement leaves a majority of complete disks")
           .isTrue();
     }
     return started;
