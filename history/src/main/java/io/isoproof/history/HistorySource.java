@@ -1,6 +1,8 @@
 package io.isoproof.history;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -48,6 +50,14 @@ public interface HistorySource extends AutoCloseable {
   default List<RecordedTransaction> readRows(
       int blockIndex, List<Integer> rows, TransactionBlock buffer) {
     return rows.stream().map(readTransactions(blockIndex)::get).toList();
+  }
+
+  /**
+   * Returns the rows of a block whose completions are not in the first {@code batchCounts} batches
+   * of their streams. A history that has no streams has no such row, and so no digest.
+   */
+  default BitSet selectRowsAfter(int blockIndex, Map<Integer, Long> batchCounts) {
+    return new BitSet();
   }
 
   /** Returns the evidence for two ranks if {@code latestEnd(earlier) < earliestStart(later)}. */

@@ -20,6 +20,13 @@ public record Completion(
     @Nullable String error,
     @Nullable String databaseTransactionId) {
 
+  /** Returns this completion as that of the invocation with {@code number}. */
+  public Completion withInvocation(long number) {
+    return number == invocation
+        ? this
+        : new Completion(number, outcome, process, timing, node, error, databaseTransactionId);
+  }
+
   /** Combines this completion with its {@code request}. */
   public RecordedTransaction toTransaction(Request request) {
     return new RecordedTransaction(

@@ -3,6 +3,7 @@ package io.isoproof.history.jepsen;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * What an export needs to order a transaction, and where to find the rest of it.
@@ -15,7 +16,7 @@ record ExportedTransaction(
     long earliestStart,
     long latestEnd,
     long weight,
-    List<RecordedTransaction> rows,
+    IntFunction<RecordedTransaction> rows,
     int row) {
   private static final int FIXED_FIELD_WEIGHT = 16;
   private static final int MICRO_OPERATION_WEIGHT = 3;
@@ -29,18 +30,33 @@ record ExportedTransaction(
         block.getEarliestStarts()[row],
         block.getLatestEnds()[row],
         computeWeight(block, row),
-        rows,
+        rows::get,
         row);
   }
 
   RecordedTransaction decodeTransaction() {
-    return rows.get(row);
+    return rows.apply(row);
   }
 
   /** Returns a copy that does not reference the other transactions of the block. */
   ExportedTransaction detachFromBlock() {
+    RecordedTransaction recorded = decodeTransaction();
     return new ExportedTransaction(
-        rank, process, earliestStart, latestEnd, weight, List.of(decodeTransaction()), 0);
+        rank, process, earliestStart, latestEnd, weight, _ -> recorded, 0);
+  }
+
+  /** Returns a detached copy with the reads that this digest denotes, which it loads lazily. */
+  ExportedTransaction expandDigest(DigestExpander digests) {
+    long digestRank = rank;
+    RecordedTransaction recorded = decodeTransaction();
+    return new ExportedTransaction(
+        rank,
+        process,
+        earliestStart,
+        latestEnd,
+        weight + digests.estimateValueCount(rank),
+        _ -> digests.expandTransaction(digestRank, recorded),
+        0);
   }
 
   int compareStarts(ExportedTransaction other) {

@@ -26,16 +26,18 @@ public final class JepsenExporter {
   private final int threadCount = chooseThreadCount();
   private final ParallelBlockReader reader;
   private final ExportPlan plan;
+  private final DigestExpander digests;
   private final TransactionSelector selector;
   private long transactionCount;
 
   private record SortedRun(int blockIndex, List<ExportedTransaction> transactions) {}
 
-  private JepsenExporter(HistorySource history, ExportFilter filter) {
+  private JepsenExporter(HistorySource history, DigestExpander digests, ExportFilter filter) {
     this.history = history;
+    this.digests = digests;
     reader = new ParallelBlockReader(history, Math.ceilDiv(threadCount, 2));
     plan = new ExportPlan(new ParallelBlockReader(history, threadCount), history.getBlockCount());
-    selector = new TransactionSelector(history, filter, plan);
+    selector = new TransactionSelector(history, digests, filter, plan);
   }
 
   /** Writes the selected part of {@code history}, and returns its number of transactions. */
@@ -53,7 +55,10 @@ public final class JepsenExporter {
       JepsenFormat format,
       OutputStream output)
       throws IOException {
-    return new JepsenExporter(history, filter).writeHistory(controlRecords, format, output);
+    try (DigestExpander digests = new DigestExpander(history)) {
+      return new JepsenExporter(history, digests, filter)
+          .writeHistory(controlRecords, format, output);
+    }
   }
 
   private long writeHistory(List<String> controlRecords, JepsenFormat format, OutputStream output)
@@ -96,20 +101,24 @@ public final class JepsenExporter {
 
   /** Sorts the selected rows that start before the block's watermark, or else the others. */
   private SortedRun sortRows(int blockIndex, TransactionBlock block, boolean beforeWatermark) {
+    long base = history.getBlockBase(blockIndex);
     long[] starts = block.getEarliestStarts();
     int[] rows =
-        selector.selectRows(block).stream()
+        selector.selectRows(base, block).stream()
             .filter(row -> (starts[row] < plan.getWatermark(blockIndex)) == beforeWatermark)
             .toArray();
     List<RecordedTransaction> recorded =
         rows.length == 0 ? List.of() : history.readTransactions(blockIndex);
-    long base = history.getBlockBase(blockIndex);
     List<ExportedTransaction> transactions = new ArrayList<>(rows.length);
     for (int row : rows) {
       ExportedTransaction transaction =
           ExportedTransaction.fromRow(base + row, block, recorded, row);
       boolean outlivesBlock = beforeWatermark || transaction.latestEnd() == Timing.NO_END;
-      transactions.add(outlivesBlock ? transaction.detachFromBlock() : transaction);
+      if (digests.isDigest(base + row)) {
+        transactions.add(transaction.expandDigest(digests));
+      } else {
+        transactions.add(outlivesBlock ? transaction.detachFromBlock() : transaction);
+      }
     }
     transactions.sort(ExportedTransaction::compareStarts);
     return new SortedRun(blockIndex, transactions);

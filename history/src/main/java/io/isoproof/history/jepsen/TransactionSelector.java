@@ -1,5 +1,7 @@
 package io.isoproof.history.jepsen;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
@@ -18,32 +20,36 @@ import java.util.List;
  */
 final class TransactionSelector {
   private final HistorySource history;
+  private final DigestExpander digests;
   private final ExportFilter filter;
   private final long originMicros;
   private final Long2ObjectOpenHashMap<LongSet> readElementsByKey = new Long2ObjectOpenHashMap<>();
 
   /** With a time range, this reads the blocks in it to find the elements that its reads return. */
-  TransactionSelector(HistorySource history, ExportFilter filter, ExportPlan plan) {
+  TransactionSelector(
+      HistorySource history, DigestExpander digests, ExportFilter filter, ExportPlan plan) {
     this.history = history;
+    this.digests = digests;
     this.filter = filter;
     originMicros = plan.getOriginMicros();
     TransactionBlock block = new TransactionBlock();
     for (int index = 0; filter.hasTimeRange() && index < history.getBlockCount(); index++) {
       if (plan.overlapsTimeRange(index, filter)) {
         history.readBlockWithWallTimes(index, block);
-        collectReadElements(block);
+        collectReadElements(history.getBlockBase(index), block);
       }
     }
   }
 
   /** Returns the rows of {@code block} to export. */
-  BitSet selectRows(TransactionBlock block) {
+  BitSet selectRows(long baseRank, TransactionBlock block) {
     BitSet selectedKeys = selectKeys(block);
     BitSet rows = new BitSet();
     int[] offsets = block.getOperationOffsets();
     for (int row = 0; row < block.getRowCount(); row++) {
       boolean inRange = isInRange(block.getWallStartMicros()[row]);
-      boolean selected = inRange && filter.keyNames().isEmpty();
+      boolean selected =
+          inRange && (filter.keyNames().isEmpty() || !listDigestReads(baseRank + row).isEmpty());
       for (int operation = offsets[row]; !selected && operation < offsets[row + 1]; operation++) {
         selected =
             inRange
@@ -67,7 +73,7 @@ final class TransactionSelector {
         .toList();
   }
 
-  private void collectReadElements(TransactionBlock block) {
+  private void collectReadElements(long baseRank, TransactionBlock block) {
     BitSet selectedKeys = selectKeys(block);
     int[] offsets = block.getOperationOffsets();
     for (int row = 0; row < block.getRowCount(); row++) {
@@ -78,12 +84,26 @@ final class TransactionSelector {
           collectRead(block, operation);
         }
       }
+      if (inRange) {
+        listDigestReads(baseRank + row)
+            .forEach(read -> getReadElements(read.key()).addAll(requireNonNull(read.values())));
+      }
     }
   }
 
+  /** Returns the reads of selected keys that the transaction at {@code rank} has as a digest. */
+  private List<MicroOperation.Read> listDigestReads(long rank) {
+    return digests.isDigest(rank)
+        ? digests.listReads(rank).stream().filter(read -> isSelectedKey(read.key())).toList()
+        : List.of();
+  }
+
+  private LongSet getReadElements(long key) {
+    return readElementsByKey.computeIfAbsent(key, _ -> new LongOpenHashSet());
+  }
+
   private void collectRead(TransactionBlock block, int operation) {
-    LongSet elements =
-        readElementsByKey.computeIfAbsent(getKey(block, operation), _ -> new LongOpenHashSet());
+    LongSet elements = getReadElements(getKey(block, operation));
     int offset = TransactionBlock.getReadOffset(block.getArguments()[operation]);
     int length = TransactionBlock.getReadLength(block.getArguments()[operation]);
     for (int index = offset; index < offset + length; index++) {

@@ -10,8 +10,10 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -133,6 +135,16 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
     return isStored(blockIndex)
         ? blocks.readRows(blockIndex, rows, buffer)
         : unpaired.readRows(0, rows, buffer);
+  }
+
+  @Override
+  public BitSet selectRowsAfter(int blockIndex, Map<Integer, Long> batchCounts) {
+    if (isStored(blockIndex)) {
+      return blocks.selectRowsAfter(blockIndex, batchCounts);
+    }
+    BitSet rows = new BitSet();
+    rows.set(0, (int) unpaired.getTransactionCount());
+    return rows;
   }
 
   @Override

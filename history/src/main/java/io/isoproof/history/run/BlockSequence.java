@@ -20,7 +20,9 @@ import io.isoproof.history.time.Timeline;
 import io.isoproof.history.time.TimelineBuilder;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -186,6 +188,17 @@ final class BlockSequence {
           return target;
         });
     appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
+  }
+
+  BitSet selectRowsAfter(int blockIndex, Map<Integer, Long> batchCounts) {
+    if (blocks.get(blockIndex).getSummary().ranges().stream()
+        .allMatch(
+            range ->
+                range.stream() < 0 || range.to() <= batchCounts.getOrDefault(range.stream(), 0L))) {
+      return new BitSet();
+    }
+    return decodeRows(
+        blockIndex, (segment, decoder) -> decoder.selectRowsAfter(segment, batchCounts));
   }
 
   /** Returns the stream and the stamps of the transaction at {@code rank}. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,13 @@ public final class StreamedHistory extends BlockHistory {
   /** Returns whether the first {@code batchCounts} batches of each stream have been added. */
   public boolean coversBatches(Map<Integer, Long> batchCounts) {
     return StreamRanges.coversLengths(lengths, batchCounts);
+  }
+
+  /** Returns the number of batches that have been added, by worker stream. */
+  public Map<Integer, Long> getWorkerBatchCounts() {
+    Map<Integer, Long> batchCounts = new TreeMap<>(lengths);
+    batchCounts.keySet().removeIf(stream -> stream < 0);
+    return batchCounts;
   }
 
   /** Publishes the blocks that wait for clock samples. They get their times later. */

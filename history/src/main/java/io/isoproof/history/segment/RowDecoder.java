@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +60,22 @@ public final class RowDecoder {
   /** As {@link #decodeRows}, but leaves the streams, processes and stamps unspecified. */
   public void decodeRowsWithoutOrder(Segment segment, TransactionBlock target) {
     decodeSections(segment, target, Selection.WITHOUT_ORDER);
+  }
+
+  /** Returns the rows that are not in the first {@code batchCounts} batches of their streams. */
+  public BitSet selectRowsAfter(Segment segment, Map<Integer, Long> batchCounts) {
+    decodeRowsWithoutOperations(segment, new TransactionBlock());
+    List<StreamRange> ranges = segment.getSummary().ranges();
+    long[] nextSequences = ranges.stream().mapToLong(StreamRange::from).toArray();
+    BitSet rows = new BitSet();
+    for (int batch = 0, row = 0; batch < batchCount; row += getBatchRowCount(batch++)) {
+      int streamIndex = getBatchStream(batch);
+      if (nextSequences[streamIndex]++
+          >= batchCounts.getOrDefault(ranges.get(streamIndex).stream(), 0L)) {
+        rows.set(row, row + getBatchRowCount(batch));
+      }
+    }
+    return rows;
   }
 
   private void decodeSections(Segment segment, TransactionBlock target, Selection selection) {

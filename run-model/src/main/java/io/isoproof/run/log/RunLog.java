@@ -1,6 +1,7 @@
 package io.isoproof.run.log;
 
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
@@ -81,7 +82,7 @@ public final class RunLog {
     for (var record : history.getControlRecords()) {
       if (StreamIds.isControl(record.stream())) {
         streams.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record.json());
-      } else {
+      } else if (!DigestRecord.isDigestRecord(record)) {
         activities.add(
             new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json())));
       }

@@ -1,5 +1,7 @@
 package io.isoproof.workload.generator;
 
+import static io.isoproof.history.digest.KeyRanges.KEYS_PER_CLUSTER;
+
 import io.isoproof.workload.WorkloadOptions;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -15,8 +17,6 @@ import java.util.stream.IntStream;
  */
 public final class KeySpace {
   private static final long MAX_LIFETIME = 1L << 60;
-
-  private static final long KEYS_PER_CLUSTER = 1L << 40;
 
   /** The highest keys of each cluster are reserved for markers. */
   private static final long MARKER_KEY_COUNT = 1L << 32;

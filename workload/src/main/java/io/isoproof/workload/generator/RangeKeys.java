@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
-/** Lists the keys of a run that are in one of the {@link KeyRanges}. Immutable. */
+/** Lists the keys of a cluster that are in one of the {@link KeyRanges}. Immutable. */
 public final class RangeKeys {
   private final KeySpace keySpace;
   private final long[] endGenerations;
@@ -37,8 +37,8 @@ public final class RangeKeys {
 
   /** Returns the keys of {@code range} in ascending order. */
   public LongList listKeys(int range) {
-    long firstKey = KeyRanges.getFirstKey(range);
-    long lastKey = KeyRanges.getLastKey(range);
+    long firstKey = keySpace.getKey(0, 0) + KeyRanges.getFirstKey(range);
+    long lastKey = keySpace.getKey(0, 0) + KeyRanges.getLastKey(range);
     LongList keys = new LongArrayList();
     int slot = keySpace.findSlot(firstKey);
     for (long generation = keySpace.findGeneration(firstKey);

@@ -54,11 +54,16 @@ public final class TransactionGenerator {
     return allocateAppend(slot, keySpace.getGeneration(slot, invocationTotal));
   }
 
-  /** Returns an append of a unique value to {@code key}, which may have retired. */
+  /**
+   * Returns an append of a unique value to {@code key}, which may have retired or be a marker's.
+   */
   public synchronized MicroOperation.Append generateAppendTo(long key) {
-    int slot = keySpace.findSlot(key);
-    generations[slot] = Math.max(generations[slot], keySpace.findGeneration(key));
-    appendCounts[slot] = ++maxAppendCount;
+    maxAppendCount++;
+    if (!KeySpace.isMarkerKey(key)) {
+      int slot = keySpace.findSlot(key);
+      generations[slot] = Math.max(generations[slot], keySpace.findGeneration(key));
+      appendCounts[slot] = maxAppendCount;
+    }
     return new MicroOperation.Append(key, UniqueNumbers.encodeNumber(streamId, maxAppendCount));
   }
 

@@ -8,6 +8,8 @@ import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.ClockSampler;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
+import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.digest.ListDigest;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
@@ -17,12 +19,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the events of a process's workers into the batches of its stream. Thread-safe.
@@ -56,6 +60,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   private final AtomicBoolean flushRequested = new AtomicBoolean();
   private List<CountDownLatch> openBatchLatches = new ArrayList<>();
+  private @Nullable Map<Integer, Long> lastDigestBatchCounts;
   private long completionCount;
   private long lastPolledSequence = -1;
   private volatile long recordedCompletionCount;
@@ -107,8 +112,26 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   Invocation addInvocation(List<MicroOperation> operations, SweepKind sweepKind) {
     Invocation invocation = new Invocation(operations, sweepKind);
-    pendingEvents.add(() -> encodeInvocation(invocation));
+    addInvocation(invocation);
     return invocation;
+  }
+
+  void addInvocation(Invocation invocation) {
+    pendingEvents.add(() -> encodeInvocation(invocation));
+  }
+
+  /** Adds the digest that is the result of {@code invocation}. Its completion must follow. */
+  void addDigest(Invocation invocation, Map<Integer, Long> batchCounts, ListDigest digest) {
+    pendingEvents.add(
+        () -> {
+          encoder.addControlRecord(
+              new DigestRecord(
+                      streamId + ":" + invocation.number,
+                      batchCounts.equals(lastDigestBatchCounts) ? null : batchCounts,
+                      digest)
+                  .encodeJson());
+          lastDigestBatchCounts = batchCounts;
+        });
   }
 
   void addCompletion(Invocation invocation, Completion completion) {
@@ -245,7 +268,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   private void encodeCompletion(Invocation invocation, Completion completion) {
     fillRequest(invocation.operations, invocation.sweepKind, completion.outcome() == Outcome.OK);
-    encoder.addCompletion(completion, request);
+    encoder.addCompletion(completion.withInvocation(invocation.number), request);
     completionCount++;
   }
 

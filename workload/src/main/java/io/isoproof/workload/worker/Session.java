@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class Session {
 
   private final WorkerContext context;
   private final Watchdog.Guard guard;
+  private final BiConsumer<Invocation, Completion> completionRecorder;
   private final int workerIndex;
   private Node node;
   private long processId;
@@ -38,12 +40,18 @@ final class Session {
   private long consecutiveFailureCount;
   private @Nullable RunningCall runningCall;
   private Node lastContactedNode;
+  private @Nullable String lastError;
 
-  private record RunningCall(Invocation invocation, Transaction transaction, long startMicros) {}
+  private record RunningCall(
+      Invocation invocation,
+      Transaction transaction,
+      long startMicros,
+      BiConsumer<Invocation, Completion> recorder) {}
 
   Session(WorkerContext context, int workerIndex) {
     this.context = context;
     this.workerIndex = workerIndex;
+    completionRecorder = context::recordCompletion;
     guard = context.watchdog.openGuard();
     node = getNode(workerIndex);
     lastContactedNode = node;
@@ -60,6 +68,44 @@ final class Session {
 
   long getProcessId() {
     return processId;
+  }
+
+  @Nullable String getLastError() {
+    return lastError;
+  }
+
+  /** Makes a new session read on one node, with a pinned client if the plugin has one. */
+  void pinToNode(int nodeIndex) {
+    prefersPinnedClient = true;
+    node = getNode(nodeIndex);
+  }
+
+  /**
+   * Records and runs {@code reads} for the sweep. Returns the node that answered, or empty if they
+   * failed.
+   *
+   * @param joinsCycles whether the reads take part in cycles if the client is not pinned
+   */
+  Optional<Node> tryRead(List<MicroOperation> reads, boolean joinsCycles)
+      throws InterruptedException {
+    return findAnsweringNode(
+        tryConnect()
+            && runInvocation(
+                    context.log.addInvocation(reads, joinsCycles ? readKind : SweepKind.PINNED))
+                == Outcome.OK);
+  }
+
+  /** As {@link #tryRead}, but leaves the recording to {@code digest}. */
+  Optional<Node> tryReadInto(PendingDigest digest, List<MicroOperation> reads)
+      throws InterruptedException {
+    return findAnsweringNode(
+        tryConnect()
+            && runImmediately(new Invocation(reads, SweepKind.PINNED), digest::addRead)
+                == Outcome.OK);
+  }
+
+  private Optional<Node> findAnsweringNode(boolean hasCommitted) {
+    return hasCommitted ? Optional.of(lastContactedNode) : Optional.empty();
   }
 
   /** Opens a client if there is none. After a failure, backs off and returns false. */
@@ -110,7 +156,7 @@ final class Session {
     Outcome outcome =
         recordsPinned || wasReadRouted()
             ? runInvocation(context.log.addInvocation(reads, readKind))
-            : runImmediately(new Invocation(reads, readKind));
+            : runImmediately(new Invocation(reads, readKind), (_, _) -> {});
     return outcome == Outcome.OK ? Optional.of(lastContactedNode) : Optional.empty();
   }
 
@@ -134,15 +180,15 @@ final class Session {
   /** Waits until {@code invocation} is recorded, then runs it. Requires an open client. */
   Outcome runInvocation(Invocation invocation) throws InterruptedException {
     context.log.awaitRecorded(invocation);
-    return runImmediately(invocation);
+    return runImmediately(invocation, completionRecorder);
   }
 
-  private Outcome runImmediately(Invocation invocation) throws InterruptedException {
+  private Outcome runImmediately(Invocation invocation, BiConsumer<Invocation, Completion> recorder)
+      throws InterruptedException {
     Client openClient = Objects.requireNonNull(client);
-    Outcome outcome = executeInvocation(openClient, invocation);
+    Outcome outcome = executeInvocation(openClient, invocation, recorder);
     if (outcome == Outcome.OK) {
       consecutiveFailureCount = 0;
-
       return outcome;
     }
     if (outcome == Outcome.INDETERMINATE || !callOrDefault(openClient::isConnected, false)) {
@@ -167,12 +213,14 @@ final class Session {
     guard.close();
   }
 
-  private Outcome executeInvocation(Client openClient, Invocation invocation) {
+  private Outcome executeInvocation(
+      Client openClient, Invocation invocation, BiConsumer<Invocation, Completion> recorder) {
     Transaction transaction = new Transaction(invocation.operations, node);
     Outcome outcome;
     String error = null;
     runningCall =
-        new RunningCall(invocation, transaction, OperationLog.toMicros(context.clock.readNanos()));
+        new RunningCall(
+            invocation, transaction, OperationLog.toMicros(context.clock.readNanos()), recorder);
     try {
       outcome =
           guard.callWithTimeout(
@@ -206,9 +254,6 @@ final class Session {
     runningCall = null;
     Invocation invocation = call.invocation();
     lastContactedNode = call.transaction().getNode();
-    if (!invocation.isSent()) {
-      return; // A digest stands for this read.
-    }
     Completion completion =
         new Completion(
             invocation.number,
@@ -218,8 +263,7 @@ final class Session {
             lastContactedNode.name(),
             error,
             call.transaction().getDatabaseTransactionId());
-    context.log.addCompletion(invocation, completion);
-    context.metrics.countTransaction(outcome, completion.timing().latencyMicros());
+    call.recorder().accept(invocation, completion);
     if (outcome == Outcome.INDETERMINATE) {
       // The transaction may still commit, so later ones do not follow it in process order.
       processId = context.allocateProcessId(workerIndex);
@@ -257,6 +301,7 @@ final class Session {
     String redacted = context.redactor.redactSecrets(text);
     String error = Texts.truncateText(redacted, MAX_ERROR_LENGTH);
     context.metrics.reportError(error);
+    lastError = error;
     return error;
   }
 

@@ -36,7 +36,10 @@ final class SessionThreads {
       throws InterruptedException {
     SessionThreads threads = new SessionThreads();
     for (int index = 0; index < sessionCount; index++) {
-      Session session = new Session(context, context.parameters.firstWorkerIndex() + index);
+      Session session =
+          new Session(
+              context,
+              context.parameters.firstWorkerIndex() + index % context.parameters.workerCount());
       threads.startSession(session, loopFactory.apply(session));
     }
     while (threads.runningCount > 0) {

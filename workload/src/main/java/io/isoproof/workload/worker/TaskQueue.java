@@ -55,7 +55,7 @@ final class TaskQueue {
       case WorkerRequest.ReadRanges ranges -> addTask(request, Phase.SWEEPING, ranges.taskId());
       case WorkerRequest.Reread reread -> addTask(request, Phase.SWEEPING, reread.taskId());
       case WorkerRequest.Confirm confirm -> addTask(request, Phase.SWEEPING, confirm.taskId());
-      case WorkerRequest.Stop _ -> cancelTasks(Phase.RUNNING, Phase.PROBING);
+      case WorkerRequest.Stop _ -> cancelTasks(Phase.values());
       case WorkerRequest.Exit _ -> {
         exitRequested = true;
         cancelTasks(Phase.values());

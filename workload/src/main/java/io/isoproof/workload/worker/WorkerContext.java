@@ -3,6 +3,7 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
@@ -61,6 +62,11 @@ final class WorkerContext {
     long count = processCounts.getAndIncrement(workerIndex - parameters.firstWorkerIndex());
     return workerIndex
         + parameters.totalWorkerCount() * UniqueNumbers.encodeNumber(parameters.streamId(), count);
+  }
+
+  void recordCompletion(Invocation invocation, Completion completion) {
+    log.addCompletion(invocation, completion);
+    metrics.countTransaction(completion.outcome(), completion.timing().latencyMicros());
   }
 
   /** Returns a generator that depends only on the run's seed and on {@code processId}. */

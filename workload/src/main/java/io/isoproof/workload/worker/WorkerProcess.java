@@ -8,16 +8,19 @@ import io.isoproof.recorder.protocol.Quorums;
 import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.Histograms;
+import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -141,13 +144,28 @@ public final class WorkerProcess implements AutoCloseable {
 
   /** No verdict on durability needs a measured end of these tasks' transactions. */
   private static boolean isReadOnly(WorkerRequest request) {
-    return request instanceof WorkerRequest.Sweep
+    return request instanceof WorkerRequest.Read
+        || request instanceof WorkerRequest.Sweep
         || request instanceof WorkerRequest.ReadRanges
         || request instanceof WorkerRequest.Reread;
   }
 
   private @Nullable TaskResult runTask(TaskQueue.Task task) throws InterruptedException {
     return switch (task.getRequest()) {
+      case WorkerRequest.Read read -> {
+        if (read.reads().stream().anyMatch(part -> !(part.keys() instanceof KeySelection.Listed))) {
+          awaitClockSample();
+        }
+        yield ReadTask.readKeys(context, read, task::isCancelled);
+      }
+      case WorkerRequest.AppendAndRead(long taskId, List<Long> keys) when keys.isEmpty() -> {
+        WriteProbes.commitAppend(context, task::isCancelled);
+        yield TaskResult.of(taskId);
+      }
+      case WorkerRequest.AppendAndRead(long taskId, List<Long> keys) -> {
+        recordClockSamples();
+        yield TaskResult.of(taskId, WriteProbes.confirmKeys(context, keys, task::isCancelled));
+      }
       case WorkerRequest.Sweep sweep -> {
         awaitClockSample();
         yield new Sweeper(context, task::isCancelled).readShare(sweep);
@@ -167,11 +185,32 @@ public final class WorkerProcess implements AutoCloseable {
       }
       case WorkerRequest.Start start -> {
         startTracking(start);
-        Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), task::isCancelled);
+        runWorkload(start, task::isCancelled);
         yield null;
       }
       default -> throw new IllegalArgumentException(task.getRequest() + " is not a task");
     };
+  }
+
+  private void runWorkload(WorkerRequest.Start start, BooleanSupplier isCancelled)
+      throws InterruptedException {
+    Thread markerThread =
+        Thread.ofPlatform()
+            .name("marker")
+            .daemon()
+            .start(() -> commitMarker(start.markerKey(), isCancelled));
+    Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), isCancelled);
+    markerThread.join();
+  }
+
+  private void commitMarker(@Nullable Long markerKey, BooleanSupplier isCancelled) {
+    try {
+      if (markerKey != null) {
+        WriteProbes.commitMarker(context, markerKey, isCancelled);
+      }
+    } catch (InterruptedException | RuntimeException e) {
+      termination.completeExceptionally(e);
+    }
   }
 
   private synchronized void startTracking(WorkerRequest.Start start) {

@@ -7,27 +7,42 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** The appends around the final sweep. Each is repeated, on node after node, until it commits. */
+/** The appends outside the workload. Each is repeated, on node after node, until it commits. */
 final class WriteProbes {
   private WriteProbes() {}
 
-  /** Returns once the database has committed an append, or {@code isCancelled}. */
+  /** Returns once an append to a live key has committed, or {@code isCancelled}. */
   static void commitAppend(WorkerContext context, BooleanSupplier isCancelled)
       throws InterruptedException {
     context.log.awaitAllRecorded();
+    RandomGenerator random =
+        context.createRandom(context.allocateProcessId(context.parameters.firstWorkerIndex()));
+    repeatAppend(
+        context,
+        () -> context.generator.generateAppend(random, context.log.getInvocationTotal()),
+        isCancelled);
+  }
+
+  /** Returns once an append to {@code markerKey} has committed, or {@code isCancelled}. */
+  static void commitMarker(WorkerContext context, long markerKey, BooleanSupplier isCancelled)
+      throws InterruptedException {
+    repeatAppend(context, () -> context.generator.generateAppendTo(markerKey), isCancelled);
+  }
+
+  private static void repeatAppend(
+      WorkerContext context, Supplier<MicroOperation> appends, BooleanSupplier isCancelled)
+      throws InterruptedException {
     AtomicBoolean committed = new AtomicBoolean();
     SessionThreads.runSessions(
         context,
         1,
         session ->
             () -> {
-              RandomGenerator random = context.createRandom(session.getProcessId());
               while (!committed.get() && !isCancelled.getAsBoolean()) {
-                MicroOperation append =
-                    context.generator.generateAppend(random, context.log.getInvocationTotal());
-                committed.set(session.tryCommit(List.of(append), SweepKind.NONE));
+                committed.set(session.tryCommit(List.of(appends.get()), SweepKind.NONE));
               }
             });
   }

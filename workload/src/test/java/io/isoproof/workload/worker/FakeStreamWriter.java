@@ -1,10 +1,13 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.history.ControlRecord;
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchDecoder;
 import io.isoproof.history.batch.BatchVisitor;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
+import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
 import java.time.Duration;
@@ -24,6 +27,8 @@ final class FakeStreamWriter implements StreamWriter, BatchVisitor {
   final Semaphore majority = new Semaphore(1, true);
   final AtomicLong invocationCount = new AtomicLong();
   final Queue<Long> endedInvocations = new ConcurrentLinkedQueue<>();
+  final Queue<RecordedTransaction> transactions = new ConcurrentLinkedQueue<>();
+  final Queue<String> digests = new ConcurrentLinkedQueue<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
@@ -56,12 +61,20 @@ final class FakeStreamWriter implements StreamWriter, BatchVisitor {
   public void visitCompletion(
       Completion completion, Request request, int requestStart, int requestEnd) {
     completions.add(completion);
+    transactions.add(completion.toTransaction(request));
     endedInvocations.add(completion.invocation());
   }
 
   @Override
   public void visitCancellation(long invocation) {
     endedInvocations.add(invocation);
+  }
+
+  @Override
+  public void visitControlRecord(String json) {
+    if (DigestRecord.isDigestRecord(new ControlRecord(0, 0, json))) {
+      digests.add(json);
+    }
   }
 
   @Override

@@ -7,32 +7,41 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.Completion;
-import io.isoproof.history.digest.RangeDigest;
-import io.isoproof.history.digest.RangeSums;
+import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.digest.ExpectedDigests;
+import io.isoproof.history.digest.ListSum;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.workload.KeyDistribution;
+import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeRead;
+import io.isoproof.workload.ReadResult;
+import io.isoproof.workload.ReadResult.Status;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.generator.KeySpace;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +53,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WorkerProcessTest {
   private static final int WORKER_COUNT = 4;
   private static final int LIVE_KEY_COUNT = 200;
+  private static final long MARKER_KEY = KeySpace.computeMarkerKey(0, "run");
+  private static final List<Node> NODES =
+      List.of(new Node(0, "n1", "127.0.0.1", 1), new Node(1, "n2", "127.0.0.1", 2));
 
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
@@ -51,6 +63,8 @@ class WorkerProcessTest {
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
   private WorkerProcess process;
+  private long lastTaskId;
+  private Map<Long, List<Long>> storedLists;
 
   @AfterEach
   void closeProcess() {
@@ -176,7 +190,7 @@ class WorkerProcessTest {
     TaskResult result = runSweep(writer.invocationCount.get());
 
     assertThat(release.getNumberOfDependents()).isEqualTo(1);
-    assertThat(result.unreadNodes()).isEmpty();
+    assertThat(result.reads()).extracting(ReadResult::status).containsOnly(Status.ANSWERED);
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
   }
 
@@ -199,42 +213,57 @@ class WorkerProcessTest {
         .containsOnly(1, 2)
         .filteredOn(count -> count == 2)
         .hasSize(LIVE_KEY_COUNT);
-    assertThat(result.keyCountsByNode().get(0) + result.keyCountsByNode().get(1))
+    assertThat(result.reads().stream().mapToLong(ReadResult::keyCount).sum())
         .isEqualTo(readCounts.size() + (long) LIVE_KEY_COUNT);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void nodeThatRefusesReadsIsUnreadOnlyIfThePluginPinsReads(boolean pinsReads) throws Exception {
+  void nodeThatRefusesReadsIsUnansweredAndDelaysNoOther(boolean pinsReads) throws Exception {
     plugin.pinsReads = pinsReads;
     startWorkload(2, 1_000);
     runProbe();
     plugin.interceptor =
         transaction -> {
           if (transaction.getNode().index() == 0) {
-            throw new ConnectException();
+            throw new ConnectException("refused");
           }
         };
 
     TaskResult result = runSweep(writer.invocationCount.get());
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
-    assertThat(result.keyCountsByNode()).containsOnlyKeys(1);
-    assertThat(result.unreadNodes()).isEqualTo(pinsReads ? List.of(0) : List.of());
+    assertThat(result.reads())
+        .extracting(ReadResult::status)
+        .containsExactly(Status.UNANSWERED, Status.ANSWERED, Status.ANSWERED);
+    assertThat(result.reads().getFirst().error()).contains("refused");
   }
 
   @Test
-  void rereadReportsOneNodesListAndConfirmationAppendsToIt() throws Exception {
+  void onlyUnpinnedReadsOfRecentKeysTakePartInCycles() throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    long total = writer.invocationCount.get();
+
+    assertThat(readKinds(new KeySelection.Recent(total, total, 0, 1)))
+        .containsOnly(SweepKind.ROUTED);
+    assertThat(readKinds(new KeySelection.Older(total, List.of(0), null)))
+        .containsOnly(SweepKind.PINNED);
+    assertThat(readKinds(new KeySelection.Marker(MARKER_KEY))).containsOnly(SweepKind.PINNED);
+  }
+
+  @Test
+  void readReportsOneNodesListAndConfirmationAppendsToIt() throws Exception {
+    startRequest = new WorkerRequest.Start(0, 0, Long.MAX_VALUE, MARKER_KEY);
     startWorkload(2, 1_000);
     runProbe();
     plugin.staleNodeIndex = 1;
-    List<Long> keys = List.of(plugin.getKeysWithUnreadAppend().iterator().next());
+    List<Long> keys = List.of(MARKER_KEY);
 
-    assertThat(runTask(2, new WorkerRequest.Reread(2, 1, keys)).listLengths()).containsExactly(0);
-    int length = runTask(3, new WorkerRequest.Reread(3, 0, keys)).listLengths().getFirst();
-    assertThat(length).isPositive();
-    assertThat(runTask(4, new WorkerRequest.Confirm(4, keys)).listLengths())
-        .containsExactly(length + 1);
+    assertThat(readKeys(1, new KeySelection.Listed(keys)).listLengths()).containsExactly(0);
+    assertThat(readKeys(0, new KeySelection.Marker(MARKER_KEY)).listLengths()).containsExactly(1);
+    assertThat(runTask(taskId -> new WorkerRequest.AppendAndRead(taskId, keys)).listLengths())
+        .containsExactly(2);
   }
 
   @Test
@@ -271,11 +300,7 @@ class WorkerProcessTest {
 
   private void startWorkload(WorkloadOptions options, int transactionCount)
       throws InterruptedException {
-    Cluster cluster =
-        new Cluster(
-            "run",
-            List.of(new Node(0, "n1", "127.0.0.1", 1), new Node(1, "n2", "127.0.0.1", 2)),
-            Map.of("password", "s3cret"));
+    Cluster cluster = new Cluster("run", NODES, Map.of("password", "s3cret"));
     WorkerConfiguration configuration =
         new WorkerConfiguration(
             "fake",
@@ -315,18 +340,67 @@ class WorkerProcessTest {
   }
 
   private void runProbe() throws InterruptedException {
-    runTask(1, new WorkerRequest.Probe(1));
+    runTask(taskId -> new WorkerRequest.AppendAndRead(taskId, List.of()));
   }
 
-  private TaskResult runSweep(long recentTotal) throws InterruptedException {
+  /** Reads the recent keys on both nodes, and then the older ones on the second. */
+  private TaskResult runSweep(long retiredTotal) throws InterruptedException {
+    KeySelection recent = new KeySelection.Recent(retiredTotal, writer.invocationCount.get(), 0, 1);
+    KeySelection older =
+        new KeySelection.Older(retiredTotal, IntStream.range(0, 64).boxed().toList(), null);
     return runTask(
-        2,
-        new WorkerRequest.Sweep(
-            2, 0, 1, writer.invocationCount.get(), recentTotal, List.of(0, 1), false, null));
+        taskId ->
+            new WorkerRequest.Read(
+                taskId,
+                List.of(new NodeRead(0, recent), new NodeRead(1, recent), new NodeRead(1, older))));
   }
 
-  private TaskResult runTask(long taskId, WorkerRequest request) throws InterruptedException {
-    process.submitRequest(request);
+  /** Forgets what was recorded so far, and reads {@code keys}. */
+  private ReadResult readKeys(int nodeIndex, KeySelection keys) throws InterruptedException {
+    writer.transactions.clear();
+    writer.digests.clear();
+    return runTask(taskId -> new WorkerRequest.Read(taskId, List.of(new NodeRead(nodeIndex, keys))))
+        .reads()
+        .getFirst();
+  }
+
+  private List<SweepKind> readKinds(KeySelection keys) throws InterruptedException {
+    readKeys(0, keys);
+    return writer.transactions.stream().map(RecordedTransaction::sweepKind).toList();
+  }
+
+  private Map<Long, List<Long>> getRecordedLists() {
+    return writer.transactions.stream()
+        .filter(transaction -> transaction.outcome() == Outcome.OK)
+        .flatMap(transaction -> transaction.microOperations().stream())
+        .map(io.isoproof.history.MicroOperation.Read.class::cast)
+        .collect(Collectors.toMap(read -> read.key(), read -> read.values()));
+  }
+
+  /** Runs a workload, and returns its range 0 with the right digest, which excludes key 7. */
+  private KeySelection.Older prepareDigest() throws InterruptedException {
+    startWorkload(2, 5_000);
+    runProbe();
+    long total = writer.invocationCount.get();
+    readKeys(0, new KeySelection.Older(total, List.of(0), null));
+    storedLists = getRecordedLists();
+    assertThat(storedLists).hasSize(1_024);
+    ListSum sum = new ListSum();
+    storedLists.forEach(
+        (key, values) -> {
+          if (key != 7) {
+            sum.addList(key, new LongArrayList(values).toLongArray());
+          }
+        });
+    return new KeySelection.Older(
+        total,
+        List.of(0),
+        new ExpectedDigests(Map.of(0, 5L), List.of(sum.createDigest(0, List.of(7L)))));
+  }
+
+  private TaskResult runTask(LongFunction<WorkerRequest> request) throws InterruptedException {
+    long taskId = ++lastTaskId;
+    process.submitRequest(request.apply(taskId));
     waitUntil(() -> lastResult != null && lastResult.taskId() == taskId);
     return lastResult;
   }
@@ -344,37 +418,72 @@ class WorkerProcessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void digestsStandForExactlyThePinnedReadsOfOldDigestibleKeys(boolean pinsReads) throws Exception {
+  void matchingRangeIsRecordedAsOneDigestAndItsExcludedKeys(boolean pinsReads) throws Exception {
     plugin.pinsReads = pinsReads;
-    startWorkload(2, 5_000);
-    runProbe();
-    Queue<MicroOperation> reads = new ConcurrentLinkedQueue<>();
-    plugin.interceptor = transaction -> reads.addAll(transaction.getOperations());
-    long total = writer.invocationCount.get();
+    KeySelection.Older range = prepareDigest();
 
-    TaskResult result =
-        runTask(
-            2,
-            new WorkerRequest.Sweep(
-                2, 0, 1, total, total, List.of(0, 1), false, List.of(7L, 300L)));
+    ReadResult result = readKeys(1, range);
 
-    RangeSums expected = new RangeSums();
-    reads.stream()
-        .collect(Collectors.groupingBy(MicroOperation::key))
-        .forEach(
-            (key, keyReads) -> {
-              if (pinsReads && keyReads.size() == 1 && key != 7 && key != 300) {
-                long[] values = ((MicroOperation.Read) keyReads.getFirst()).getResult();
-                expected.addList(key, values, values.length, 1);
-              }
-            });
-    assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
-    assertThat(result.digests().size() > 1).isEqualTo(pinsReads);
-    assertThat(
-            expected.listMismatches(
-                result.digests().stream()
-                    .collect(Collectors.toMap(RangeDigest::range, digest -> digest))))
-        .isEmpty();
+    assertThat(result.keyCount()).isEqualTo(1_024);
+    assertThat(getRecordedLists()).containsOnlyKeys(7L);
+    RecordedTransaction transaction =
+        writer.transactions.stream()
+            .filter(recorded -> recorded.microOperations().isEmpty())
+            .findAny()
+            .orElseThrow();
+    assertThat(transaction.node()).isEqualTo("n2");
+    assertThat(writer.digests)
+        .containsExactly(
+            new DigestRecord(transaction.id(), Map.of(0, 5L), range.digests().digests().getFirst())
+                .encodeJson());
+  }
+
+  @Test
+  void listThatIsWrongOnlyOnceIsRecorded() throws Exception {
+    KeySelection.Older range = prepareDigest();
+    plugin.onceCorruptKey.set(1_020);
+
+    assertThat(readKeys(0, range).status()).isEqualTo(Status.ANSWERED);
+
+    assertThat(writer.digests).isEmpty();
+    assertThat(getRecordedLists()).hasSize(1_024).containsEntry(1_020L, List.of(-1L));
+    assertThat(writer.endedInvocations.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, writer.invocationCount.get()).boxed().toList());
+  }
+
+  @Test
+  void listsAreRecordedIfTheNodeFailsWithinTheRange() throws Exception {
+    KeySelection.Older range = prepareDigest();
+    plugin.onceCorruptKey.set(3);
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getOperations().getLast().key() > 1_000) {
+            throw new ConnectException();
+          }
+        };
+
+    ReadResult result = readKeys(0, range);
+
+    assertThat(result.status()).isEqualTo(Status.UNANSWERED);
+    assertThat(result.unreadRanges()).containsExactly(0);
+    assertThat(writer.digests).isEmpty();
+    assertThat(getRecordedLists()).hasSize(1_001).containsEntry(3L, List.of(-1L));
+  }
+
+  @Test
+  void rangeThatTwoNodesAnswerIsRecordedAsLists() throws Exception {
+    KeySelection.Older range = prepareDigest();
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getOperations().getFirst().key() > 1_000) {
+            transaction.setNode(NODES.getLast());
+          }
+        };
+
+    assertThat(readKeys(0, range).status()).isEqualTo(Status.ROUTED);
+
+    assertThat(writer.digests).isEmpty();
+    assertThat(getRecordedLists()).isEqualTo(storedLists);
   }
 
   @Test

@@ -1,0 +1,165 @@
+package io.isoproof.history.jepsen;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.codec.ByteReader;
+import io.isoproof.history.codec.ByteWriter;
+import io.isoproof.history.digest.DigestRead;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.ListSum;
+import io.isoproof.history.digest.LongestReads;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the digests of a history by the reads that they denote. One pass over the history sorts
+ * those lists by range into a scratch file. Safe for concurrent use after construction.
+ */
+final class DigestExpander implements AutoCloseable {
+  private static final long MAX_BUFFERED_VALUE_COUNT = 2 << 20;
+
+  private final Map<Long, Expansion> expansionsByRank = new HashMap<>();
+  private final long maxBufferedValueCount;
+  private @Nullable BlockStore store;
+
+  /** A digest, and the blocks of the store that have lists of its range. */
+  private record Expansion(DigestRead read, IntList blockIndexes) {}
+
+  DigestExpander(HistorySource history) {
+    this(history, MAX_BUFFERED_VALUE_COUNT);
+  }
+
+  DigestExpander(HistorySource history, long maxBufferedValueCount) {
+    this.maxBufferedValueCount = maxBufferedValueCount;
+    DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0))
+        .forEach((batchCounts, reads) -> storeLists(history, batchCounts, reads));
+  }
+
+  boolean isDigest(long rank) {
+    return !expansionsByRank.isEmpty() && expansionsByRank.containsKey(rank);
+  }
+
+  /** Returns at least the number of keys and elements that {@link #listReads} returns. */
+  long estimateValueCount(long rank) {
+    return getExpansion(rank).blockIndexes().intStream().mapToLong(getStore()::getRowCount).sum();
+  }
+
+  /** Returns the reads of the digest at {@code rank}, or none if a gap hides some of its lists. */
+  List<MicroOperation.Read> listReads(long rank) {
+    Expansion expansion = getExpansion(rank);
+    SortedMap<Long, long[]> lists = new TreeMap<>();
+    for (int blockIndex : expansion.blockIndexes()) {
+      ByteReader reader = getStore().readBlock(blockIndex);
+      while (reader.getRemaining() > 0) {
+        long key = reader.readSigned();
+        long[] values = new long[reader.readCount("list length")];
+        Arrays.setAll(values, _ -> reader.readSigned());
+        if (expansion.read().digest().includesKey(key)) {
+          lists.merge(key, values, (known, next) -> next.length > known.length ? next : known);
+        }
+      }
+    }
+    ListSum sum = new ListSum();
+    lists.forEach(sum::addList);
+    return sum.matchesDigest(expansion.read().digest())
+        ? lists.entrySet().stream()
+            .map(
+                list ->
+                    new MicroOperation.Read(list.getKey(), LongImmutableList.of(list.getValue())))
+            .toList()
+        : List.of();
+  }
+
+  /** Returns {@code transaction}, which is the digest at {@code rank}, with its reads. */
+  RecordedTransaction expandTransaction(long rank, RecordedTransaction transaction) {
+    return new RecordedTransaction(
+        transaction.id(),
+        transaction.process(),
+        transaction.outcome(),
+        transaction.sweepKind(),
+        List.copyOf(listReads(rank)),
+        transaction.timing(),
+        transaction.node(),
+        transaction.error(),
+        transaction.databaseTransactionId());
+  }
+
+  @Override
+  public void close() {
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private void storeLists(
+      HistorySource history, Map<Integer, Long> batchCounts, List<DigestRead> reads) {
+    Set<Long> firstKeys = reads.stream().map(read -> read.digest().firstKey()).collect(toSet());
+    Map<Long, IntList> blocksByRange = new HashMap<>();
+    LongestReads longestReads =
+        new LongestReads(
+            history, batchCounts, key -> firstKeys.contains(KeyRanges.findFirstKey(key)));
+    for (int index = 0; index < history.getBlockCount(); index++) {
+      longestReads.addBlock(index);
+      if (longestReads.countValues() > maxBufferedValueCount
+          || index == history.getBlockCount() - 1) {
+        writeRanges(longestReads.takeLists(), blocksByRange);
+      }
+    }
+    for (DigestRead read : reads) {
+      expansionsByRank.put(
+          read.rank(),
+          new Expansion(read, blocksByRange.getOrDefault(read.digest().firstKey(), IntList.of())));
+    }
+  }
+
+  private void writeRanges(Long2ObjectMap<long[]> lists, Map<Long, IntList> blocksByRange) {
+    if (store == null) {
+      store = new BlockStore(new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir"))));
+    }
+    lists.long2ObjectEntrySet().stream()
+        .collect(groupingBy(list -> KeyRanges.findFirstKey(list.getLongKey())))
+        .forEach(
+            (firstKey, rangeLists) ->
+                blocksByRange
+                    .computeIfAbsent(firstKey, _ -> new IntArrayList())
+                    .add(writeBlock(rangeLists)));
+  }
+
+  private int writeBlock(List<Long2ObjectMap.Entry<long[]>> lists) {
+    ByteWriter writer = new ByteWriter();
+    int valueCount = 0;
+    for (Long2ObjectMap.Entry<long[]> list : lists) {
+      writer.writeSigned(list.getLongKey());
+      writer.writeUnsigned(list.getValue().length);
+      Arrays.stream(list.getValue()).forEach(writer::writeSigned);
+      valueCount += 1 + list.getValue().length;
+    }
+    int blockIndex = getStore().getBlockCount();
+    getStore().writeBlock(blockIndex, valueCount, writer.toByteArray());
+    return blockIndex;
+  }
+
+  private Expansion getExpansion(long rank) {
+    return requireNonNull(expansionsByRank.get(rank));
+  }
+
+  private BlockStore getStore() {
+    return requireNonNull(store);
+  }
+}

@@ -1,0 +1,88 @@
+package io.isoproof.workload.worker;
+
+import io.isoproof.api.MicroOperation;
+import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeRead;
+import io.isoproof.workload.ReadResult;
+import io.isoproof.workload.TaskResult;
+import io.isoproof.workload.worker.KeyChunks.Chunk;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The remaining chunks of one {@link NodeRead}, and what the others returned. Thread-safe. */
+final class ReadProgress {
+  private final NodeRead read;
+  private final Queue<Chunk> unstartedChunks;
+  private final Set<Chunk> unfinishedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The keys whose list lengths the result has. */
+  private final List<Long> measuredKeys;
+
+  private final Map<Long, Integer> listLengths = new HashMap<>();
+  private long keyCount;
+  private boolean routed;
+
+  ReadProgress(NodeRead read, KeyChunks chunks) {
+    this.read = read;
+    unstartedChunks = new ArrayDeque<>(chunks.listChunks(read.keys()));
+    unfinishedChunks.addAll(unstartedChunks);
+    measuredKeys =
+        switch (read.keys()) {
+          case KeySelection.Marker marker -> List.of(marker.key());
+          case KeySelection.Listed listed -> listed.keys();
+          case KeySelection.Recent _, KeySelection.Older _ -> List.of();
+        };
+  }
+
+  int getNodeIndex() {
+    return read.nodeIndex();
+  }
+
+  /** Returns whether these reads take part in cycles if the plugin cannot pin them. */
+  boolean isRecent() {
+    return read.keys() instanceof KeySelection.Recent;
+  }
+
+  synchronized @Nullable Chunk pollChunk() {
+    return unstartedChunks.poll();
+  }
+
+  synchronized void addReads(int answeringNodeIndex, List<MicroOperation> reads) {
+    keyCount += reads.size();
+    routed |= answeringNodeIndex != read.nodeIndex();
+    if (!measuredKeys.isEmpty()) {
+      for (MicroOperation operation : reads) {
+        long[] values = Objects.requireNonNull(((MicroOperation.Read) operation).getResult());
+        listLengths.put(operation.key(), values.length);
+      }
+    }
+  }
+
+  synchronized void finishChunk(Chunk chunk) {
+    unfinishedChunks.remove(chunk);
+  }
+
+  synchronized ReadResult createResult(@Nullable String lastError) {
+    boolean isComplete = unfinishedChunks.isEmpty();
+    ReadResult.Status completeStatus =
+        routed ? ReadResult.Status.ROUTED : ReadResult.Status.ANSWERED;
+    return new ReadResult(
+        isComplete ? completeStatus : ReadResult.Status.UNANSWERED,
+        keyCount,
+        measuredKeys.stream().map(key -> listLengths.getOrDefault(key, TaskResult.UNREAD)).toList(),
+        unfinishedChunks.stream()
+            .flatMap(chunk -> chunk.ranges().stream())
+            .distinct()
+            .sorted()
+            .toList(),
+        isComplete ? null : lastError);
+  }
+}

@@ -1,0 +1,68 @@
+package io.isoproof.workload.worker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.isoproof.workload.TaskResult;
+import io.isoproof.workload.WorkerParameters;
+import io.isoproof.workload.WorkerRequest;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** Runs a {@link WorkerRequest.Read}. Each node has sessions of its own, so none delays another. */
+final class ReadTask {
+  private static final int MAX_CHUNK_KEY_COUNT = 1_000;
+  private static final int MAX_CHUNK_ELEMENT_COUNT = 32_000;
+  private static final int RUN_WIDE_SESSION_COUNT = 64;
+
+  private ReadTask() {}
+
+  static TaskResult readKeys(
+      WorkerContext context, WorkerRequest.Read request, BooleanSupplier isCancelled)
+      throws InterruptedException {
+    int chunkSize =
+        Math.clamp(
+            MAX_CHUNK_ELEMENT_COUNT / context.parameters.workload().appendsPerKey(),
+            1,
+            MAX_CHUNK_KEY_COUNT);
+    KeyChunks chunks = new KeyChunks(context.keySpace, chunkSize);
+    List<ReadProgress> reads =
+        request.reads().stream().map(read -> new ReadProgress(read, chunks)).toList();
+    Map<Integer, NodeReader.Target> targets = new HashMap<>();
+    reads.stream()
+        .collect(groupingBy(ReadProgress::getNodeIndex))
+        .forEach(
+            (node, nodeReads) ->
+                targets.put(node, new NodeReader.Target(node, nodeReads, context.timeout)));
+    int sessionsPerNode =
+        Math.ceilDiv(countSessions(context.parameters), Math.max(1, targets.size()));
+    Iterator<NodeReader.Target> assignments =
+        Collections.nCopies(sessionsPerNode, targets.values()).stream()
+            .flatMap(copy -> copy.stream())
+            .iterator();
+    SessionThreads.runSessions(
+        context,
+        sessionsPerNode * targets.size(),
+        session ->
+            new NodeReader(context, session, assignments.next(), chunkSize, isCancelled)::readKeys);
+    return TaskResult.ofReads(
+        request.taskId(),
+        reads.stream()
+            .map(
+                read ->
+                    read.createResult(
+                        Objects.requireNonNull(targets.get(read.getNodeIndex())).getLastError()))
+            .toList());
+  }
+
+  private static int countSessions(WorkerParameters parameters) {
+    return Math.clamp(
+        (long) RUN_WIDE_SESSION_COUNT * parameters.workerCount() / parameters.totalWorkerCount(),
+        1,
+        parameters.workerCount());
+  }
+}
