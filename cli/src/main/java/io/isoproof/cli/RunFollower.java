@@ -257,17 +257,21 @@ final class RunFollower {
                 .toList());
     CheckReport report = new CheckReport(directory.toString(), checkedHistory, result, log);
     StringWriter text = new StringWriter();
+    BadInputException failure = null;
     try {
       new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, new PrintWriter(text))
           .publishReport(report, checkedHistory);
     } catch (BadInputException e) {
-      // On a full disk, the verdict still reaches the user.
-      text.append(
-          "The results are incomplete (%1$s). To write them, run 'isoproof check %2$s --directory %2$s'.%n"
-              .formatted(e.getMessage(), directory));
+      failure = e;
     }
-    return new CheckFinished(
-        report.outcome().kind(), text.toString(), directory.toString(), result.gaps().size());
+    CheckFinished reply =
+        new CheckFinished(
+            report.outcome().kind(),
+            text.toString(),
+            directory.toString(),
+            result.gaps().size(),
+            true);
+    return failure == null ? reply : reply.withoutFiles(String.valueOf(failure.getMessage()));
   }
 
   private void announceAnomaly(Proof proof) {

@@ -96,7 +96,21 @@ public sealed interface CheckerMessage {
    * Output: the results are written to {@code directory} on the checker's machine.
    *
    * @param gapCount 0 only if the checker has read exactly the batches of the seal
+   * @param filesWritten false if the files are missing or incomplete, as on a full disk
    */
-  record CheckFinished(RunOutcome.Kind kind, String summary, String directory, int gapCount)
-      implements CheckerMessage {}
+  record CheckFinished(
+      RunOutcome.Kind kind, String summary, String directory, int gapCount, boolean filesWritten)
+      implements CheckerMessage {
+    /** Returns this result, with a summary that tells the user how to get its files. */
+    public CheckFinished withoutFiles(String reason) {
+      return new CheckFinished(
+          kind,
+          summary
+              + "The results are incomplete (%1$s). To write them, run 'isoproof check %2$s --directory %2$s'.%n"
+                  .formatted(reason, directory),
+          directory,
+          gapCount,
+          false);
+    }
+  }
 }

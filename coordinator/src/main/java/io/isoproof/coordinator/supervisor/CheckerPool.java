@@ -54,7 +54,7 @@ final class CheckerPool {
     long recorderContactMillis;
 
     long analyzedCount = UNKNOWN_PROGRESS;
-    boolean disqualified;
+    boolean failed;
 
     Checker(AgentSession agent, long nowMillis) {
       this.agent = agent;
@@ -101,11 +101,13 @@ final class CheckerPool {
     }
   }
 
-  /** Notes that the checker on {@code agent} could not read the whole history. */
-  void disqualifyChecker(AgentSession agent) {
+  /**
+   * Notes that the checker on {@code agent} could not read the whole history, or deliver its files.
+   */
+  void markFailed(AgentSession agent) {
     Checker checker = checkersByAgent.get(agent.getName());
     if (checker != null) {
-      checker.disqualified = true;
+      checker.failed = true;
     }
   }
 
@@ -135,14 +137,13 @@ final class CheckerPool {
   }
 
   /**
-   * Returns whether every checker is disqualified, cut off or gone, and no other will be started.
+   * Returns whether every checker has failed, is cut off or is gone, and no other will be started.
    */
   boolean isExhausted() {
     return checkersByAgent.values().stream()
             .allMatch(
                 checker ->
-                    checker.disqualified
-                        || checker.isCutOffFor(context.getTimeouts().recorderMajority()))
+                    checker.failed || checker.isCutOffFor(context.getTimeouts().recorderMajority()))
         && (checkersByAgent.isEmpty() ? remainingStartCount == 0 : selectNextAgent().isEmpty());
   }
 
@@ -192,7 +193,7 @@ final class CheckerPool {
     return checkersByAgent.values().stream()
         .filter(
             checker ->
-                !checker.disqualified
+                !checker.failed
                     && !checker.isCutOffFor(silenceTimeout)
                     && isResponsive(checker.agent))
         .toList();

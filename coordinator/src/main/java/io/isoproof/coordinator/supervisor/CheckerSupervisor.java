@@ -13,6 +13,7 @@ import io.isoproof.transport.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +34,10 @@ public final class CheckerSupervisor {
   private static final String NAME = TestConfiguration.CHECKER_NAME;
   private static final List<String> RESULT_PATHS =
       List.of("results.json", "report.html", "junit.xml", "proofs", "permitted-proofs");
-  private static final int MAX_TRANSFER_COUNT = 5;
+
+  /** After this many failed transfers of its files, another checker must deliver. */
+  private static final int MAX_TRANSFER_FAILURE_COUNT = 2;
+
   private static final Duration TRANSFER_ABORT_TIMEOUT = Duration.ofSeconds(1);
 
   private final RunContext context;
@@ -43,6 +47,7 @@ public final class CheckerSupervisor {
   private final Set<String> anomalyTypes = new LinkedHashSet<>();
   private final Map<AgentSession, CheckerMessage.CheckFinished> resultsByAgent =
       new LinkedHashMap<>();
+  private final Map<AgentSession, Integer> transferFailureCountByAgent = new HashMap<>();
   private CheckerMessage.@Nullable IncompleteKeys incompleteKeys;
   private long keyRequestId;
 
@@ -96,13 +101,10 @@ public final class CheckerSupervisor {
           incompleteKeys = page;
         }
         if (page.hasGaps()) {
-          pool.disqualifyChecker(agent);
+          pool.markFailed(agent);
         }
       } else if (message instanceof CheckerMessage.CheckFinished result) {
-        resultsByAgent.put(agent, result);
-        if (result.gapCount() > 0) {
-          pool.disqualifyChecker(agent);
-        }
+        addResult(agent, result);
       }
     }
   }
@@ -143,9 +145,20 @@ public final class CheckerSupervisor {
     return incompleteKeys != null && !incompleteKeys.hasGaps();
   }
 
+  private void addResult(AgentSession agent, CheckerMessage.CheckFinished result) {
+    boolean fetchable =
+        transferFailureCountByAgent.getOrDefault(agent, 0) < MAX_TRANSFER_FAILURE_COUNT;
+    if (fetchable) {
+      resultsByAgent.put(agent, result);
+    }
+    if (result.gapCount() > 0 || !result.filesWritten() || !fetchable) {
+      pool.markFailed(agent);
+    }
+  }
+
   /**
-   * Ends the check. Returns the first result without gaps, or else any result, or empty if no
-   * checker finished.
+   * Ends the check. Returns the first result that has no gaps and whose files are in the run
+   * directory. If no checker can deliver that, returns the best result, or empty if none finished.
    *
    * @param sealedLengths null if the run has no seal
    * @param resultDirectory receives the result files; null if the checker writes them there itself
@@ -158,29 +171,37 @@ public final class CheckerSupervisor {
     // An answer to a predecessor lacks this coordinator's records.
     resultsByAgent.clear();
     pool.startRequest();
-    CheckerMessage.CheckFinished result = null;
-    for (int attempt = 0; result == null && attempt < MAX_TRANSFER_COUNT; attempt++) {
+    while (true) {
       awaitAnswer(
           () -> sendMessage(request),
           () ->
               resultsByAgent.values().stream()
-                  .anyMatch(candidate -> candidate.gapCount() == 0 || sealedLengths == null),
+                  .anyMatch(
+                      result ->
+                          result.filesWritten()
+                              && (result.gapCount() == 0 || sealedLengths == null)),
           Duration.ofMillis(deadlineMillis - context.getClockMillis()));
-      result = takeBestResult(resultDirectory).orElse(null);
+      Optional<AgentSession> agent = findBestAgent(sealedLengths != null);
+      Optional<CheckerMessage.CheckFinished> result = agent.map(resultsByAgent::get);
+      if (resultDirectory == null
+          || result.filter(CheckerMessage.CheckFinished::filesWritten).isEmpty()
+          || fetchResults(agent.orElseThrow(), result.orElseThrow(), resultDirectory)) {
+        pool.stopStarting();
+        return result;
+      }
     }
-    pool.stopStarting();
-    return Optional.ofNullable(result);
   }
 
-  /** Removes the result with the fewest gaps, and returns it unless its files cannot be fetched. */
-  private Optional<CheckerMessage.CheckFinished> takeBestResult(@Nullable Path resultDirectory) {
+  /** Without a seal every result has gaps, so only its files make one better than another. */
+  private Optional<AgentSession> findBestAgent(boolean sealed) {
     return resultsByAgent.entrySet().stream()
-        .min(Comparator.comparingInt(entry -> entry.getValue().gapCount()))
-        .map(Map.Entry::getKey)
-        .flatMap(
-            agent ->
-                Optional.ofNullable(resultsByAgent.remove(agent))
-                    .filter(_ -> resultDirectory == null || fetchResults(agent, resultDirectory)));
+        .min(
+            Map.Entry.comparingByValue(
+                Comparator.comparing(
+                        (CheckerMessage.CheckFinished result) -> sealed && result.gapCount() > 0)
+                    .thenComparing(result -> !result.filesWritten())
+                    .thenComparingInt(CheckerMessage.CheckFinished::gapCount)))
+        .map(Map.Entry::getKey);
   }
 
   /** Repeats {@code sendRequest} until {@code isFinished}, or until no answer can be expected. */
@@ -210,7 +231,9 @@ public final class CheckerSupervisor {
         .forEach(agent -> agent.postRequest(request));
   }
 
-  private boolean fetchResults(AgentSession agent, Path directory) {
+  /** Returns whether the files have arrived. Otherwise {@code result} remains, without them. */
+  private boolean fetchResults(
+      AgentSession agent, CheckerMessage.CheckFinished result, Path directory) {
     CompletableFuture<Void> transfer =
         CompletableFuture.allOf(
             RESULT_PATHS.stream()
@@ -231,6 +254,10 @@ public final class CheckerSupervisor {
       context.printMessage(
           "cannot fetch the checker's results from %s: %s"
               .formatted(agent.getName(), EventLoop.describeError(e)));
+      resultsByAgent.put(agent, result.withoutFiles("they are on " + agent.getName()));
+      if (transferFailureCountByAgent.merge(agent, 1, Integer::sum) >= MAX_TRANSFER_FAILURE_COUNT) {
+        pool.markFailed(agent);
+      }
       return false;
     }
   }

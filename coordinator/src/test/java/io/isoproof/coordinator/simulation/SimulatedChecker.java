@@ -117,6 +117,8 @@ final class SimulatedChecker extends SimulatedProcess {
     // A history without a single record is empty, which the real checker calls unknown.
     RunOutcome.Kind kind = log.findRunStart().isEmpty() ? RunOutcome.Kind.UNKNOWN : outcome.kind();
     run.observeResults(log, kind);
-    output.accept(new CheckerMessage.CheckFinished(kind, outcome.result().reason(), "/results", 0));
+    output.accept(
+        new CheckerMessage.CheckFinished(
+            kind, outcome.result().reason(), "/results", 0, !machine.diskFull));
   }
 }
