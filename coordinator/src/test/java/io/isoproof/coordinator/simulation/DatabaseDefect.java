@@ -30,6 +30,24 @@ enum DatabaseDefect {
   /** The last node exits on its own, once. */
   NODE_EXIT(RunOutcome.Kind.UNHEALTHY),
 
+  /** The last node stops serving, but keeps running. */
+  NODE_HANGS(RunOutcome.Kind.UNHEALTHY),
+
+  /** The last node stays ready, but fails every read. */
+  REFUSES_READS(RunOutcome.Kind.UNHEALTHY),
+
+  /** The last node logs a line that {@code health.log-patterns} matches. */
+  LOGS_ERROR(RunOutcome.Kind.UNHEALTHY),
+
+  /** The last node logs such a line when it is asked to stop. */
+  LOGS_ERROR_IN_SHUTDOWN(RunOutcome.Kind.UNHEALTHY),
+
+  /** The last node logs a line that a crash pattern of the plugin matches. */
+  LOGS_CRASH(RunOutcome.Kind.UNHEALTHY),
+
+  /** A part of the last node's log is deleted before its agent has read it. */
+  LOSES_LOG_LINES(RunOutcome.Kind.UNKNOWN),
+
   /** The last node answers each request to stop with an error code. */
   PANICS_IN_SHUTDOWN(RunOutcome.Kind.UNHEALTHY),
 

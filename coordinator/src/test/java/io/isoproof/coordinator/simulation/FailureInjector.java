@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -11,6 +12,9 @@ final class FailureInjector {
   /** The duration of a failure that lasts until {@link #repairAll}. */
   static final int PERMANENT = -1;
 
+  /** No timeout of the harness is reached in a failure up to this long. */
+  static final int MAX_SHORT_MILLIS = 4_000;
+
   /** What fails. */
   enum Victim {
     COORDINATOR,
@@ -20,14 +24,19 @@ final class FailureInjector {
     RECORDER,
     WORKER,
     CHECKER,
-    NODE;
+    NODE,
+
+    /** Every coordinator with its supervisor, and in a local run the agent too. */
+    HARNESS;
 
     /** A node that exits without a fault is not here, because that is a {@link DatabaseDefect}. */
     List<FailureKind> listKinds() {
-      return List.copyOf(
-          EnumSet.range(
-              this == NODE ? FailureKind.HANG : FailureKind.CRASH,
-              this == MACHINE ? FailureKind.FAILING_UNDO : FailureKind.PARTITION));
+      return switch (this) {
+        case MACHINE -> List.of(FailureKind.values());
+        case NODE -> List.of(FailureKind.HANG, FailureKind.PARTITION);
+        case HARNESS -> List.of(FailureKind.CRASH);
+        default -> List.copyOf(EnumSet.range(FailureKind.CRASH, FailureKind.PARTITION));
+      };
     }
   }
 
@@ -35,16 +44,27 @@ final class FailureInjector {
   enum FailureKind {
     CRASH,
     HANG,
+
     /** Cuts a worker's machine from the recorders, and any other victim from everything. */
     PARTITION,
+
     /** A crash after which the machine returns without its agent's directory. */
     EMPTY_DISK,
+
     /** Every machine has little free space. */
     LOW_SPACE,
+
     /** Every machine has no free space. */
     FULL_DISK,
+
     /** The agent can neither resume a process nor remove a firewall rule. */
-    FAILING_UNDO
+    FAILING_UNDO,
+
+    /** The machine's workers and checkers die, and it can start no others. */
+    REFUSAL,
+
+    /** The machine and that of the first coordinator cannot reach each other. */
+    BROKEN_ROUTE
   }
 
   /** A failure that has happened. */
@@ -54,25 +74,108 @@ final class FailureInjector {
       RunPhase phase,
       long startMillis,
       SimulatedMachine machine,
-      int durationMillis) {}
+      int durationMillis) {
+    boolean isLong() {
+      boolean restartsAtOnce = kind == FailureKind.CRASH && victim != Victim.MACHINE;
+      return !restartsAtOnce && (durationMillis == PERMANENT || durationMillis > MAX_SHORT_MILLIS);
+    }
 
-  /** A correct node that is away for longer than the timeouts counts as broken. */
-  private static final int MAX_NODE_FAILURE_MILLIS = 4_000;
+    /** Returns whether its machine answers no other. */
+    boolean silencesMachine() {
+      return victim == Victim.MACHINE && kind.compareTo(FailureKind.EMPTY_DISK) <= 0;
+    }
+
+    boolean cutsPower() {
+      return victim == Victim.MACHINE
+          && (kind == FailureKind.CRASH || kind == FailureKind.EMPTY_DISK);
+    }
+
+    /** Returns whether the agent of {@code other} cannot report. */
+    boolean hidesAgent(SimulatedMachine other) {
+      return machine.equals(other)
+          && (silencesMachine()
+              || victim == Victim.AGENT
+              || kind == FailureKind.BROKEN_ROUTE
+              || (victim == Victim.HARNESS && machine.fleet.layout == SimulatedFleet.Layout.LOCAL));
+    }
+  }
 
   final List<InjectedFailure> failures = new ArrayList<>();
   private final Simulator simulator;
   private final SimulatedRun run;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
-  private boolean repaired;
+  private long repairMillis = Long.MAX_VALUE;
 
   FailureInjector(SimulatedRun run) {
     this.run = run;
     simulator = run.simulator;
   }
 
+  /** Returns when {@code failure} was repaired. */
+  long getEndMillis(InjectedFailure failure) {
+    if (failure.kind() == FailureKind.CRASH && failure.victim() != Victim.MACHINE) {
+      return failure.startMillis();
+    }
+    return failure.durationMillis() == PERMANENT
+        ? repairMillis
+        : Math.min(repairMillis, failure.startMillis() + failure.durationMillis());
+  }
+
   void scheduleRandomFailure() {
+    Victim victim =
+        simulator.drawBoolean(0.3)
+            ? Victim.MACHINE
+            : simulator.drawElement(List.of(Victim.values()));
+    FailureKind kind = simulator.drawElement(victim.listKinds());
+    // A correct node that is away for longer than the timeouts counts as broken.
+    int durationMillis =
+        victim == Victim.NODE ? simulator.drawInteger(200, MAX_SHORT_MILLIS) : drawDuration();
+    scheduleAtRandom(() -> injectFailure(victim, kind, durationMillis));
+  }
+
+  private int drawDuration() {
+    return simulator.drawElement(
+        List.of(
+            simulator.drawInteger(200, MAX_SHORT_MILLIS),
+            simulator.drawInteger(MAX_SHORT_MILLIS, 60_000),
+            PERMANENT));
+  }
+
+  /** Schedules the permanent loss of a machine that {@code role}, if not null, may run on. */
+  void scheduleMachineLoss(Role role) {
+    SimulatedMachine machine = drawMachine(role);
+    FailureKind kind =
+        simulator.drawElement(List.of(FailureKind.CRASH, FailureKind.HANG, FailureKind.PARTITION));
+    scheduleAtRandom(() -> injectMachineFailure(machine, kind, PERMANENT));
+  }
+
+  /** Schedules a reboot of a machine that nodes may run on. */
+  void scheduleReboot() {
+    SimulatedMachine machine = drawMachine(Role.NODE);
+    int durationMillis = simulator.drawInteger(200, 8_000);
+    scheduleAtRandom(() -> injectMachineFailure(machine, FailureKind.CRASH, durationMillis));
+  }
+
+  /** Schedules a takeover, or the death of the whole harness, at some step of the sweep. */
+  void scheduleTakeoverInSweep() {
+    Victim victim = simulator.drawBoolean(0.7) ? Victim.COORDINATOR : Victim.HARNESS;
+    scheduleInSweep(() -> injectFailure(victim, FailureKind.CRASH, 0));
+  }
+
+  private SimulatedMachine drawMachine(Role role) {
+    return simulator.drawElement(
+        run.fleet.machines.stream()
+            .filter(machine -> role == null || machine.roles.contains(role))
+            .toList());
+  }
+
+  private void scheduleAtRandom(Runnable action) {
+    if (simulator.drawBoolean(0.15)) {
+      scheduleInSweep(action);
+      return;
+    }
     RunPhase phase =
-        simulator.drawBoolean(0.2)
+        simulator.drawBoolean(0.3)
             ? RunPhase.RUNNING
             : simulator.drawElement(List.of(RunPhase.values()));
     int phaseMillis =
@@ -83,63 +186,70 @@ final class FailureInjector {
           case SEALING -> 100;
           case CHECKING, FINISHED -> 600;
         };
-    Victim victim =
-        simulator.drawBoolean(0.25)
-            ? Victim.MACHINE
-            : simulator.drawElement(List.of(Victim.values()));
-    FailureKind kind = simulator.drawElement(victim.listKinds());
-    int durationMillis =
-        victim == Victim.NODE
-            ? simulator.drawInteger(200, MAX_NODE_FAILURE_MILLIS)
-            : simulator.drawElement(
-                List.of(
-                    simulator.drawInteger(200, 4_000),
-                    simulator.drawInteger(4_000, 60_000),
-                    PERMANENT));
-    run.scheduleInPhase(
-        phase,
-        simulator.drawInteger(0, phaseMillis),
-        () -> injectFailure(victim, kind, durationMillis));
+    run.scheduleInPhase(phase, simulator.drawInteger(0, phaseMillis), action);
+  }
+
+  /** The later steps exist only if appends are missing, and follow many similar ones. */
+  private void scheduleInSweep(Runnable action) {
+    Runnable delayed = () -> simulator.scheduleAction(simulator.drawInteger(0, 600), action);
+    if (simulator.drawBoolean(0.25)) {
+      run.history.scheduleAfterConfirmation(delayed);
+    } else {
+      int maxCount = simulator.drawElement(List.of(4, 12, 60)) * run.databases.size();
+      run.history.scheduleAfterSweepTransactions(simulator.drawInteger(1, maxCount), delayed);
+    }
   }
 
   /** Makes a random one of the current {@code victim}s fail, if there is one. */
   void injectFailure(Victim victim, FailureKind kind, int durationMillis) {
     if (victim == Victim.MACHINE) {
-      injectMachineFailure(simulator.drawElement(run.fleet.machines), kind, durationMillis);
+      injectMachineFailure(drawMachine(null), kind, durationMillis);
       return;
     }
     List<? extends SimulatedProcess> candidates = listCandidates(victim);
-    if (repaired
-        || candidates.isEmpty()
-        || (kind == FailureKind.PARTITION && run.fleet.layout == SimulatedFleet.Layout.LOCAL)) {
+    if (candidates.isEmpty() || (kind == FailureKind.PARTITION && isLocal())) {
       return;
     }
     SimulatedProcess process = simulator.drawElement(candidates);
     Consumer<Boolean> toggle =
         switch (kind) {
-          case CRASH -> _ -> process.killProcess();
+          case CRASH ->
+              on -> {
+                if (on && victim == Victim.HARNESS) {
+                  killHarness();
+                }
+                process.killProcess();
+              };
           case HANG -> on -> process.hung = on;
           default ->
               victim == Victim.WORKER
                   ? on -> process.machine.workersCutOff = on
                   : on -> process.isolated = on;
         };
-    startFailure(
-        new InjectedFailure(
-            victim,
-            kind,
-            run.getPhase(),
-            simulator.getNowMillis(),
-            process.machine,
-            durationMillis),
-        toggle);
+    startFailure(victim, kind, process.machine, durationMillis, toggle);
+  }
+
+  private boolean isLocal() {
+    return run.fleet.layout == SimulatedFleet.Layout.LOCAL;
+  }
+
+  private void killHarness() {
+    killProcesses(SimulatedSupervisor.class);
+    killProcesses(SimulatedCoordinator.class);
+    if (isLocal()) {
+      killProcesses(SimulatedAgent.class);
+    }
+  }
+
+  private void killProcesses(Class<? extends SimulatedProcess> type) {
+    run.fleet.listProcesses(type).forEach(SimulatedProcess::killProcess);
   }
 
   private List<? extends SimulatedProcess> listCandidates(Victim victim) {
     return switch (victim) {
-      case COORDINATOR, STANDBY ->
+      case COORDINATOR, STANDBY, HARNESS ->
           run.fleet.listProcesses(SimulatedCoordinator.class).stream()
-              .filter(process -> process.isActive() == (victim == Victim.COORDINATOR))
+              .filter(process -> process.isActive() == (victim != Victim.STANDBY))
               .toList();
       case AGENT, MACHINE -> run.fleet.listProcesses(SimulatedAgent.class);
       case RECORDER -> run.fleet.listProcesses(SimulatedRecorders.RecorderProcess.class);
@@ -150,11 +260,17 @@ final class FailureInjector {
   }
 
   void injectMachineFailure(SimulatedMachine machine, FailureKind kind, int durationMillis) {
-    // P1 holds only while at most a minority of the recorders has lost its data.
-    if (repaired
-        || (kind == FailureKind.EMPTY_DISK
-            && (run.fleet.layout == SimulatedFleet.Layout.LOCAL
-                || failures.stream().anyMatch(failure -> failure.kind() == kind)))) {
+    boolean isImpossible =
+        switch (kind) {
+          // P1 holds only while at most a minority of the recorders has lost its data.
+          case EMPTY_DISK ->
+              isLocal() || failures.stream().anyMatch(failure -> failure.kind() == kind);
+          case BROKEN_ROUTE -> machine.equals(run.fleet.coordinatorMachines.getFirst());
+          case REFUSAL -> isLocal();
+          default -> false;
+        };
+    // The repair of one of two equal failures would end the other.
+    if (isImpossible || failures.stream().anyMatch(other -> overlaps(other, machine, kind))) {
       return;
     }
     Consumer<Boolean> toggle =
@@ -173,19 +289,35 @@ final class FailureInjector {
           case LOW_SPACE -> on -> run.fleet.machines.forEach(each -> each.lowSpace = on);
           case FULL_DISK -> on -> run.fleet.machines.forEach(each -> each.diskFull = on);
           case FAILING_UNDO -> on -> machine.undoFails = on;
+          case REFUSAL -> machine::setRefusal;
+          case BROKEN_ROUTE ->
+              on ->
+                  machine.unreachableMachine = on ? run.fleet.coordinatorMachines.getFirst() : null;
         };
-    startFailure(
-        new InjectedFailure(
-            Victim.MACHINE,
-            kind,
-            run.getPhase(),
-            simulator.getNowMillis(),
-            machine,
-            durationMillis),
-        toggle);
+    startFailure(Victim.MACHINE, kind, machine, durationMillis, toggle);
   }
 
-  private void startFailure(InjectedFailure failure, Consumer<Boolean> toggle) {
+  private boolean overlaps(InjectedFailure other, SimulatedMachine machine, FailureKind kind) {
+    return other.victim() == Victim.MACHINE
+        && other.machine().equals(machine)
+        && getEndMillis(other) >= simulator.getNowMillis()
+        && (other.kind() == kind
+            || (other.cutsPower()
+                && (kind == FailureKind.CRASH || kind == FailureKind.EMPTY_DISK)));
+  }
+
+  private void startFailure(
+      Victim victim,
+      FailureKind kind,
+      SimulatedMachine machine,
+      int durationMillis,
+      Consumer<Boolean> toggle) {
+    if (repairMillis != Long.MAX_VALUE) {
+      return;
+    }
+    InjectedFailure failure =
+        new InjectedFailure(
+            victim, kind, run.getPhase(), simulator.getNowMillis(), machine, durationMillis);
     simulator.addTrace("injected " + failure);
     failures.add(failure);
     toggle.accept(true);
@@ -195,9 +327,9 @@ final class FailureInjector {
           toggle.accept(false);
         };
     pendingRepairs.add(repair);
-    if (failure.durationMillis() != PERMANENT) {
+    if (durationMillis != PERMANENT) {
       simulator.scheduleAction(
-          failure.durationMillis(),
+          durationMillis,
           () -> {
             if (pendingRepairs.remove(repair)) {
               repair.run();
@@ -208,7 +340,7 @@ final class FailureInjector {
 
   /** Ends every failure, and cancels those that have not begun. */
   void repairAll() {
-    repaired = true;
+    repairMillis = Math.min(repairMillis, simulator.getNowMillis());
     pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
   }

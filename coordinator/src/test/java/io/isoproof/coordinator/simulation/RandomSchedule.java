@@ -2,19 +2,12 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
-import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
-import io.isoproof.run.schedule.ScheduledFault;
-import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.run.schedule.TargetSelector;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** One seed's simulation: a run with harness failures, a heal if it needs one, and the next run. */
 final class RandomSchedule implements AutoCloseable {
@@ -28,106 +21,94 @@ final class RandomSchedule implements AutoCloseable {
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
-    this(seed, 1);
-  }
-
-  RandomSchedule(long seed, int clusterCount) {
-    this.clusterCount = clusterCount;
     this.seed = seed;
     simulator = new Simulator(seed);
-    SimulatedFleet.Layout layout = simulator.drawElement(List.of(SimulatedFleet.Layout.values()));
+    clusterCount = simulator.drawElement(List.of(1, 1, 1, 2, 2, 3));
+    SimulatedFleet.Layout layout =
+        simulator.drawBoolean(0.4)
+            ? SimulatedFleet.Layout.DEDICATED
+            : simulator.drawElement(List.of(SimulatedFleet.Layout.values()));
     fleet =
         new SimulatedFleet(
             simulator, layout, layout != SimulatedFleet.Layout.LOCAL && simulator.drawBoolean(0.5));
+    if (layout == SimulatedFleet.Layout.DEDICATED && simulator.drawBoolean(0.6)) {
+      fleet.addMachines(
+          "extra-node-", SimulatedDatabase.NODE_COUNT * (clusterCount - 1), Role.NODE);
+    }
+    if (layout == SimulatedFleet.Layout.DEDICATED && simulator.drawBoolean(0.5)) {
+      fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
+    }
+    if (simulator.drawBoolean(0.3)) {
+      int maxMillis = simulator.drawElement(List.of(10_000, 3_600_000));
+      fleet.machines.forEach(
+          machine -> machine.wallClockOffsetMillis = simulator.drawInteger(-maxMillis, maxMillis));
+    }
   }
 
   /** Throws {@link AssertionError} if an invariant is violated. */
   void runSchedule() {
-    DatabaseDefect defect =
-        simulator.drawBoolean(0.5)
-            ? DatabaseDefect.NONE
-            : simulator.drawElement(
-                List.of(
-                    DatabaseDefect.ANOMALY,
-                    DatabaseDefect.LOST_WRITE,
-                    DatabaseDefect.COMMITS_ONLY_AT_FIRST,
-                    DatabaseDefect.HANGS_AFTER_RESTART,
-                    DatabaseDefect.EXITS_AFTER_RESTART,
-                    DatabaseDefect.NODE_EXIT,
-                    DatabaseDefect.STALLED_REPLICA));
-    TestConfiguration configuration =
-        SimulatedRun.createConfiguration(
-            seed,
-            simulator.drawInteger(16, 24),
-            clusterCount * simulator.drawInteger(1, 3),
-            drawFaults(defect),
-            clusterCount);
-    simulator.addTrace(
-        "%s fleet, database defect %s, duration %s"
-            .formatted(fleet.layout, defect, configuration.duration()));
-    SimulatedRun run = new SimulatedRun(fleet, configuration, defect);
+    SimulatedRun run = new RandomTest(simulator, fleet, clusterCount).startRun(seed);
     FailureInjector injector = new FailureInjector(run);
-    for (int count = simulator.drawElement(List.of(0, 1, 1, 1, 1, 1, 2, 2, 3, 5));
-        count > 0;
-        count--) {
-      injector.scheduleRandomFailure();
-    }
-    if (simulator.drawBoolean(0.05)) {
+    scheduleFailures(run, injector);
+    if (simulator.drawBoolean(0.04)) {
       run.scheduleInPhase(RunPhase.RUNNING, simulator.drawInteger(0, 16_000), run::requestStop);
     }
     run.awaitEnd();
     injector.repairAll();
     run.awaitEnd();
     simulator.sleepMillis(simulator.drawInteger(0, 3_000));
+    if (run.needsHeal() && simulator.drawBoolean(0.3)) {
+      replaceData(run);
+    }
     boolean healed = run.healRun();
-    new OutcomeOracle(run, injector.failures, healed).checkOutcomes();
+    run.observer.stopSampling();
+    boolean isExact = new OutcomeOracle(run, new RunTruth(run, injector, healed)).checkOutcomes();
     injector.failures.forEach(
         failure -> labels.add(formatLabel(failure.victim(), failure.kind(), failure.phase())));
     labels.add(
         "outcome "
             + run.findOutcome().map(outcome -> outcome.kind().name()).orElse("NOT_STARTED")
-            + (healed ? " after heal" : ""));
-    checkNextRun(run);
+            + (healed ? " after heal" : "")
+            + (isExact ? ", the only one permitted" : ""));
+    if (!injector.failures.isEmpty() || simulator.drawBoolean(0.2)) {
+      checkNextRun(run);
+    }
+  }
+
+  private void scheduleFailures(SimulatedRun run, FailureInjector injector) {
+    if (run.databases.stream()
+        .anyMatch(database -> database.defect == DatabaseDefect.LOSES_WRITES_IN_REBOOT)) {
+      injector.scheduleReboot();
+    }
+    int draw = simulator.drawInteger(0, 99);
+    if (draw < 15) {
+      injector.scheduleMachineLoss(null);
+    } else if (draw < 25) {
+      for (int count = simulator.drawInteger(1, 3); count > 0; count--) {
+        injector.scheduleMachineLoss(Role.NODE);
+      }
+    } else if (draw < 30) {
+      injector.scheduleReboot();
+    } else if (draw < 42) {
+      injector.scheduleTakeoverInSweep();
+    } else if (draw < 85) {
+      for (int count = simulator.drawElement(List.of(1, 1, 1, 1, 1, 2, 2, 3, 5));
+          count > 0;
+          count--) {
+        injector.scheduleRandomFailure();
+      }
+    }
+  }
+
+  /** Another user takes over one cluster of a run whose workers have ended. */
+  private void replaceData(SimulatedRun run) {
+    fleet.listProcesses(SimulatedWorker.class).forEach(SimulatedProcess::killProcess);
+    simulator.drawElement(run.databases).replaceData();
   }
 
   static String formatLabel(
       FailureInjector.Victim victim, FailureInjector.FailureKind kind, RunPhase phase) {
     return victim + " " + kind + " while " + phase;
-  }
-
-  private ScheduleOptions drawFaults(DatabaseDefect defect) {
-    List<ScheduledFault> fixedFaults = new ArrayList<>();
-    if (defect.expectedKind == RunOutcome.Kind.STUCK_FAULT) {
-      fixedFaults.add(
-          drawTimes(
-              new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
-                  .withTargets(
-                      TargetSelector.NAMED, List.of(SimulatedDatabase.DEFECTIVE_NODE_NAME))));
-    }
-    if (simulator.drawBoolean(0.4)) {
-      TargetRole role = simulator.drawElement(List.of(TargetRole.values()));
-      FaultKind kind =
-          simulator.drawElement(
-              Stream.of(FaultKind.CRASH, FaultKind.PAUSE, FaultKind.PARTITION)
-                  .filter(role::supportsKind)
-                  .toList());
-      fixedFaults.add(
-          drawTimes(
-              new FaultSpecification(
-                  kind,
-                  role,
-                  role == TargetRole.DATABASE ? TargetSelector.MAJORITY : TargetSelector.ONE)));
-    }
-    return new ScheduleOptions(
-        simulator.drawBoolean(0.8) ? ScheduleOptions.DEFAULT.randomFaults() : List.of(),
-        Duration.ofSeconds(3),
-        Duration.ofMillis(1_500),
-        fixedFaults);
-  }
-
-  private ScheduledFault drawTimes(FaultSpecification specification) {
-    return new ScheduledFault(
-        simulator.drawInteger(2_000, 15_000), simulator.drawInteger(500, 4_000), specification);
   }
 
   private void checkNextRun(SimulatedRun previous) {

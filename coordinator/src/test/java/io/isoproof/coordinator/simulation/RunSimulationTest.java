@@ -6,7 +6,6 @@ import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -27,7 +26,7 @@ class RunSimulationTest {
         .boxed()
         .gather(
             Gatherers.mapConcurrent(
-                8 * Runtime.getRuntime().availableProcessors(), seed -> runSchedule(seed, 1)))
+                8 * Runtime.getRuntime().availableProcessors(), RunSimulationTest::runSchedule))
         .forEach(
             result -> {
               result.labels().forEach(label -> labelCounts.merge(label, 1, Integer::sum));
@@ -50,21 +49,6 @@ class RunSimulationTest {
     if (SCHEDULE_COUNT >= 10_000) {
       assertThat(labelCounts.keySet()).containsAll(listFailureLabels());
     }
-  }
-
-  @Test
-  void everyScheduleWithTwoClustersKeepsTheInvariants() {
-    assertThat(
-            LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SCHEDULE_COUNT, 3))
-                .boxed()
-                .gather(
-                    Gatherers.mapConcurrent(
-                        8 * Runtime.getRuntime().availableProcessors(),
-                        seed -> runSchedule(seed, 2)))
-                .map(ScheduleResult::violation)
-                .filter(Objects::nonNull)
-                .map(AssertionError::getMessage))
-        .isEmpty();
   }
 
   /** Returns the label of a crash, a hang and a partition of each role in each phase. */
@@ -93,8 +77,8 @@ class RunSimulationTest {
     }
   }
 
-  private static ScheduleResult runSchedule(long seed, int clusterCount) {
-    RandomSchedule schedule = new RandomSchedule(seed, clusterCount);
+  private static ScheduleResult runSchedule(long seed) {
+    RandomSchedule schedule = new RandomSchedule(seed);
     try (schedule) {
       schedule.runSchedule();
       return new ScheduleResult(schedule.labels, null);

@@ -2,10 +2,13 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.protocol.LogMatch;
+import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.coordinator.simulation.SimulatedReplica.Entry;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.workload.generator.KeySpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +21,11 @@ final class SimulatedDatabase {
   static final int NODE_COUNT = 3;
   static final int DEFECTIVE_NODE_INDEX = NODE_COUNT - 1;
   static final String DEFECTIVE_NODE_NAME = "n" + NODE_COUNT;
+
+  /** The plugin declares an exit with this code normal. */
+  static final int NORMAL_EXIT_CODE = 42;
+
+  private static final long UNPUBLISHED_WORKLOAD_MILLIS = 6_000;
   private static final List<Integer> EXIT_CODES = List.of(0, 1, 134, 137, 139, 143);
 
   /** What a client learns. The reads in {@code operations} have values if it committed. */
@@ -35,8 +43,23 @@ final class SimulatedDatabase {
   /** How long a restarted node takes to serve again. */
   int recoveryMillis;
 
-  /** Whether pinned reads lack a transaction until a later one has committed. */
-  boolean publishesOnWrite;
+  /** If not 0, pinned reads lack the end of the workload for this long after the first of them. */
+  int publishDelayMillis;
+
+  /** Whether the last node by design serves no reads, which the plugin declares. */
+  boolean hasUnreadableNode;
+
+  /** Whether the last node is yet to exit with {@link #NORMAL_EXIT_CODE}. */
+  boolean exitsNormally;
+
+  /** Whether the last node has exited without a request. */
+  boolean hasNodeExited;
+
+  /** When the last node was last seen to run without serving because of the defect, or -1. */
+  long brokenMillis = -1;
+
+  /** Whether the heal of a fault restarted the last node, and it never served again. */
+  boolean isBrokenByFault;
 
   /** The machine whose clients cannot reach the last node, or null. */
   SimulatedMachine cutOffMachine;
@@ -59,6 +82,8 @@ final class SimulatedDatabase {
   private boolean abortedValueRead;
   private boolean hasWorkloadData;
   private boolean dataDeleted;
+  private boolean dataReplaced;
+  private long publishMillis = -1;
 
   SimulatedDatabase(SimulatedRun run, int clusterIndex, DatabaseDefect defect) {
     this.run = run;
@@ -84,12 +109,61 @@ final class SimulatedDatabase {
     }
   }
 
-  private boolean hasOccurred(DatabaseDefect candidate) {
+  boolean hasOccurred(DatabaseDefect candidate) {
     return defect == candidate && hasDefectOccurred();
   }
 
   boolean isAbortedValueRead() {
     return abortedValueRead;
+  }
+
+  boolean isDataReplaced() {
+    return dataReplaced;
+  }
+
+  boolean canReadDefectiveNode() {
+    return pinsReads && !hasUnreadableNode;
+  }
+
+  /** Returns whether the last node lacks for good an append that a sweep must read there. */
+  boolean lacksRecentAppend() {
+    return hasOccurred(DatabaseDefect.STALLED_REPLICA)
+        || (hasOccurred(DatabaseDefect.DIVERGED_REPLICA)
+            && run.recentKeyCount == SimulatedWorker.MAX_KEY_COUNT);
+  }
+
+  int countHiddenAppends() {
+    return hiddenValuesByKey.size();
+  }
+
+  /** Counts the keys to which the workload appended at its end, and that are published late. */
+  long countUnpublishedKeys() {
+    return log.stream()
+        .filter(entry -> entry.acknowledged() && entry.commitMillis() > computePublishedMillis())
+        .map(Entry::key)
+        .distinct()
+        .count();
+  }
+
+  private long computePublishedMillis() {
+    return run.getStartMillis(RunPhase.RUNNING)
+        + run.configuration.duration().toMillis()
+        - UNPUBLISHED_WORKLOAD_MILLIS;
+  }
+
+  @Override
+  public String toString() {
+    return "cluster %d: defect %s after %d ms, lag %d, recovery %d, publish delay %d, unreadable node %s, normal exit %s, cut off from %s"
+        .formatted(
+            clusterIndex + 1,
+            defect,
+            defectDelayMillis,
+            lagMillis,
+            recoveryMillis,
+            publishDelayMillis,
+            hasUnreadableNode,
+            exitsNormally,
+            cutOffMachine);
   }
 
   boolean isDataDeleted() {
@@ -99,17 +173,6 @@ final class SimulatedDatabase {
   /** Returns the latest incarnation, or null. */
   SimulatedNode getNode(int nodeIndex) {
     return nodes[nodeIndex];
-  }
-
-  SimulatedMachine getDefectiveMachine() {
-    return run.fleet.getMachine(
-        run.readLog()
-            .findRunStart()
-            .orElseThrow()
-            .placement()
-            .nodes()
-            .get(clusterIndex * NODE_COUNT + DEFECTIVE_NODE_INDEX)
-            .agent());
   }
 
   SimulatedNode startNode(SimulatedMachine machine, String name, boolean initialize) {
@@ -126,9 +189,10 @@ final class SimulatedDatabase {
         isRestart
             && (node.hasDefect(DatabaseDefect.HANGS_AFTER_RESTART)
                 || node.hasDefect(DatabaseDefect.EXITS_AFTER_RESTART));
-    boolean isBeforeSweep = run.getPhase().compareTo(RunPhase.SWEEPING) < 0;
-    if (node.broken && isBeforeSweep) {
+    if (node.broken) {
       markDefect();
+      brokenMillis = simulator.getNowMillis();
+      isBrokenByFault |= run.getHost(machine).isHeldByFault(name);
     }
     if (defect == DatabaseDefect.LOSES_WRITES_IN_REBOOT
         && isRestart
@@ -149,6 +213,26 @@ final class SimulatedDatabase {
     }
   }
 
+  /** Returns what an agent that has followed the node's log to its end has found. */
+  LogStatus readLog(String nodeName) {
+    DatabaseDefect logged =
+        hasDefectOccurred() && SimulatedNode.parseIndex(nodeName) == DEFECTIVE_NODE_INDEX
+            ? defect
+            : DatabaseDefect.NONE;
+    boolean isCrash = logged == DatabaseDefect.LOGS_CRASH;
+    boolean isMatched =
+        isCrash
+            ? run.hasCrashPatterns
+            : (logged == DatabaseDefect.LOGS_ERROR
+                    || logged == DatabaseDefect.LOGS_ERROR_IN_SHUTDOWN)
+                && !run.configuration.health().logPatterns().isEmpty();
+    return new LogStatus(
+        nodeName,
+        1,
+        isMatched ? List.of(new LogMatch(nodeName, isCrash, "server.log: ERROR")) : List.of(),
+        logged == DatabaseDefect.LOSES_LOG_LINES ? "server.log was deleted" : null);
+  }
+
   void hangDefectiveNode() {
     nodes[DEFECTIVE_NODE_INDEX].broken = true;
   }
@@ -158,11 +242,15 @@ final class SimulatedDatabase {
     replicas.get(SimulatedNode.parseIndex(nodeName)).truncateLog(0);
   }
 
-  /** Gives every node the empty tables of another user. */
+  /** Gives every node the lists of another run, which has used the same keys. */
   void replaceData() {
-    log.clear();
+    simulator.addTrace("the data of cluster %d is replaced".formatted(clusterIndex + 1));
+    dataReplaced = true;
+    boolean isEmpty = simulator.drawBoolean(0.5);
+    log.removeIf(entry -> isEmpty || KeySpace.isMarkerKey(entry.key()));
+    log.replaceAll(entry -> new Entry(entry.key(), entry.value() + (1 << 30), 0, false));
     hiddenValuesByKey.clear();
-    replicas.forEach(replica -> replica.truncateLog(0));
+    replicas.forEach(replica -> replica.truncateLog(log.size()));
   }
 
   /** Lets {@code node} fetch what its peers have stored. */
@@ -178,7 +266,9 @@ final class SimulatedDatabase {
   private boolean answers(SimulatedProcess client, int nodeIndex) {
     return client.canReach(nodes[nodeIndex])
         && nodes[nodeIndex].isServing()
-        && !(nodeIndex == DEFECTIVE_NODE_INDEX && client.machine.equals(cutOffMachine));
+        && !(nodeIndex == DEFECTIVE_NODE_INDEX
+            && client.machine.equals(cutOffMachine)
+            && !client.machine.equals(nodes[nodeIndex].machine));
   }
 
   boolean hasQuorum(int nodeIndex) {
@@ -218,7 +308,8 @@ final class SimulatedDatabase {
         .as("the harness sets up a database that has data")
         .isFalse();
     if (available) {
-      replaceData();
+      log.clear();
+      replicas.forEach(replica -> replica.truncateLog(0));
     }
     return available;
   }
@@ -227,6 +318,12 @@ final class SimulatedDatabase {
   Reply executeTransaction(
       SimulatedProcess client, List<MicroOperation> operations, boolean isWorkload) {
     int primaryIndex = findPrimary(client);
+    assertThat(
+            dataReplaced
+                && primaryIndex >= 0
+                && !operations.stream().allMatch(MicroOperation.Read.class::isInstance))
+        .as("the harness appends to another run's data")
+        .isFalse();
     boolean isDefectDue = isWorkload && isDefectDue();
     if (isDefectDue && primaryIndex >= 0) {
       startLastingDefect();
@@ -279,11 +376,32 @@ final class SimulatedDatabase {
 
   private void startLastingDefect() {
     SimulatedNode node = nodes[DEFECTIVE_NODE_INDEX];
+    boolean isServing = node != null && node.isServing() && node.wasReady;
     switch (defect) {
-      case COMMITS_ONLY_AT_FIRST, HANGS, STALLED_REPLICA, HIDES_LAST_APPENDS -> markDefect();
-      case NODE_EXIT -> {
-        if (node != null && node.isServing() && node.wasReady) {
+      case COMMITS_ONLY_AT_FIRST, HANGS, STALLED_REPLICA, HIDES_LAST_APPENDS, REFUSES_READS ->
           markDefect();
+      case LOGS_ERROR, LOGS_CRASH, LOSES_LOG_LINES -> {
+        if (isServing) {
+          markDefect();
+        }
+      }
+      case NODE_HANGS -> {
+        if (isServing) {
+          markDefect();
+          node.broken = true;
+        }
+      }
+      case NONE -> {
+        if (isServing && exitsNormally) {
+          exitsNormally = false;
+          hasNodeExited = true;
+          node.exitProcess(NORMAL_EXIT_CODE);
+        }
+      }
+      case NODE_EXIT -> {
+        if (isServing) {
+          markDefect();
+          hasNodeExited = true;
           node.exitProcess(simulator.drawElement(EXIT_CODES));
         }
       }
@@ -302,12 +420,10 @@ final class SimulatedDatabase {
       markDefect();
       replicas.get(DEFECTIVE_NODE_INDEX).skippedEntry = entries.getLast();
     }
-    if (publishesOnWrite && !entries.isEmpty()) {
-      hiddenValuesByKey.clear();
-    }
+
     for (Entry entry : entries) {
       hiddenValuesByKey.remove(entry.key());
-      if (publishesOnWrite || (isWorkload && hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS))) {
+      if (isWorkload && hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)) {
         hiddenValuesByKey.put(entry.key(), entry.value());
       }
     }
@@ -320,18 +436,28 @@ final class SimulatedDatabase {
     }
   }
 
+  /** Returns whether the node answers a read of {@code client}, itself or through the primary. */
+  boolean servesReads(SimulatedProcess client, int nodeIndex) {
+    return answers(client, nodeIndex)
+        && !hasOccurred(DatabaseDefect.HANGS)
+        && !(nodeIndex == DEFECTIVE_NODE_INDEX
+            && (hasUnreadableNode || hasOccurred(DatabaseDefect.REFUSES_READS)));
+  }
+
   /** Reads one node's own copy. Returns empty if that node does not answer. */
   Optional<List<MicroOperation>> readPinned(
       SimulatedProcess client, int nodeIndex, List<Long> keys) {
-    if (!answers(client, nodeIndex) || hasOccurred(DatabaseDefect.HANGS)) {
+    if (!servesReads(client, nodeIndex)) {
       return Optional.empty();
     }
+    if (publishMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+      publishMillis = simulator.getNowMillis() + publishDelayMillis;
+    }
     return Optional.of(
-        keys.stream().map(key -> createRead(key, peekList(nodeIndex, key))).toList());
+        keys.stream().map(key -> createRead(key, readOwnList(nodeIndex, key))).toList());
   }
 
-  /** Returns what a pinned read would, without being one. */
-  List<Long> peekList(int nodeIndex, long key) {
+  private List<Long> readOwnList(int nodeIndex, long key) {
     long maxCommitMillis = Long.MAX_VALUE;
     if (nodeIndex == DEFECTIVE_NODE_INDEX) {
       maxCommitMillis =
@@ -342,6 +468,20 @@ final class SimulatedDatabase {
     SimulatedReplica replica = replicas.get(nodeIndex);
     replica.applyEntries(log, maxCommitMillis);
     List<Long> values = replica.readList(key);
+    if (simulator.getNowMillis() < publishMillis) {
+      long publishedMillis = computePublishedMillis();
+      values =
+          values.subList(
+              0,
+              (int)
+                  Math.min(
+                      values.size(),
+                      log.stream()
+                          .filter(
+                              entry ->
+                                  entry.key() == key && entry.commitMillis() <= publishedMillis)
+                          .count()));
+    }
     return !values.isEmpty() && values.getLast().equals(hiddenValuesByKey.get(key))
         ? values.subList(0, values.size() - 1)
         : values;

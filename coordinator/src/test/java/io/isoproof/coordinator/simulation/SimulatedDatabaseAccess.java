@@ -23,12 +23,14 @@ record SimulatedDatabaseAccess(
 
   @Override
   public boolean isNormalExit(int exitCode, String description) {
-    return false;
+    return exitCode == SimulatedDatabase.NORMAL_EXIT_CODE;
   }
 
   @Override
   public List<String> getCrashLogPatterns() {
-    return List.of();
+    return coordinator.machine.fleet.runsById.get(assignment.runId()).hasCrashPatterns
+        ? List.of("signal 11")
+        : List.of();
   }
 
   @Override
@@ -43,7 +45,10 @@ record SimulatedDatabaseAccess(
 
   @Override
   public CompletableFuture<List<String>> findUnreadableNodes(int clusterIndex) {
-    return answerLater(List.of());
+    return answerLater(
+        databases.get(clusterIndex).hasUnreadableNode
+            ? List.of(assignment.listNodes(clusterIndex).getLast().name())
+            : List.of());
   }
 
   @Override

@@ -16,9 +16,12 @@ import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What the workers of a run have recorded, and the real checker's view of it. */
@@ -63,6 +66,9 @@ final class SimulatedHistory {
   final List<ActivityRecorded> activities = new ArrayList<>();
   final List<RecordedTransaction> transactions = new ArrayList<>();
   private final SimulatedRun run;
+  private final NavigableMap<Integer, List<Runnable>> actionsBySweepCount = new TreeMap<>();
+  private final List<Runnable> confirmationActions = new ArrayList<>();
+  private int sweepCount;
   private CheckResult lastResult;
   private int checkedCount;
 
@@ -70,9 +76,30 @@ final class SimulatedHistory {
     this.run = run;
   }
 
+  /** Runs {@code action} when {@code count} transactions have followed the workload. */
+  void scheduleAfterSweepTransactions(int count, Runnable action) {
+    actionsBySweepCount.computeIfAbsent(count, _ -> new ArrayList<>()).add(action);
+  }
+
+  /** Runs {@code action} after the sweep's first transaction that appends and reads. */
+  void scheduleAfterConfirmation(Runnable action) {
+    confirmationActions.add(action);
+  }
+
+  private void runScheduledActions(SweepKind sweepKind) {
+    if (run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+      actionsBySweepCount.getOrDefault(++sweepCount, List.of()).forEach(Runnable::run);
+    }
+    if (sweepKind == SweepKind.CONCLUSIVE) {
+      confirmationActions.forEach(Runnable::run);
+      confirmationActions.clear();
+    }
+  }
+
   /** Records a transaction. Its stamps are its rank, and its wall time is that of the worker. */
   void addTransaction(
       SimulatedWorker worker, SweepKind sweepKind, SimulatedDatabase.Reply reply, long process) {
+    runScheduledActions(sweepKind);
     int rank = transactions.size();
     transactions.add(
         new RecordedTransaction(

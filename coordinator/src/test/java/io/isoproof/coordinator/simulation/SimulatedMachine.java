@@ -30,6 +30,12 @@ final class SimulatedMachine {
   boolean diskFull;
   boolean undoFails;
 
+  /** Whether it fails to start workers and checkers. */
+  boolean refusesWork;
+
+  /** The one machine to which it has no route, or null. */
+  SimulatedMachine unreachableMachine;
+
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private SimulatedAgent agent;
   private boolean powered = true;
@@ -66,10 +72,14 @@ final class SimulatedMachine {
   }
 
   boolean hasRoute(SimulatedMachine other) {
-    return equals(other) || (isOnline() && other.isOnline());
+    return equals(other)
+        || (isOnline()
+            && other.isOnline()
+            && !other.equals(unreachableMachine)
+            && !equals(other.unreachableMachine));
   }
 
-  private boolean isOnline() {
+  boolean isOnline() {
     return powered && !hung && !isolated;
   }
 
@@ -88,6 +98,13 @@ final class SimulatedMachine {
     for (int index = 0; index < processes.size(); index++) {
       processes.get(index).runTick();
     }
+  }
+
+  void setRefusal(boolean refuses) {
+    refusesWork = refuses;
+    listProcesses().stream()
+        .filter(process -> refuses && process.usesPipes())
+        .forEach(SimulatedProcess::killProcess);
   }
 
   void cutPower() {

@@ -38,7 +38,11 @@ final class SimulatedNode extends SimulatedProcess {
 
   @Override
   void processTick() {
+    if (broken) {
+      database.brokenMillis = simulator.getNowMillis();
+    }
     if (broken && database.defect == DatabaseDefect.EXITS_AFTER_RESTART) {
+      database.hasNodeExited = true;
       exitProcess(1);
     }
     database.copyLog(this);
@@ -46,8 +50,12 @@ final class SimulatedNode extends SimulatedProcess {
 
   @Override
   boolean stopProcess(Duration timeout) {
+    if (isRunning() && hasDefect(DatabaseDefect.LOGS_ERROR_IN_SHUTDOWN)) {
+      database.markDefect();
+    }
     if (isRunning() && hasDefect(DatabaseDefect.PANICS_IN_SHUTDOWN)) {
       database.markDefect();
+      database.hasNodeExited = true;
       exitProcess(PANIC_EXIT_CODE);
       return true;
     }

@@ -61,7 +61,13 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public void launchProcess(
-      AgentRequest.StartProcess request, boolean firstStart, Runnable onCreated) {
+      AgentRequest.StartProcess request, boolean firstStart, Runnable onCreated)
+      throws IOException {
+    if (machine.refusesWork
+        && (request instanceof AgentRequest.StartWorker
+            || request instanceof AgentRequest.StartChecker)) {
+      throw new IOException("Cannot allocate memory");
+    }
     assertThat(isAlive()).as("%s is alive when it is started again", process).isFalse();
     SimulatedAgent parent = machine.getAgent();
     Consumer<Object> output =

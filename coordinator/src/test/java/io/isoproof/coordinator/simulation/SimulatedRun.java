@@ -12,6 +12,7 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.state.RunManifest;
@@ -19,7 +20,6 @@ import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -42,6 +42,12 @@ final class SimulatedRun {
   /** Exceeds the sum of the timeouts that one run can reach. */
   private static final long TIME_LIMIT_MILLIS = 15 * 60_000;
 
+  /** The settings of a test file that most simulated tests leave at their defaults. */
+  record TestOptions(
+      boolean durability, boolean failFast, HealthSection health, Integer maxLostCount) {
+    static final TestOptions DEFAULT = new TestOptions(true, false, HealthSection.DEFAULT, null);
+  }
+
   final Simulator simulator;
   final SimulatedFleet fleet;
   final String runId;
@@ -57,14 +63,25 @@ final class SimulatedRun {
   /** Every outcome that a coordinator or a standby has printed. */
   final List<RunOutcome> outcomes = new ArrayList<>();
 
-  /** The seconds of the plan in which the workload sent transactions to the database. */
-  final BitSet loadSeconds = new BitSet();
+  /** Every outcome that a checker has decided. */
+  final List<RunOutcome.Kind> decidedKinds = new ArrayList<>();
 
-  /** The seconds of the plan in which the workload committed. */
-  final BitSet commitSeconds = new BitSet();
+  final RunObserver observer;
 
-  /** The second of the plan at which each fault first had an effect. */
-  final Map<Long, Integer> effectSecondsByFaultId = new TreeMap<>();
+  /** When each fault first had an effect. */
+  final Map<Long, Long> effectMillisByFaultId = new TreeMap<>();
+
+  /** The machines on which a fault was in effect when the last results were written. */
+  List<SimulatedMachine> machinesWithFinalEffects = List.of();
+
+  /** About how many retired keys the sweep reads on every node. */
+  int recentKeyCount = SimulatedWorker.MAX_KEY_COUNT;
+
+  /** Whether the plugin declares log lines that show a crash. */
+  boolean hasCrashPatterns;
+
+  /** Whether every agent finds that its firewall rules cut nothing. */
+  boolean failsPartitions;
 
   /** The machine of each checker that was started, in order. */
   final List<SimulatedMachine> checkerMachines = new ArrayList<>();
@@ -110,6 +127,7 @@ final class SimulatedRun {
             .toList();
     database = databases.getLast();
 
+    observer = new RunObserver(this);
     fleet.runsById.put(runId, this);
     int agentCount =
         (int) fleet.machines.stream().filter(machine -> !machine.roles.isEmpty()).count();
@@ -150,15 +168,26 @@ final class SimulatedRun {
       int workerProcessCount,
       ScheduleOptions faults,
       int clusterCount) {
+    return createConfiguration(
+        seed, durationSeconds, workerProcessCount, faults, clusterCount, TestOptions.DEFAULT);
+  }
+
+  static TestConfiguration createConfiguration(
+      long seed,
+      int durationSeconds,
+      int workerProcessCount,
+      ScheduleOptions faults,
+      int clusterCount,
+      TestOptions options) {
     return new TestConfiguration(
         "simulation",
         Duration.ofSeconds(durationSeconds),
         seed,
         List.of(ConsistencyModel.SNAPSHOT_ISOLATION),
-        true,
+        options.durability(),
         false,
         /* sweepListLimit= */ Integer.MAX_VALUE,
-        false,
+        options.failFast(),
         new TestConfiguration.DatabaseSection(
             "simulated",
             SimulatedDatabase.NODE_COUNT,
@@ -184,8 +213,8 @@ final class SimulatedRun {
             /* sweep= */ Duration.ofSeconds(90),
             /* reread= */ Duration.ofSeconds(3),
             /* check= */ Duration.ofSeconds(120)),
-        HealthSection.DEFAULT,
-        null);
+        options.health(),
+        options.maxLostCount());
   }
 
   SimulatedDatabase getDatabase(String nodeName) {
@@ -214,6 +243,16 @@ final class SimulatedRun {
     return new RunLog(recorders.getRecords());
   }
 
+  /** Does what {@code isoproof check} does. */
+  CheckOutcome checkStoredHistory() {
+    return CheckOutcome.decideOutcome(
+        history.checkHistory(),
+        new RunLog(
+            Stream.<ControlRecord>concat(
+                    recorders.getRecords().stream(), history.activities.stream())
+                .toList()));
+  }
+
   SimulatedRunHost getHost(SimulatedMachine machine) {
     return machine.runHostsById.get(runId);
   }
@@ -238,7 +277,9 @@ final class SimulatedRun {
   }
 
   boolean isStoppedByUser() {
-    return directories.getFirst().stopRequested;
+    return directories.getFirst().stopRequested
+        || (configuration.failFast()
+            && databases.stream().anyMatch(SimulatedDatabase::isAbortedValueRead));
   }
 
   boolean isActive() {
@@ -266,12 +307,19 @@ final class SimulatedRun {
         .min(Comparator.comparing(RunOutcome::lacksSealedHistory));
   }
 
+  boolean needsHeal() {
+    return directories.getFirst().manifest.placement() != null
+        && findOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
+  }
+
   /** Does what {@code isoproof heal} does to an unfinished run, and returns whether it was one. */
   boolean healRun() {
-    SimulatedRunDirectory directory = directories.getFirst();
-    if (directory.manifest.placement() == null
-        || !findOutcome().map(RunOutcome::lacksSealedHistory).orElse(true)) {
+    if (!needsHeal()) {
       return false;
+    }
+    SimulatedRunDirectory directory = directories.getFirst();
+    if (!recorders.areWorkerStreamsClosed()) {
+      observer.attemptStartMillis = simulator.getNowMillis();
     }
     simulator.addTrace("isoproof heal");
     directory.finishRequested = true;
@@ -305,6 +353,7 @@ final class SimulatedRun {
           .as("P4: the faults in effect when one is logged as healed")
           .doesNotContain((long) fault.id());
     }
+    observer.observeRecord();
   }
 
   void observeEffect(long faultId, SimulatedMachine machine) {
@@ -321,7 +370,7 @@ final class SimulatedRun {
           "P4: fault %d takes effect on %s, but the log has %s"
               .formatted(faultId, machine, logged));
     }
-    effectSecondsByFaultId.putIfAbsent(faultId, computePlanSecond());
+    effectMillisByFaultId.putIfAbsent(faultId, simulator.getNowMillis());
   }
 
   void observeResults(RunLog log, RunOutcome.Kind kind) {
@@ -331,6 +380,13 @@ final class SimulatedRun {
           .as("P4: the faults reported as stuck")
           .containsAll(listEffectiveFaultIds());
     }
+    decidedKinds.add(kind);
+    machinesWithFinalEffects =
+        fleet.machines.stream()
+            .filter(
+                machine ->
+                    getHost(machine) != null && !getHost(machine).listEffectiveFaultIds().isEmpty())
+            .toList();
     observePhase(RunPhase.FINISHED);
   }
 
@@ -338,19 +394,11 @@ final class SimulatedRun {
     assertThat(streamIds.add(streamId)).as("stream %d has one writer", streamId).isTrue();
   }
 
-  void observeTransactions(boolean committed) {
-    int second = computePlanSecond();
-    if (second < configuration.duration().toSeconds()) {
-      loadSeconds.set(second);
-      commitSeconds.set(second, committed || commitSeconds.get(second));
-    }
-  }
-
-  private int computePlanSecond() {
+  void observeTransaction(SimulatedDatabase cluster, boolean committed) {
     if (!hasWorkloadStarted()) {
       throw new AssertionError("the workload runs before its start is logged");
     }
-    return (int) (Math.max(0, simulator.getNowMillis() - getStartMillis(RunPhase.RUNNING)) / 1_000);
+    observer.observeTransaction(cluster, committed);
   }
 
   List<Long> listEffectiveFaultIds() {

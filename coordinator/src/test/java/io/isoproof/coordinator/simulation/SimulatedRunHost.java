@@ -64,6 +64,14 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
     return ids;
   }
 
+  boolean isHeldByFault(String name) {
+    return controlsByName
+        .get(name)
+        .findRecord()
+        .filter(record -> !record.faultIds().isEmpty())
+        .isPresent();
+  }
+
   boolean hasLiveProcess() {
     return controlsByName.values().stream().anyMatch(SimulatedProcessControl::isAlive);
   }
@@ -130,12 +138,23 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
 
   @Override
   public AgentStatus createStatus(List<ProcessStatus> processes, List<FaultStatus> activeFaults) {
-    return new AgentStatus(processes, activeFaults, 1L << 40, null);
+    return new AgentStatus(
+        processes,
+        activeFaults,
+        1L << 40,
+        null,
+        readRemainingLogs(Duration.ZERO).stream()
+            .flatMap(status -> status.matches().stream())
+            .toList());
   }
 
   @Override
   public List<LogStatus> readRemainingLogs(Duration timeout) {
-    return List.of();
+    return readProcessRecords().stream()
+        .map(ProcessRecord::request)
+        .filter(AgentRequest.StartNode.class::isInstance)
+        .map(request -> run.getDatabase(request.name()).readLog(request.name()))
+        .toList();
   }
 
   @Override
@@ -189,7 +208,11 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
 
   @Override
   public String applyFault(
-      long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected) {
+      long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected)
+      throws IOException {
+    if (run.failsPartitions) {
+      throw new IOException("the rules cut nothing");
+    }
     run.observeEffect(faultId, machine);
     rulesByFaultId.put(faultId, fault);
     onInjected.run();

@@ -150,7 +150,7 @@ final class SimulatedWorker extends SimulatedProcess {
     SimulatedDatabase.Reply reply = database.executeTransaction(this, operations, true);
     recordTransaction(reply, SweepKind.NONE);
     workloadOkCount += reply.outcome() == Outcome.OK ? TRANSACTIONS_PER_TICK : 0;
-    run.observeTransactions(reply.outcome() == Outcome.OK);
+    run.observeTransaction(database, reply.outcome() == Outcome.OK);
     return null;
   }
 

@@ -1,0 +1,151 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Whether a run that started its workload tested too little. */
+record ExpectedCoverage(RunTruth truth) {
+  /** Workers count once a second, and a takeover or a killed worker hides some counts. */
+  private static final long TOLERANCE_MILLIS = 2_000;
+
+  /** A planned fault of the database, and whether it took effect while workers ran. */
+  record PlannedFault(FaultKind kind, Certainty effective) {}
+
+  Certainty hasShortfall() {
+    Certainty shortfall =
+        Certainty.matchAny(truth.run.databases.stream(), this::lacksCommits).or(lacksFaults());
+    return truth.run.isStoppedByUser() && !isStopLongAfterStart()
+        ? shortfall.or(Certainty.MAYBE).and(Certainty.MAYBE)
+        : shortfall;
+  }
+
+  private boolean isStopLongAfterStart() {
+    return truth.observer.workloadEndMillis - getStartMillis() > 8_000;
+  }
+
+  private long getStartMillis() {
+    return truth.run.getStartMillis(RunPhase.RUNNING);
+  }
+
+  /** A run that the user stops is judged on the time that it ran. */
+  private long getEndMillis() {
+    long plannedMillis = getStartMillis() + truth.run.configuration.duration().toMillis();
+    return truth.run.isStoppedByUser() && !truth.healed
+        ? Math.min(plannedMillis, truth.observer.workloadEndMillis)
+        : plannedMillis;
+  }
+
+  /** Returns whether appends did not commit in most windows, however those are laid out. */
+  Certainty lacksCommits(SimulatedDatabase database) {
+    TickSet commits = truth.observer.getSamples(database).commits();
+    long startMillis = getStartMillis();
+    long durationMillis = getEndMillis() - startMillis;
+    boolean endsEarly =
+        !commits.containsAny(startMillis + computeEarlyEndMillis(database), getEndMillis());
+    return Certainty.of(
+        endsEarly && !truth.run.isStoppedByUser(),
+        commits.measureMillis(startMillis, getEndMillis()) < 0.65 * durationMillis);
+  }
+
+  /** Commits that end by this time miss half of the time that no fault excuses. */
+  private long computeEarlyEndMillis(SimulatedDatabase database) {
+    long durationMillis = getEndMillis() - getStartMillis();
+    long faultMillis =
+        truth.schedule.stream()
+            .filter(fault -> concerns(fault, database))
+            .mapToLong(ScheduledFault::durationMillis)
+            .sum();
+    return (durationMillis - Math.min(faultMillis, durationMillis / 2)) / 2 - TOLERANCE_MILLIS;
+  }
+
+  private static boolean concerns(ScheduledFault fault, SimulatedDatabase database) {
+    return fault.specification().cluster() == 0
+        || fault.specification().computeClusterIndex() == database.clusterIndex;
+  }
+
+  /** Returns whether most planned faults, or all of one planned kind, had no effect. */
+  Certainty lacksFaults() {
+    List<PlannedFault> faults = listPlannedFaults();
+    if (faults.isEmpty()) {
+      return Certainty.of(false, !truth.log.getSkippedFaults().isEmpty());
+    }
+    Map<FaultKind, Certainty> effectByKind =
+        faults.stream()
+            .collect(Collectors.toMap(PlannedFault::kind, PlannedFault::effective, Certainty::or));
+    Certainty shortfall =
+        Certainty.of(
+                2 * countFaults(faults, Certainty.MAYBE) <= faults.size(),
+                2 * countFaults(faults, Certainty.YES) <= faults.size())
+            .or(Certainty.matchAny(effectByKind.values().stream(), Certainty::negate));
+    return truth.run.isStoppedByUser() ? shortfall.and(Certainty.MAYBE) : shortfall;
+  }
+
+  static long countFaults(List<PlannedFault> faults, Certainty minimum) {
+    return faults.stream().filter(fault -> fault.effective().compareTo(minimum) >= 0).count();
+  }
+
+  /** Returns the faults of the database that were due and not skipped. */
+  List<PlannedFault> listPlannedFaults() {
+    Set<Integer> skippedIds =
+        truth.log.getSkippedFaults().stream()
+            .map(skip -> skip.faultId())
+            .collect(Collectors.toSet());
+    return IntStream.rangeClosed(1, truth.schedule.size())
+        .filter(id -> !skippedIds.contains(id))
+        .filter(id -> truth.schedule.get(id - 1).specification().role() == TargetRole.DATABASE)
+        .filter(id -> getStartMillis() + truth.schedule.get(id - 1).startMillis() <= getEndMillis())
+        .mapToObj(
+            id ->
+                new PlannedFault(truth.schedule.get(id - 1).specification().kind(), tookEffect(id)))
+        .toList();
+  }
+
+  private Certainty tookEffect(int faultId) {
+    Long effectMillis = truth.run.effectMillisByFaultId.get((long) faultId);
+    if (effectMillis == null) {
+      return Certainty.NO;
+    }
+    ScheduledFault fault = truth.schedule.get(faultId - 1);
+    TickSet load =
+        truth
+            .observer
+            .getSamples(truth.run.databases.get(fault.specification().computeClusterIndex()))
+            .load();
+    boolean isConfirmed =
+        truth.log.getFaults().stream()
+            .filter(FaultRecord::effective)
+            .anyMatch(logged -> logged.id() == faultId);
+    return Certainty.of(
+        isConfirmed
+            && load.measureLongestMillis(
+                    Math.max(getStartMillis() + 1_000, effectMillis - TOLERANCE_MILLIS),
+                    Math.min(getEndMillis() - 500, effectMillis + TOLERANCE_MILLIS),
+                    false)
+                < 600,
+        isConfirmed
+            && load.containsAny(
+                effectMillis - 2 * TOLERANCE_MILLIS,
+                effectMillis + fault.durationMillis() + 2 * TOLERANCE_MILLIS));
+  }
+
+  /** Returns whether workers ran for longer than {@code limitMillis} without a commit. */
+  Certainty exceedsOutage(SimulatedDatabase database, long limitMillis) {
+    RunObserver.ClusterSamples samples = truth.observer.getSamples(database);
+    long outageMillis =
+        samples.commits().measureLongestMillis(getStartMillis(), getEndMillis(), false);
+    boolean hasSteadyLoad =
+        samples.load().measureLongestMillis(getStartMillis() + 1_500, getEndMillis() - 500, false)
+            < 600;
+    return Certainty.of(
+        hasSteadyLoad && outageMillis > limitMillis + 2 * TOLERANCE_MILLIS,
+        outageMillis > limitMillis - TOLERANCE_MILLIS);
+  }
+}

@@ -1,0 +1,278 @@
+package io.isoproof.coordinator.simulation;
+
+import static io.isoproof.coordinator.simulation.Certainty.MAYBE;
+import static io.isoproof.coordinator.simulation.Certainty.NO;
+import static io.isoproof.coordinator.simulation.Certainty.matchAny;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.coordinator.simulation.RunTruth.Node;
+import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.outcome.RunOutcome;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * The rules of docs/outcome.md, applied to what really happened in a run that started its workload.
+ */
+record ExpectedFindings(RunTruth truth) {
+  /** Returns each outcome whose row of the table may be the first that applies. */
+  Set<RunOutcome.Kind> listOutcomes() {
+    Set<RunOutcome.Kind> kinds = EnumSet.noneOf(RunOutcome.Kind.class);
+    if (!truth.mustFinish()) {
+      kinds.add(RunOutcome.Kind.UNKNOWN);
+    }
+    for (var row : evaluateRows().entrySet()) {
+      if (row.getValue() != NO) {
+        kinds.add(row.getKey());
+      }
+      if (row.getValue() == Certainty.YES) {
+        break;
+      }
+    }
+    return kinds;
+  }
+
+  Map<RunOutcome.Kind, Certainty> evaluateRows() {
+    Map<RunOutcome.Kind, Certainty> rows = new LinkedHashMap<>();
+    rows.put(RunOutcome.Kind.INVALID, matchAnyCluster(this::hasAnomaly));
+    rows.put(
+        RunOutcome.Kind.UNKNOWN,
+        new ExpectedCoverage(truth)
+            .hasShortfall()
+            .or(exceedsMaxLost())
+            .or(matchAnyCluster(this::failsSweep))
+            .or(lacksEvidence()));
+    rows.put(RunOutcome.Kind.STUCK_FAULT, hasStuckFault());
+    rows.put(
+        RunOutcome.Kind.UNHEALTHY,
+        matchAny(evaluateHealthChecks().values().stream(), each -> each));
+    rows.put(RunOutcome.Kind.VALID, matchAnyCluster(this::forbidsPass).negate());
+    return rows;
+  }
+
+  private Certainty matchAnyCluster(Function<SimulatedDatabase, Certainty> condition) {
+    return matchAny(truth.run.databases.stream(), condition);
+  }
+
+  private boolean sweeps() {
+    return truth.run.configuration.durability();
+  }
+
+  Certainty hasAnomaly(SimulatedDatabase database) {
+    if (!database.hasDefectOccurred()) {
+      return NO;
+    }
+    return switch (database.defect) {
+      case ANOMALY -> Certainty.of(database.isAbortedValueRead());
+      case LOST_WRITE, LOSES_WRITES_IN_REBOOT ->
+          Certainty.of(sweeps() && truth.canCommit(database) == Certainty.YES, true);
+      case DIVERGED_REPLICA -> Certainty.of(false, database.canReadDefectiveNode());
+      default -> NO;
+    };
+  }
+
+  /** Returns whether the cluster has a defect that rules out a pass, under whichever row. */
+  private Certainty forbidsPass(SimulatedDatabase database) {
+    Node node = truth.getDefectiveNode(database);
+    boolean isJudged = sweeps() && truth.run.configuration.health().convergence();
+    return Certainty.of(
+        (sweeps()
+                && (database.hasOccurred(DatabaseDefect.LOST_WRITE)
+                    || database.hasOccurred(DatabaseDefect.LOSES_WRITES_IN_REBOOT)))
+            || (isJudged
+                && isDiverged(node)
+                && truth.isLost(node.machine()) == NO
+                && !mayBeExempt(node)));
+  }
+
+  private boolean mayBeExempt(Node node) {
+    return truth.hasLostDisk(node.machine());
+  }
+
+  Certainty exceedsMaxLost() {
+    List<Certainty> losses =
+        truth.nodes.stream().map(Node::machine).distinct().map(truth::isLost).toList();
+    Integer configured = truth.run.configuration.maxLostCount();
+    int limit = configured != null ? configured : Math.max(1, losses.size() / 5);
+    return Certainty.of(
+        losses.stream().filter(lost -> lost == Certainty.YES).count() > limit,
+        losses.stream().filter(lost -> lost != NO).count() > limit);
+  }
+
+  Certainty failsSweep(SimulatedDatabase database) {
+    if (!sweeps()) {
+      return NO;
+    }
+    // Lost appends that cannot be confirmed leave it unfinished too.
+    return truth.canCommit(database).negate();
+  }
+
+  /** Returns whether a check cannot see a node that is neither lost nor stuck. */
+  Certainty lacksEvidence() {
+    return matchAny(truth.nodes.stream(), this::lacksEvidence);
+  }
+
+  private Certainty lacksEvidence(Node node) {
+    SimulatedDatabase database = node.database();
+    boolean hasUnreadLog =
+        node.isDefective() && database.hasOccurred(DatabaseDefect.LOSES_LOG_LINES) && followsLogs();
+    boolean isCutShort =
+        truth.hasLateFailure(failure -> failure.hidesAgent(node.machine()))
+            && node.isDefective()
+            && (database.lagMillis > 0 || database.publishDelayMillis > 0 || isDiverged(node));
+    return Certainty.of(
+        hasUnreadLog && isUndisturbed(node),
+        hasUnreadLog
+            || isCutShort
+            || truth.mayHideAgent(node.machine())
+            || (node.isDefective() && database.hasOccurred(DatabaseDefect.REFUSES_READS))
+            || (node.isDefective() && database.cutOffMachine != null && !truth.failures.isEmpty()));
+  }
+
+  private boolean followsLogs() {
+    return (truth.run.hasCrashPatterns && truth.run.configuration.health().nodeExits())
+        || !truth.run.configuration.health().logPatterns().isEmpty();
+  }
+
+  private boolean isUndisturbed(Node node) {
+    return !truth.hasFailure(failure -> failure.hidesAgent(node.machine())) && isStuck(node) == NO;
+  }
+
+  Certainty hasStuckFault() {
+    Certainty inEffect =
+        matchAny(
+            truth.run.machinesWithFinalEffects.stream(),
+            machine -> truth.isLost(machine).negate().and(Certainty.of(!isSilent(machine), true)));
+    boolean mayLackHeal =
+        truth.run.fleet.machines.stream().anyMatch(truth::mayHideAgent)
+            || truth.hasFailure(
+                failure -> failure.kind() == FailureKind.FAILING_UNDO && failure.isLong());
+    return matchAny(truth.nodes.stream(), this::isStuck)
+        .or(inEffect.and(Certainty.of(mayLackHeal)))
+        .or(Certainty.of(false, mayLackHeal));
+  }
+
+  private boolean isSilent(SimulatedMachine machine) {
+    return truth
+        .observer
+        .getSamples(machine)
+        .silent()
+        .containsAny(truth.endMillis - 20_000, truth.endMillis);
+  }
+
+  /** Returns whether a fault's target is not ready again, although its machine is not lost. */
+  private Certainty isStuck(Node node) {
+    SimulatedDatabase database = node.database();
+    boolean lacksQuorum = truth.canCommit(database) != Certainty.YES;
+    if (!node.isDefective() || database.brokenMillis < 0) {
+      return Certainty.of(false, lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
+    }
+    return Certainty.of(
+        database.isBrokenByFault
+            && !truth.hasFailure(failure -> failure.hidesAgent(node.machine())),
+        true);
+  }
+
+  /** Returns, for each enabled check, whether it must fail. */
+  Map<String, Certainty> evaluateHealthChecks() {
+    HealthSection health = truth.run.configuration.health();
+    Map<String, Certainty> checks = new LinkedHashMap<>();
+    if (health.nodeExits()) {
+      checks.put("node-exits", matchAnyCluster(this::hasFailedExit));
+    }
+    if (health.convergence() && sweeps()) {
+      checks.put("convergence", matchAnyCluster(this::failsToConverge));
+    }
+    if (health.maxOutage() != null) {
+      checks.put(
+          "max-outage",
+          matchAnyCluster(
+              database ->
+                  new ExpectedCoverage(truth)
+                      .exceedsOutage(database, health.maxOutage().toMillis())));
+    }
+    if (!health.logPatterns().isEmpty()) {
+      checks.put(
+          "log-patterns",
+          matchAnyCluster(
+              database ->
+                  isReported(
+                      database, DatabaseDefect.LOGS_ERROR, DatabaseDefect.LOGS_ERROR_IN_SHUTDOWN)));
+    }
+    return checks;
+  }
+
+  private Certainty hasFailedExit(SimulatedDatabase database) {
+    return isReported(
+            database,
+            DatabaseDefect.NODE_EXIT,
+            DatabaseDefect.PANICS_IN_SHUTDOWN,
+            DatabaseDefect.HANGS_IN_SHUTDOWN)
+        .or(
+            isReported(database, DatabaseDefect.LOGS_CRASH)
+                .and(Certainty.of(truth.run.hasCrashPatterns)))
+        .or(isReported(database, DatabaseDefect.EXITS_AFTER_RESTART).and(MAYBE));
+  }
+
+  /** Returns whether the cluster has one of {@code defects}, and its agent could report that. */
+  private Certainty isReported(SimulatedDatabase database, DatabaseDefect... defects) {
+    if (!List.of(defects).contains(database.defect) || !database.hasDefectOccurred()) {
+      return NO;
+    }
+    SimulatedMachine machine = truth.getDefectiveNode(database).machine();
+    long defectMillis = database.getDefectMillis();
+    long reportMillis = defectMillis + RunTruth.DETECTION_MILLIS;
+    boolean isReportedAtOnce =
+        !truth.hasFailure(
+            defectMillis - RunTruth.DETECTION_MILLIS,
+            reportMillis,
+            failure -> failure.victim() != Victim.WORKER && failure.victim() != Victim.CHECKER);
+    boolean isJournalKept =
+        !truth.hasFailure(
+            failure ->
+                (failure.hidesAgent(machine)
+                        && (failure.isLong()
+                            || failure.cutsPower()
+                            || defectMillis > truth.observer.workloadEndMillis))
+                    || failure.kind() == FailureKind.FULL_DISK);
+    return Certainty.of(
+        defectMillis < truth.endMillis && (isReportedAtOnce || isJournalKept), true);
+  }
+
+  /** Returns whether the node lacks appends for good, or does not serve, and a sweep can tell. */
+  private boolean isDiverged(Node node) {
+    SimulatedDatabase database = node.database();
+    return truth.isBroken(node)
+        || database.hasOccurred(DatabaseDefect.REFUSES_READS) && database.canReadDefectiveNode()
+        || (database.canReadDefectiveNode() && database.lacksRecentAppend());
+  }
+
+  Certainty failsToConverge(SimulatedDatabase database) {
+    Node node = truth.getDefectiveNode(database);
+    Certainty completes = truth.canCommit(database);
+    if (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS) && database.pinsReads) {
+      return Certainty.of(completes == Certainty.YES && database.countHiddenAppends() > 0, true);
+    }
+    if (!isDiverged(node)) {
+      boolean hidesAppend =
+          database.hasOccurred(DatabaseDefect.DIVERGED_REPLICA)
+              || database.hasOccurred(DatabaseDefect.STALLED_REPLICA);
+      return Certainty.of(
+          false,
+          (hidesAppend && database.canReadDefectiveNode())
+              || (completes != Certainty.YES && database.defect != DatabaseDefect.NONE));
+    }
+    return Certainty.of(
+        completes == Certainty.YES
+            && !truth.isImpaired(node)
+            && isStuck(node) == NO
+            && hasAnomaly(database) == NO
+            && !database.hasOccurred(DatabaseDefect.REFUSES_READS),
+        true);
+  }
+}

@@ -1,0 +1,13 @@
+package io.isoproof.coordinator.simulation;
+
+/** Assertions that cost nothing unless they fail. */
+final class Invariants {
+  private Invariants() {}
+
+  /** Throws an {@link AssertionError} with the formatted {@code violation} unless {@code holds}. */
+  static void require(boolean holds, String violation, Object... arguments) {
+    if (!holds) {
+      throw new AssertionError(violation.formatted(arguments));
+    }
+  }
+}

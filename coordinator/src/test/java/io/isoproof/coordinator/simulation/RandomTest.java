@@ -1,0 +1,150 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Draws a test file, a plugin and a database for each cluster, and starts their run. */
+record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
+  SimulatedRun startRun(long seed) {
+    int durationSeconds = simulator.drawInteger(16, 24);
+    List<DatabaseDefect> defects = drawDefects();
+    TestConfiguration configuration =
+        SimulatedRun.createConfiguration(
+            seed,
+            durationSeconds,
+            clusterCount * simulator.drawInteger(1, clusterCount == 1 ? 3 : 2),
+            drawFaults(defects, 1_000 * durationSeconds),
+            clusterCount,
+            drawOptions());
+    SimulatedRun run = new SimulatedRun(fleet, configuration, defects);
+    boolean pinsReads = simulator.drawBoolean(0.75);
+    run.hasCrashPatterns = simulator.drawBoolean(0.7);
+    run.failsPartitions = simulator.drawBoolean(0.03);
+    if (simulator.drawBoolean(0.5)) {
+      run.recentKeyCount = simulator.drawInteger(1, 12);
+    }
+    simulator.addTrace(
+        "%s fleet, pinned reads %s, crash patterns %s, failing partitions %s, %d recent keys, %s"
+            .formatted(
+                fleet.layout,
+                pinsReads,
+                run.hasCrashPatterns,
+                run.failsPartitions,
+                run.recentKeyCount,
+                configuration));
+    for (SimulatedDatabase database : run.databases) {
+      database.pinsReads = pinsReads;
+      drawBehavior(database, 1_000 * durationSeconds);
+      simulator.addTrace(database.toString());
+    }
+    return run;
+  }
+
+  private List<DatabaseDefect> drawDefects() {
+    double probability = simulator.drawBoolean(0.4) ? 0 : clusterCount == 1 ? 1 : 0.7;
+    return Stream.generate(
+            () ->
+                !simulator.drawBoolean(probability)
+                    ? DatabaseDefect.NONE
+                    : simulator.drawBoolean(0.15)
+                        ? DatabaseDefect.LOST_WRITE
+                        : simulator.drawElement(List.of(DatabaseDefect.values())))
+        .limit(clusterCount)
+        .toList();
+  }
+
+  private SimulatedRun.TestOptions drawOptions() {
+    return new SimulatedRun.TestOptions(
+        simulator.drawBoolean(0.97),
+        simulator.drawBoolean(0.05),
+        new HealthSection(
+            simulator.drawBoolean(0.96),
+            simulator.drawBoolean(0.96),
+            simulator.drawBoolean(0.15) ? Duration.ofSeconds(simulator.drawInteger(3, 8)) : null,
+            simulator.drawBoolean(0.7) ? List.of("ERROR") : List.of()),
+        simulator.drawBoolean(0.15) ? simulator.drawInteger(0, 3) : null);
+  }
+
+  /** Draws what a correct database may do too, and the time of the defect. */
+  private void drawBehavior(SimulatedDatabase database, int durationMillis) {
+    database.defectDelayMillis = simulator.drawInteger(300, durationMillis - 1_000);
+    database.lagMillis = simulator.drawBoolean(0.2) ? drawUpTo(2_500, 20_000) : 0;
+    database.recoveryMillis = simulator.drawBoolean(0.15) ? drawUpTo(6_000, 45_000) : 0;
+    database.publishDelayMillis = simulator.drawBoolean(0.08) ? drawUpTo(8_000, 30_000) : 0;
+    database.hasUnreadableNode = simulator.drawBoolean(0.05);
+    database.exitsNormally = database.defect == DatabaseDefect.NONE && simulator.drawBoolean(0.08);
+    if (fleet.layout != SimulatedFleet.Layout.LOCAL && simulator.drawBoolean(0.08)) {
+      database.cutOffMachine = simulator.drawElement(fleet.machines);
+    }
+  }
+
+  private int drawUpTo(int usualMaxMillis, int rareMaxMillis) {
+    return simulator.drawInteger(200, simulator.drawBoolean(0.8) ? usualMaxMillis : rareMaxMillis);
+  }
+
+  private ScheduleOptions drawFaults(List<DatabaseDefect> defects, int durationMillis) {
+    List<ScheduledFault> fixedFaults = new ArrayList<>();
+    if (defects.stream().anyMatch(defect -> defect.expectedKind == RunOutcome.Kind.STUCK_FAULT)) {
+      fixedFaults.add(
+          drawTimes(
+              new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
+                  .withTargets(
+                      TargetSelector.NAMED, List.of(SimulatedDatabase.DEFECTIVE_NODE_NAME))));
+    }
+    if (simulator.drawBoolean(0.3)) {
+      TargetRole role = simulator.drawElement(List.of(TargetRole.values()));
+      fixedFaults.add(
+          drawTimes(
+              new FaultSpecification(
+                  drawKind(role),
+                  role,
+                  role == TargetRole.DATABASE ? TargetSelector.MAJORITY : TargetSelector.ONE)));
+    }
+    boolean hasLongFault = simulator.drawBoolean(0.06);
+    if (hasLongFault) {
+      int startMillis = simulator.drawInteger(500, 3_000);
+      fixedFaults.add(
+          new ScheduledFault(
+              startMillis,
+              durationMillis - startMillis,
+              new FaultSpecification(
+                  drawKind(TargetRole.DATABASE),
+                  TargetRole.DATABASE,
+                  simulator.drawBoolean(0.7) ? TargetSelector.ONE : TargetSelector.MAJORITY)));
+    }
+    List<FaultSpecification> randomFaults = new ArrayList<>(ScheduleOptions.DEFAULT.randomFaults());
+    if (simulator.drawBoolean(0.5)) {
+      // With fewer kinds, the run can pass although one fault has no effect.
+      randomFaults.remove(simulator.drawInteger(0, 3));
+      randomFaults.remove(simulator.drawInteger(0, 2));
+    }
+    return new ScheduleOptions(
+        !hasLongFault && simulator.drawBoolean(0.7) ? randomFaults : List.of(),
+        Duration.ofSeconds(3),
+        Duration.ofMillis(1_500),
+        fixedFaults);
+  }
+
+  private FaultKind drawKind(TargetRole role) {
+    return simulator.drawElement(
+        Stream.of(FaultKind.CRASH, FaultKind.PAUSE, FaultKind.PARTITION)
+            .filter(role::supportsKind)
+            .toList());
+  }
+
+  private ScheduledFault drawTimes(FaultSpecification specification) {
+    return new ScheduledFault(
+        simulator.drawInteger(2_000, 15_000), simulator.drawInteger(500, 4_000), specification);
+  }
+}

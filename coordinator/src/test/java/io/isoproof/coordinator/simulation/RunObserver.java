@@ -1,0 +1,111 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.run.log.RunPhase;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Samples the true state of a run's machines and clusters at each tick. */
+final class RunObserver {
+  /** When a machine answered no other, and when its agent could not report to a coordinator. */
+  record MachineSamples(TickSet silent, TickSet agentAway) {}
+
+  /**
+   * When a node's process existed and was not suspended, could serve a client, and also had a
+   * quorum.
+   */
+  record NodeSamples(TickSet running, TickSet serving, TickSet ready) {}
+
+  /** When a cluster had a majority, got the workload's transactions, and committed them. */
+  record ClusterSamples(TickSet quorum, TickSet load, TickSet commits, List<NodeSamples> nodes) {}
+
+  /** When the workload's last phase ended, or -1. */
+  long workloadEndMillis = -1;
+
+  /** When the last attempt to end the run began: the workload's end, or the start of a heal. */
+  long attemptStartMillis;
+
+  /** When the run's log got its last record. */
+  long logEndMillis;
+
+  private final SimulatedRun run;
+  private final Map<SimulatedMachine, MachineSamples> samplesByMachine = new HashMap<>();
+  private final List<ClusterSamples> clusters;
+  private boolean stopped;
+
+  RunObserver(SimulatedRun run) {
+    this.run = run;
+    clusters = run.databases.stream().map(_ -> createClusterSamples()).toList();
+    run.simulator.scheduleAction(0, this::sampleState);
+  }
+
+  private static ClusterSamples createClusterSamples() {
+    return new ClusterSamples(
+        new TickSet(),
+        new TickSet(),
+        new TickSet(),
+        Stream.generate(() -> new NodeSamples(new TickSet(), new TickSet(), new TickSet()))
+            .limit(SimulatedDatabase.NODE_COUNT)
+            .toList());
+  }
+
+  MachineSamples getSamples(SimulatedMachine machine) {
+    return samplesByMachine.computeIfAbsent(
+        machine, _ -> new MachineSamples(new TickSet(), new TickSet()));
+  }
+
+  ClusterSamples getSamples(SimulatedDatabase database) {
+    return clusters.get(database.clusterIndex);
+  }
+
+  void observeTransaction(SimulatedDatabase database, boolean committed) {
+    getSamples(database).load().addSample(run.simulator.getNowMillis(), true);
+    getSamples(database).commits().addSample(run.simulator.getNowMillis(), committed);
+  }
+
+  void observeRecord() {
+    logEndMillis = run.simulator.getNowMillis();
+    if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+      workloadEndMillis = logEndMillis;
+      attemptStartMillis = logEndMillis;
+    }
+  }
+
+  void stopSampling() {
+    stopped = true;
+  }
+
+  private void sampleState() {
+    long nowMillis = run.simulator.getNowMillis();
+    for (SimulatedMachine machine : run.fleet.machines) {
+      SimulatedAgent agent = machine.getAgent();
+      MachineSamples samples = getSamples(machine);
+      samples.silent().addSample(nowMillis, !machine.isOnline());
+      samples
+          .agentAway()
+          .addSample(
+              nowMillis,
+              agent == null
+                  || !agent.isRunning()
+                  || run.fleet.listenersByMachine.values().stream().noneMatch(agent::canReach));
+    }
+    for (SimulatedDatabase database : run.databases) {
+      ClusterSamples samples = getSamples(database);
+      for (int index = 0; index < SimulatedDatabase.NODE_COUNT; index++) {
+        SimulatedNode node = database.getNode(index);
+        NodeSamples nodeSamples = samples.nodes().get(index);
+        nodeSamples
+            .running()
+            .addSample(nowMillis, node != null && node.isAlive() && !node.suspended);
+        nodeSamples.serving().addSample(nowMillis, node != null && node.isServing());
+        boolean isReady = database.hasQuorum(index);
+        nodeSamples.ready().addSample(nowMillis, isReady);
+        samples.quorum().addSample(nowMillis, isReady);
+      }
+    }
+    if (!stopped) {
+      run.simulator.scheduleAction(SimulatedFleet.TICK_MILLIS, this::sampleState);
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What happened to the machines and nodes of a finished run, whatever the harness says. */
+final class RunTruth {
+  /** The harness notices a failure or a repair within this time after any timeout. */
+  static final long DETECTION_MILLIS = 5_000;
+
+  /** One database node, wherever it ran. */
+  record Node(String name, SimulatedDatabase database, int index, SimulatedMachine machine) {
+    boolean isDefective() {
+      return index == SimulatedDatabase.DEFECTIVE_NODE_INDEX;
+    }
+  }
+
+  final SimulatedRun run;
+  final RunLog log;
+  final RunObserver observer;
+  final List<InjectedFailure> failures;
+  final List<ScheduledFault> schedule;
+  final List<Node> nodes;
+
+  /** Whether the run needed {@code isoproof heal}. */
+  final boolean healed;
+
+  final long agentTimeoutMillis;
+  final long endMillis;
+  private final FailureInjector injector;
+
+  RunTruth(SimulatedRun run, FailureInjector injector, boolean healed) {
+    this.run = run;
+    this.injector = injector;
+    this.healed = healed;
+    log = run.readLog();
+    observer = run.observer;
+    failures = injector.failures;
+    schedule = run.configuration.generateSchedule();
+    agentTimeoutMillis = run.configuration.timeouts().agent().toMillis();
+    endMillis = observer.logEndMillis;
+    List<Placement.Location> locations =
+        log.findRunStart().map(start -> start.placement().nodes()).orElse(List.of());
+    nodes =
+        locations.stream()
+            .map(
+                location ->
+                    new Node(
+                        location.name(),
+                        run.getDatabase(location.name()),
+                        SimulatedNode.parseIndex(location.name()),
+                        run.fleet.getMachine(location.agent())))
+            .toList();
+  }
+
+  Stream<Node> streamNodes(SimulatedDatabase database) {
+    return nodes.stream().filter(node -> node.database().equals(database));
+  }
+
+  Node getDefectiveNode(SimulatedDatabase database) {
+    return streamNodes(database).filter(Node::isDefective).findFirst().orElseThrow();
+  }
+
+  RunObserver.NodeSamples getSamples(Node node) {
+    return observer.getSamples(node.database()).nodes().get(node.index());
+  }
+
+  long getEndMillis(InjectedFailure failure) {
+    return injector.getEndMillis(failure);
+  }
+
+  /** Returns whether a failure that meets {@code condition} was active at a time in the range. */
+  boolean hasFailure(long fromMillis, long toMillis, Predicate<InjectedFailure> condition) {
+    return failures.stream()
+        .anyMatch(
+            failure ->
+                failure.startMillis() <= toMillis
+                    && getEndMillis(failure) >= fromMillis
+                    && condition.test(failure));
+  }
+
+  boolean hasFailure(Predicate<InjectedFailure> condition) {
+    return failures.stream().anyMatch(condition);
+  }
+
+  boolean hasLateFailure(Predicate<InjectedFailure> condition) {
+    return hasFailure(observer.attemptStartMillis - DETECTION_MILLIS, endMillis, condition);
+  }
+
+  /** Returns whether the machine is lost at the end of the log. */
+  Certainty isLost(SimulatedMachine machine) {
+    RunObserver.MachineSamples samples = observer.getSamples(machine);
+    boolean possible =
+        samples.silent().containsAny(endMillis - DETECTION_MILLIS, endMillis)
+            && samples.agentAway().measureMillis(0, endMillis) >= agentTimeoutMillis - 2_000;
+    long sinceMillis = endMillis - agentTimeoutMillis - DETECTION_MILLIS;
+    boolean certain =
+        samples.silent().containsAll(sinceMillis, endMillis)
+            && !hasFailure(sinceMillis, endMillis, this::disturbsCoordinator);
+    return Certainty.of(certain && hasWitnesses(), possible);
+  }
+
+  /** Returns whether two machines with agents answered during the whole run. */
+  private boolean hasWitnesses() {
+    return run.fleet.machines.stream()
+            .filter(machine -> !machine.roles.isEmpty())
+            .filter(machine -> !hasFailure(failure -> failure.hidesAgent(machine)))
+            .count()
+        >= 2;
+  }
+
+  boolean disturbsCoordinator(InjectedFailure failure) {
+    return failure.victim() == Victim.COORDINATOR
+        || failure.victim() == Victim.HARNESS
+        || (failure.silencesMachine() && run.fleet.coordinatorMachines.contains(failure.machine()));
+  }
+
+  /** Returns whether the machine lost its agent's directory before the end of the log. */
+  boolean hasLostDisk(SimulatedMachine machine) {
+    return hasFailure(
+        0,
+        endMillis,
+        failure -> failure.kind() == FailureKind.EMPTY_DISK && failure.machine().equals(machine));
+  }
+
+  /**
+   * Returns whether the agent of an answering machine may be away for longer than the end of the
+   * run waits, so that its faults stay and its nodes are unobserved.
+   */
+  boolean mayHideAgent(SimulatedMachine machine) {
+    return hasLateFailure(
+        failure -> failure.isLong() && failure.hidesAgent(machine) && !isLoss(failure));
+  }
+
+  /** Returns whether {@code failure} silences its machine until the end of the log. */
+  boolean isLoss(InjectedFailure failure) {
+    return failure.silencesMachine() && getEndMillis(failure) >= endMillis && hasWitnesses();
+  }
+
+  /** Returns whether the harness is to blame if the node does not serve at the end of the run. */
+  boolean isImpaired(Node node) {
+    return hasLostDisk(node.machine())
+        || hasLateFailure(
+            failure ->
+                failure.isLong()
+                    && (failure.hidesAgent(node.machine())
+                        || (failure.kind() == FailureKind.FAILING_UNDO
+                            && failure.machine().equals(node.machine()))));
+  }
+
+  /** Returns whether a defect kept the node from serving at some time after the workload. */
+  boolean isBroken(Node node) {
+    return node.isDefective() && node.database().brokenMillis >= observer.attemptStartMillis;
+  }
+
+  /** Returns whether a sweep of the cluster can commit after the workload. */
+  Certainty canCommit(SimulatedDatabase database) {
+    if (database.hasOccurred(DatabaseDefect.HANGS)
+        || !observer
+            .getSamples(database)
+            .quorum()
+            .containsAny(observer.workloadEndMillis, endMillis)) {
+      return Certainty.NO;
+    }
+    return Certainty.of(
+        streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count() <= 1
+            && !database.isDataReplaced(),
+        true);
+  }
+
+  /** Returns whether the run, with a heal if need be, must start, sweep and get its verdict. */
+  boolean mustFinish() {
+    List<InjectedFailure> relevant =
+        failures.stream().filter(failure -> !hitsOnlyNodes(failure)).toList();
+    List<InjectedFailure> severe =
+        relevant.stream()
+            .filter(failure -> failure.isLong() || failure.kind() == FailureKind.EMPTY_DISK)
+            .toList();
+    return (severe.isEmpty() || (relevant.size() == 1 && !isCompounded(severe.getFirst())))
+        && !mayPreventStart();
+  }
+
+  /** Returns whether some cluster kept most of its machines while the run started. */
+  boolean canStart() {
+    return failures.stream().filter(failure -> failure.phase() == RunPhase.STARTING).count() <= 1
+        && !run.isStoppedByUser();
+  }
+
+  private boolean hitsOnlyNodes(InjectedFailure failure) {
+    return failure.victim() == Victim.NODE
+        || (failure.hidesAgent(failure.machine())
+            && failure.machine().roles.equals(List.of(Role.NODE)));
+  }
+
+  /**
+   * Returns whether scheduled faults add to {@code failure}: any number of them stay stuck, or one
+   * hits a recorder before the coordinator can know of the failure.
+   */
+  private boolean isCompounded(InjectedFailure failure) {
+    return failure.kind() == FailureKind.FAILING_UNDO
+        || ((failure.hidesAgent(failure.machine()) || failure.victim() == Victim.RECORDER)
+            && IntStream.range(0, schedule.size())
+                .filter(index -> schedule.get(index).specification().role() == TargetRole.RECORDER)
+                .mapToObj(index -> run.effectMillisByFaultId.get(index + 1L))
+                .anyMatch(
+                    millis -> millis != null && Math.abs(millis - failure.startMillis()) < 7_000));
+  }
+
+  /**
+   * A run that has not started has no standby, and nothing to heal. It also needs one machine for
+   * each recorder, and most nodes of some cluster.
+   */
+  private boolean mayPreventStart() {
+    List<InjectedFailure> early =
+        failures.stream().filter(failure -> failure.phase() == RunPhase.STARTING).toList();
+    return !run.hasWorkloadStarted()
+        && (early.size() > 1
+            || early.stream().anyMatch(failure -> !isTolerated(failure) || lacksRecorder(failure)));
+  }
+
+  /** Returns whether the failure took one of only three recorder machines before the run did. */
+  private boolean lacksRecorder(InjectedFailure failure) {
+    return failure.isLong()
+        && (failure.victim() == Victim.RECORDER
+            || (failure.hidesAgent(failure.machine())
+                && failure.machine().roles.contains(Role.RECORDER)
+                && run.fleet.machines.stream()
+                        .filter(machine -> machine.roles.contains(Role.RECORDER))
+                        .count()
+                    <= run.configuration.recording().recorderCount()));
+  }
+
+  /** Returns whether the run has what it needs to finish without a heal despite {@code failure}. */
+  boolean isTolerated(InjectedFailure failure) {
+    boolean hasStandby =
+        run.fleet.coordinatorMachines.size() > 1
+            && failure.phase() != RunPhase.STARTING
+            && failure.phase() != RunPhase.FINISHED;
+    boolean hitsCoordinator = failure.machine().equals(run.fleet.coordinatorMachines.getFirst());
+    return switch (failure.victim()) {
+      case MACHINE ->
+          switch (failure.kind()) {
+            case CRASH, EMPTY_DISK, HANG, PARTITION -> hasStandby || !hitsCoordinator;
+            case FULL_DISK -> !failure.isLong();
+            case LOW_SPACE, FAILING_UNDO, REFUSAL, BROKEN_ROUTE -> true;
+          };
+      case COORDINATOR, STANDBY -> hasStandby || failure.kind() != FailureKind.PARTITION;
+      case AGENT -> run.fleet.layout != SimulatedFleet.Layout.LOCAL || !failure.isLong();
+      case RECORDER, WORKER, CHECKER, NODE -> true;
+      case HARNESS -> false;
+    };
+  }
+}
