@@ -12,6 +12,9 @@
       @endfor
     </section>
   @endif
+  @if(!page.report().listClusters().isEmpty())
+    @template.clusters(clusters = page.report().listClusters())
+  @endif
   @if(!page.plots().isEmpty())
     @template.timeline(page = page)
   @endif

@@ -4,10 +4,13 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.ProofClusters;
+import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.Keywords;
 import java.util.Comparator;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,13 +64,15 @@ public record CheckReport(
     return outcome.run() == null ? List.of() : outcome.run().health();
   }
 
-  /** Returns a run's duration, coverage, health and skew bound as texts, by their labels. */
+  /** Returns what a run tested, and its unplanned events, as texts, by their labels. */
   public Map<String, String> describeRun() {
     Map<String, String> facts = new LinkedHashMap<>();
-    CheckOutcome.RunFindings run = outcome.run();
+    RunEvidence run = outcome.run();
     if (run != null) {
       facts.put("Duration", run.duration().formatSummary());
+      facts.put("Workload", WorkloadRate.measureRate(this, run).formatSummary());
       facts.put("Coverage", run.coverage().formatSummary());
+      facts.put("Final sweep", describeSweep());
       facts.put(
           "Health",
           run.health().isEmpty()
@@ -76,8 +82,37 @@ public record CheckReport(
                       .map(check -> check.name() + " " + check.status())
                       .toList()));
       facts.put("Clock-skew bound", skewBound == null ? "not measured" : skewBound.formatSummary());
+      facts.putAll(UnplannedEvents.describeEvents(runLog));
     }
     return facts;
+  }
+
+  private String describeSweep() {
+    List<ClusterSwept> sweeps = runLog.listSweeps();
+    if (sweeps.isEmpty()) {
+      return "not planned";
+    }
+    Map<Boolean, List<String>> nodesByIsRead =
+        sweeps.stream()
+            .flatMap(sweep -> sweep.nodes().stream())
+            .collect(
+                Collectors.partitioningBy(
+                    node -> node.readKeyCount() > 0,
+                    Collectors.mapping(ClusterSwept.NodeResult::node, Collectors.toList())));
+    List<String> readNodes = nodesByIsRead.getOrDefault(true, List.of());
+    List<String> unreadNodes = nodesByIsRead.getOrDefault(false, List.of());
+    return (sweeps.stream().allMatch(sweep -> sweep.failure() == null) ? "" : "did not finish; ")
+        + (readNodes.isEmpty() ? "read no node" : "read " + Formats.abbreviateList(readNodes))
+        + (readNodes.isEmpty() || unreadNodes.isEmpty()
+            ? ""
+            : "; did not read " + Formats.abbreviateList(unreadNodes));
+  }
+
+  /** Returns a row for each cluster, or none unless the run has several. */
+  public List<ClusterOutcome> listClusters() {
+    return outcome.run() == null || outcome.run().clusters().size() == 1
+        ? List.of()
+        : outcome.run().clusters();
   }
 
   /** Returns the clusters of {@code proof}, or none unless the run has several. */

@@ -3,6 +3,7 @@ package io.isoproof.report;
 import io.isoproof.checker.Verdict;
 import io.isoproof.run.log.FaultRecord;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -12,6 +13,8 @@ public final class Formats {
   private static final Pattern SHELL_WORD = Pattern.compile("[\\w@%+=:,./-]+");
   private static final Pattern UNPRINTABLE =
       Pattern.compile("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}&&[^\\n]]");
+
+  private static final int MAX_LISTED_COUNT = 9;
 
   private Formats() {}
 
@@ -27,6 +30,14 @@ public final class Formats {
     return values.stream().map(Object::toString).collect(Collectors.joining(", "));
   }
 
+  /** Joins the first few of {@code values}, and counts the others. */
+  static String abbreviateList(List<String> values) {
+    int omittedCount = values.size() - MAX_LISTED_COUNT;
+    return omittedCount <= 0
+        ? joinNames(values)
+        : joinNames(values.subList(0, MAX_LISTED_COUNT)) + " and " + omittedCount + " more";
+  }
+
   /** Returns {@code argument} as one word of a POSIX shell command. */
   public static String quoteShellArgument(String argument) {
     return SHELL_WORD.matcher(argument).matches()
@@ -40,10 +51,11 @@ public final class Formats {
   }
 
   static String describeStuckFault(FaultRecord fault) {
-    return "Fault %d, %s, is stuck: %s.%s"
+    return "Fault %d, %s, is stuck%s: %s.%s"
         .formatted(
             fault.id(),
             fault.specification().formatDescription(),
+            fault.isStuckOnlyOnLostMachines() ? " on a lost machine" : "",
             fault.detail(),
             fault.undoCommand() == null ? "" : " To undo it, run: " + fault.undoCommand());
   }

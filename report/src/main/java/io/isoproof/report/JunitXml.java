@@ -3,6 +3,7 @@ package io.isoproof.report;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.Proof;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.HealthCheck;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -21,7 +22,8 @@ import javax.xml.stream.XMLStreamWriter;
 
 /**
  * Formats a report as a JUnit test suite that passes exactly when the exit code is 0. An invalid
- * history and a failed health check are failures; an unknown verdict and a stuck fault are errors.
+ * history and a failed health check are failures; an unknown verdict and a stuck fault are errors,
+ * but a fault on a lost machine is not.
  */
 public final class JunitXml {
   public static final String FILE_NAME = "junit.xml";
@@ -44,6 +46,7 @@ public final class JunitXml {
       testCases.add(createFaultCase(report.runLog().getStuckFaults()));
     }
     report.listHealthChecks().forEach(check -> testCases.add(createHealthCase(check)));
+    report.listClusters().forEach(cluster -> testCases.add(createClusterCase(cluster)));
     String suiteName =
         report
             .runLog()
@@ -91,6 +94,8 @@ public final class JunitXml {
     for (List<Proof> proofs : result.proofs().values()) {
       detail.append(report.explainProof(proofs.getFirst()));
     }
+    UnplannedEvents.describeEvents(report.runLog())
+        .forEach((label, events) -> detail.append("\n").append(label).append(": ").append(events));
     Status status =
         switch (result.verdict()) {
           case VALID -> Status.PASSED;
@@ -112,10 +117,28 @@ public final class JunitXml {
     return new TestCase("health: " + check.name(), status, check.detail(), check.detail());
   }
 
+  private static TestCase createClusterCase(ClusterOutcome cluster) {
+    Status status =
+        switch (cluster.decideKind()) {
+          case VALID -> Status.PASSED;
+          case INVALID, UNHEALTHY -> Status.FAILURE;
+          case UNKNOWN, STUCK_FAULT, BAD_INPUT -> Status.ERROR;
+        };
+    return new TestCase(
+        "cluster " + cluster.name(),
+        status,
+        cluster.formatReason(),
+        cluster.coverage().formatSummary());
+  }
+
   private static TestCase createFaultCase(List<FaultRecord> stuckFaults) {
+    Status stuckStatus =
+        stuckFaults.stream().allMatch(FaultRecord::isStuckOnlyOnLostMachines)
+            ? Status.SKIPPED
+            : Status.ERROR;
     return new TestCase(
         "all faults are healed",
-        stuckFaults.isEmpty() ? Status.PASSED : Status.ERROR,
+        stuckFaults.isEmpty() ? Status.PASSED : stuckStatus,
         "Stuck faults: " + stuckFaults.size(),
         stuckFaults.stream().map(Formats::describeStuckFault).collect(Collectors.joining("\n")));
   }

@@ -11,11 +11,13 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.json.ProofJson;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -64,6 +66,8 @@ public final class ResultsJson {
     root.set("statistics", MAPPER.valueToTree(result.statistics()));
     if (report.outcome().run() != null) {
       root.setAll(MAPPER.<ObjectNode>valueToTree(report.outcome().run()));
+      root.set(
+          "rate", MAPPER.valueToTree(WorkloadRate.measureRate(report, report.outcome().run())));
       root.set("clock-skew-bound", MAPPER.valueToTree(report.skewBound()));
     }
     report.runLog().findRunStart().ifPresent(start -> addRun(root, start, report.runLog()));
@@ -91,14 +95,37 @@ public final class ResultsJson {
         .put("coordinator-count", runLog.getCoordinatorStarts().size());
     root.putArray("faults")
         .addAll(runLog.getFaults().stream().map(ResultsJson::encodeFault).toList());
-    root.set("interruptions", MAPPER.valueToTree(runLog.getInterruptions()));
+    root.set("interruptions", MAPPER.valueToTree(runLog.getNodeTimeline().listInterruptions()));
     root.set("process-exits", MAPPER.valueToTree(runLog.getProcessExits()));
     root.set("recorder-replacements", MAPPER.valueToTree(runLog.getRecorderReplacements()));
-    runLog
-        .findConvergence()
-        .ifPresent(sample -> root.set("convergence", MAPPER.valueToTree(sample)));
+    root.set("skipped-faults", MAPPER.valueToTree(runLog.getSkippedFaults()));
+    root.set("lost-machines", MAPPER.valueToTree(runLog.getMachines().getLostMachines()));
+    root.set("returned-machines", MAPPER.valueToTree(runLog.getMachines().listReturnedMachines()));
+    if (!runLog.listSweeps().isEmpty()) {
+      root.set("convergence", encodeConvergence(runLog.listSweeps()));
+    }
     root.set("phases", MAPPER.valueToTree(runLog.getPhases()));
     root.set("resource-usage", MAPPER.valueToTree(RoleSummary.summarizeRoles(runLog.getSamples())));
+  }
+
+  private static JsonNode encodeConvergence(List<ClusterSwept> sweeps) {
+    ObjectNode root = MAPPER.createObjectNode();
+    root.put("key-count", sweeps.stream().mapToLong(ClusterSwept::keyCount).max().orElse(0));
+    ArrayNode nodes = root.putArray("nodes");
+    ArrayNode exemptNodes = root.putArray("exempt-nodes");
+    for (ClusterSwept sweep : sweeps) {
+      for (ClusterSwept.NodeResult node : sweep.nodes()) {
+        nodes.add(
+            MAPPER
+                .<ObjectNode>valueToTree(node)
+                .put(
+                    "failure", node.status() == ClusterSwept.Status.FAILED ? node.detail() : null));
+        if (node.status() == ClusterSwept.Status.EXEMPT) {
+          exemptNodes.add(node.node());
+        }
+      }
+    }
+    return root;
   }
 
   /** Omits the parameters that belong to other kinds of fault. */

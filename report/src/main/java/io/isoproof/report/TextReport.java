@@ -8,11 +8,9 @@ import io.isoproof.checker.Verdict;
 import io.isoproof.history.Gap;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.outcome.HealthCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the verdict and the shortest anomaly for a terminal. One thread owns an instance. */
@@ -32,7 +30,7 @@ public final class TextReport {
       text.addFaults(report.runLog());
       report.describeRun().forEach((label, fact) -> text.lines.add("  " + label + ": " + fact));
       report.listHealthChecks().stream()
-          .filter(HealthCheck::hasFailed)
+          .filter(check -> check.hasFailed() && !report.result().reason().contains(check.detail()))
           .forEach(check -> text.lines.add("  Failed " + check.name() + ": " + check.detail()));
     }
     report.findShortestProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
@@ -82,21 +80,6 @@ public final class TextReport {
                 stuckFaults.size(),
                 faults.stream().filter(fault -> !fault.effective()).count()));
     stuckFaults.forEach(fault -> lines.add("  " + Formats.describeStuckFault(fault)));
-    if (!runLog.getInterruptions().isEmpty()) {
-      lines.add(
-          "  Unplanned interruptions of the database: %d (first: %s)"
-              .formatted(
-                  runLog.getInterruptions().size(), runLog.getInterruptions().getFirst().reason()));
-    }
-    if (!runLog.getRecorderReplacements().isEmpty()) {
-      lines.add(
-          runLog.getRecorderReplacements().stream()
-              .map(replaced -> replaced.location().name() + " on " + replaced.location().agent())
-              .collect(Collectors.joining(", ", "  Replacement recorders: ", "")));
-    }
-    if (!runLog.getProcessExits().isEmpty()) {
-      lines.add("  Unplanned process exits: " + runLog.getProcessExits().size());
-    }
   }
 
   private void addAnomaly(CheckReport report, ProofFile file, @Nullable Path outputDirectory) {

@@ -224,7 +224,13 @@ class ReportDirectoryTest {
     new RunFixture()
         .addConvergenceSample(
             new ConvergenceSampled(
-                0, 900, List.of(new ConvergenceSampled.NodeSample("n1", 350, null)), List.of("n2")))
+                0,
+                900,
+                List.of(
+                    new ConvergenceSampled.NodeSample("n1", 350, null),
+                    new ConvergenceSampled.NodeSample("n2", 0, null),
+                    new ConvergenceSampled.NodeSample("n3", 350, null)),
+                List.of("n2")))
         .addTransactions(SERIAL)
         .writeReport(directory);
 

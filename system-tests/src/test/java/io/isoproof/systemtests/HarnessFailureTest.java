@@ -38,7 +38,7 @@ class HarnessFailureTest {
       // The outage prevents the only database fault, and that is the only shortfall.
       assertThat(run.awaitExit(2).standardOutput())
           .containsPattern(
-              ": unknown\n  Only 0 of 1 planned database faults .* 'isoproof doctor'.\n");
+              ": unknown\n  Only 0 of 1 planned database faults .* 'isoproof doctor'. .*\n");
       run.verifyHistoryIsWhole();
       RunLog log = run.readLog();
       assertThat(log.getSamples())

@@ -42,8 +42,7 @@ class RunOutcomeTest {
             SINGLE_NODE_RUN,
             "--duration=3s",
             "--set=workload.read-fraction=1")) {
-      assertThat(run.awaitExit(2).standardOutput())
-          .containsPattern("Appends committed in only 0|committed an append");
+      assertThat(run.awaitExit(2).standardOutput()).containsPattern("never committed an append");
       verifyOutcome(run, 2, Verdict.UNKNOWN);
     }
   }

@@ -21,6 +21,7 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.Coverage;
+import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
@@ -196,7 +197,7 @@ public final class TestRun implements AutoCloseable {
       CheckResult result =
           Checker.checkTransactions(new InMemoryHistory(List.of()), CheckOptions.forModels());
       return Optional.ofNullable(CheckOutcome.decideOutcome(result, new RunLog(records)).run())
-          .map(CheckOutcome.RunFindings::coverage);
+          .map(RunEvidence::coverage);
     } catch (UncheckedIOException _) {
       return Optional.empty();
     }

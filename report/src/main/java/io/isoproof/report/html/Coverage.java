@@ -4,13 +4,15 @@ import static io.isoproof.report.Formats.formatCount;
 
 import io.isoproof.checker.CheckStatistics;
 import io.isoproof.report.CheckReport;
-import io.isoproof.run.log.ControlRecord.SweepEnded;
-import io.isoproof.run.log.ConvergenceSampled;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalLong;
 
 /** The figures that say how much a history could have revealed. */
 public final class Coverage {
@@ -63,32 +65,46 @@ public final class Coverage {
             "No agent confirmed an effect, so they tested nothing."),
         new Figure(
             "Final sweep",
-            runLog.findSweep().map(Coverage::describeSweep).orElse("not run"),
+            describeSweeps(runLog.listSweeps()),
             "It reads every key after the last heal. Without it, lost writes can go unnoticed."),
         new Figure(
             "Keys that each node answered for",
-            runLog.findConvergence().map(Coverage::describeSample).orElse("not measured"),
+            describeSample(runLog.listSweeps()),
             "The sample of the convergence check. A node may lack appends to other keys."));
   }
 
-  private static String describeSample(ConvergenceSampled sample) {
-    long minKeyCount =
-        sample.nodes().stream()
-            .mapToLong(ConvergenceSampled.NodeSample::readKeyCount)
-            .min()
-            .orElse(0);
-    return Limits.truncateText(
-        "at least "
-            + formatShare(minKeyCount, sample.keyCount())
-            + (sample.exemptNodes().isEmpty()
-                ? ""
-                : "; exempt: " + String.join(", ", sample.exemptNodes())));
+  private static String describeSample(List<ClusterSwept> sweeps) {
+    List<NodeResult> nodes = sweeps.stream().flatMap(sweep -> sweep.nodes().stream()).toList();
+    List<String> exemptNodes =
+        nodes.stream()
+            .filter(node -> node.status() == ClusterSwept.Status.EXEMPT)
+            .map(NodeResult::node)
+            .toList();
+    OptionalLong minKeyCount =
+        nodes.stream()
+            .filter(node -> node.status() != ClusterSwept.Status.EXEMPT)
+            .mapToLong(NodeResult::readKeyCount)
+            .min();
+    long keyCount = sweeps.stream().mapToLong(ClusterSwept::keyCount).max().orElse(0);
+    return minKeyCount.isEmpty()
+        ? "not measured"
+        : Limits.truncateText(
+            "at least "
+                + formatShare(minKeyCount.getAsLong(), keyCount)
+                + (exemptNodes.isEmpty() ? "" : "; exempt: " + String.join(", ", exemptNodes)));
   }
 
-  private static String describeSweep(SweepEnded sweep) {
-    return sweep.failure() == null
-        ? String.format(Locale.ROOT, "complete in %.1f s", sweep.durationMillis() / 1e3)
-        : Limits.truncateText("incomplete: " + sweep.failure());
+  private static String describeSweeps(List<ClusterSwept> sweeps) {
+    List<String> failures =
+        sweeps.stream().map(ClusterSwept::failure).filter(Objects::nonNull).distinct().toList();
+    if (!failures.isEmpty()) {
+      return Limits.truncateText("incomplete: " + String.join("; ", failures));
+    }
+    return sweeps.stream()
+        .map(ClusterSwept::durationMillis)
+        .max(Long::compare)
+        .map(millis -> String.format(Locale.ROOT, "complete in %.1f s", millis / 1e3))
+        .orElse("not run");
   }
 
   private static String formatShare(long count, long total) {

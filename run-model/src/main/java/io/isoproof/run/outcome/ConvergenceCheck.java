@@ -4,6 +4,7 @@ import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunLog;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The health check {@code convergence}. It passes only if every node has. */
 final class ConvergenceCheck {
@@ -11,9 +12,12 @@ final class ConvergenceCheck {
 
   private ConvergenceCheck() {}
 
-  static HealthCheck evaluateCheck(RunLog log) {
+  static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
     List<NodeResult> nodes =
-        log.listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()).toList();
+        log.listSweeps().stream()
+            .flatMap(sweep -> sweep.nodes().stream())
+            .filter(node -> includedNodes.test(node.node()))
+            .toList();
     if (nodes.isEmpty()) {
       return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "the run had no final sweep");
     }

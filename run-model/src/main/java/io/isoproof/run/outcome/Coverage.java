@@ -1,20 +1,24 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.outcome.ClusterWorkload.PlannedFault;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerActivity.Level;
-import java.util.ArrayList;
+import io.isoproof.workload.WorkloadOptions;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * How much of its plan one cluster was tested with.
+ * How much of its plan one cluster, or the whole run, was tested with.
  *
  * @param committingWindowCount the windows in which appends and reads committed
- * @param plannedFaultCount the planned faults of database nodes
+ * @param plannedFaultCount the planned faults of database nodes, without the skipped ones
  * @param effectiveFaultCount those that took effect while workers ran
+ * @param effectiveFaultCountByKind the same for each kind that was planned
  * @param appendOkCount the committed transactions of the workload that have an append
  * @param longestOutageMillis the longest time for which workers ran and no append committed
  */
@@ -23,47 +27,46 @@ public record Coverage(
     long committingWindowCount,
     long plannedFaultCount,
     long effectiveFaultCount,
+    long skippedFaultCount,
+    SortedMap<String, Long> effectiveFaultCountByKind,
     long appendOkCount,
     long longestOutageMillis) {
   private static final long MIN_APPEND_OK_COUNT = 10;
 
-  /** Any interval this long has a report of each running worker process. */
-  private static final long MIN_OBSERVED_MILLIS = 2 * WorkloadTimeline.REPORT_DELAY_MILLIS;
-
-  /** Compares one cluster's {@code timeline} with its {@code schedule}. */
-  static Coverage measureCoverage(
-      TestConfiguration configuration,
-      RunDuration duration,
-      List<ScheduledFault> schedule,
-      Predicate<ScheduledFault> tookEffect,
-      WorkloadTimeline timeline) {
-    List<Interval> windows =
-        CoverageWindows.listWindows(schedule, duration.computeJudgedMillis(), configuration);
-
+  static Coverage measureCoverage(ClusterWorkload workload) {
+    RunDuration duration = workload.duration();
+    WorkloadTimeline timeline = workload.timeline();
+    WorkloadOptions options = workload.configuration().workload().options();
     // A stop can come between a fault's start and its confirmation.
     long dueMillis =
-        duration.computeJudgedMillis() - (duration.stoppedByUser() ? MIN_OBSERVED_MILLIS : 0);
-    long timeoutMillis = configuration.workload().options().timeoutMillis();
-    boolean plansReads = configuration.workload().options().readFraction() > 0;
+        duration.computeJudgedMillis()
+            - (duration.stoppedByUser() ? WorkloadTimeline.MIN_OBSERVED_MILLIS : 0);
     long plannedCount = 0;
-    long effectiveCount = 0;
-    for (ScheduledFault fault : schedule) {
-      if (fault.specification().role() == TargetRole.DATABASE) {
-        boolean effective =
-            tookEffect.test(fault)
-                && isUnderLoad(fault, timeline, duration.actualMillis(), timeoutMillis);
-        effectiveCount += effective ? 1 : 0;
-        plannedCount += effective || fault.startMillis() < dueMillis ? 1 : 0;
+    SortedMap<String, Long> effectiveCountByKind = new TreeMap<>();
+    for (PlannedFault fault : workload.faults()) {
+      ScheduledFault schedule = fault.schedule();
+      boolean effective =
+          fault.effective()
+              && isUnderLoad(schedule, timeline, duration.actualMillis(), options.timeoutMillis());
+      if (schedule.specification().role() == TargetRole.DATABASE
+          && !fault.skipped()
+          && (effective || schedule.startMillis() < dueMillis)) {
+        plannedCount++;
+        effectiveCountByKind.merge(
+            schedule.specification().kind().toString(), effective ? 1L : 0L, Long::sum);
       }
     }
+    List<Interval> windows = CoverageWindows.listWindows(workload);
     return new Coverage(
         windows.size(),
         windows.stream()
             .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
-            .filter(window -> !(plansReads && timeline.lacksReads(window)))
+            .filter(window -> options.readFraction() == 0 || !timeline.lacksReads(window))
             .count(),
         plannedCount,
-        effectiveCount,
+        effectiveCountByKind.values().stream().mapToLong(Long::longValue).sum(),
+        workload.faults().stream().filter(PlannedFault::skipped).count(),
+        effectiveCountByKind,
         timeline.getAppendOkCount(),
         timeline.computeLongestOutageMillis());
   }
@@ -74,29 +77,35 @@ public record Coverage(
    */
   private static boolean isUnderLoad(
       ScheduledFault fault, WorkloadTimeline timeline, long workloadMillis, long timeoutMillis) {
+    long observedMillis = WorkloadTimeline.MIN_OBSERVED_MILLIS;
     long startMillis =
         Math.min(
             fault.startMillis(),
-            workloadMillis - WorkloadTimeline.REPORT_DELAY_MILLIS - MIN_OBSERVED_MILLIS);
+            workloadMillis - WorkloadTimeline.REPORT_DELAY_MILLIS - observedMillis);
     long endMillis =
         fault.startMillis()
             + Math.max(
-                MIN_OBSERVED_MILLIS, fault.durationMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
+                observedMillis, fault.durationMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
     return timeline.hasActivity(new Interval(startMillis, endMillis), Level.RUNNING)
         && timeline.hasActivity(
             new Interval(
-                Math.min(startMillis - MIN_OBSERVED_MILLIS, workloadMillis - timeoutMillis),
+                Math.min(startMillis - observedMillis, workloadMillis - timeoutMillis),
                 endMillis + timeoutMillis),
             Level.TRANSACTIONS_ENDED);
   }
 
   /** Returns the sums of the counts, and the longer outage. */
   Coverage addCoverage(Coverage other) {
+    SortedMap<String, Long> countByKind = new TreeMap<>(effectiveFaultCountByKind);
+    other.effectiveFaultCountByKind.forEach(
+        (kind, count) -> countByKind.merge(kind, count, Long::sum));
     return new Coverage(
         windowCount + other.windowCount,
         committingWindowCount + other.committingWindowCount,
         plannedFaultCount + other.plannedFaultCount,
         effectiveFaultCount + other.effectiveFaultCount,
+        skippedFaultCount + other.skippedFaultCount,
+        countByKind,
         appendOkCount + other.appendOkCount,
         Math.max(longestOutageMillis, other.longestOutageMillis));
   }
@@ -105,33 +114,47 @@ public record Coverage(
     return 2 * part > total;
   }
 
-  /** Returns each way in which the run tested too little, with the next step. */
-  List<String> listShortfalls() {
-    List<String> shortfalls = new ArrayList<>();
-    String logAdvice = " Look for errors in logs/ and nodes/.";
+  /** Returns how the cluster {@code subject} committed too little, if it did. */
+  Optional<String> findCommitShortfall(String subject) {
     if (!isMajority(committingWindowCount, windowCount)) {
-      shortfalls.add(
-          "Appends committed in only %d of the plan's %d windows. One without a committed read does not count.%s"
-              .formatted(committingWindowCount, windowCount, logAdvice));
-    } else if (appendOkCount < MIN_APPEND_OK_COUNT) {
-      shortfalls.add(
-          "Only %d transactions committed an append, and a run needs %d.%s"
-              .formatted(appendOkCount, MIN_APPEND_OK_COUNT, logAdvice));
+      return Optional.of(
+          "%s committed appends and reads in only %d of the plan's %d windows."
+              .formatted(subject, committingWindowCount, windowCount));
     }
+    return appendOkCount >= MIN_APPEND_OK_COUNT
+        ? Optional.empty()
+        : Optional.of(
+            "%s committed only %d transactions with an append, and a run needs %d."
+                .formatted(subject, appendOkCount, MIN_APPEND_OK_COUNT));
+  }
+
+  /** Returns how too few of the whole run's faults took effect, if so. */
+  Optional<String> findFaultShortfall() {
+    String advice = ". Read each fault's detail in results.json, and run 'isoproof doctor'.";
     if (plannedFaultCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
-      shortfalls.add(
-          "Only %s. Read each fault's detail in results.json, and run 'isoproof doctor'."
-              .formatted(formatFaults()));
+      return Optional.of("Only " + formatFaults() + advice);
     }
-    return shortfalls;
+    List<String> ineffectiveKinds =
+        effectiveFaultCountByKind.entrySet().stream()
+            .filter(entry -> entry.getValue() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    return ineffectiveKinds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "No planned %s fault took effect while workers ran%s"
+                .formatted(String.join(" or ", ineffectiveKinds), advice));
   }
 
   public String formatSummary() {
-    return "appends committed in %d of %d windows; %s; longest outage %s"
+    return "appends committed in %d of %d windows; %s%s; longest outage %s"
         .formatted(
             committingWindowCount,
             windowCount,
             plannedFaultCount == 0 ? "no database fault was planned" : formatFaults(),
+            skippedFaultCount == 0
+                ? ""
+                : ", and " + skippedFaultCount + " more were skipped during a recovery",
             Quantities.formatMillis(longestOutageMillis));
   }
 

@@ -3,16 +3,17 @@ package io.isoproof.run.outcome;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Splits a plan into windows that each have the same amount of time without a fault. So a database
- * that is unavailable during every fault can still commit in each (journal/run-coverage.md).
+ * Splits a plan into windows that each have the same amount of unexcused time. Time under a fault
+ * is excused, so that a database may be unavailable during every fault, but only up to half of the
+ * run (journal/run-coverage.md).
  */
 final class CoverageWindows {
-  private static final long MIN_FAULT_FREE_MILLIS = 4_000;
+  private static final long MIN_UNEXCUSED_MILLIS = 4_000;
   private static final int CYCLES_PER_WINDOW = 3;
 
   /** A plan with few cycles gets this many windows, if it is long enough. */
@@ -20,44 +21,66 @@ final class CoverageWindows {
 
   private CoverageWindows() {}
 
-  /**
-   * Returns consecutive windows from 0 to {@code durationMillis}.
-   *
-   * @param schedule in start order
-   */
-  static List<Interval> listWindows(
-      List<ScheduledFault> schedule, long durationMillis, TestConfiguration configuration) {
-    Duration recovery = configuration.timeouts().recovery();
-    List<Interval> faultFree =
-        listFaultFreeIntervals(
-            schedule.stream()
-                .filter(fault -> canStopCommits(fault.specification(), configuration))
-                .toList(),
-            durationMillis);
-    long totalMillis = faultFree.stream().mapToLong(Interval::getLengthMillis).sum();
-    long count = totalMillis / MIN_FAULT_FREE_MILLIS;
-    if (totalMillis < durationMillis) {
+  /** Returns consecutive windows over the judged time. */
+  static List<Interval> listWindows(ClusterWorkload workload) {
+    long durationMillis = workload.duration().computeJudgedMillis();
+    List<Interval> faultFree = collectFaultTimes(workload).listGaps(durationMillis);
+    long faultMillis =
+        durationMillis - faultFree.stream().mapToLong(Interval::getLengthMillis).sum();
+    long excusedMillis = Math.min(faultMillis, durationMillis / 2);
+    long totalMillis = durationMillis - excusedMillis;
+    long count = totalMillis / MIN_UNEXCUSED_MILLIS;
+    if (faultMillis > 0) {
       long countByCycles = Math.max(MIN_WINDOW_COUNT, faultFree.size() / CYCLES_PER_WINDOW);
-      count = Math.min(count, Math.max(countByCycles, totalMillis / recovery.toMillis()));
+      long recoveryMillis = workload.configuration().timeouts().recovery().toMillis();
+      count = Math.min(count, Math.max(countByCycles, totalMillis / recoveryMillis));
     }
     // With an odd count, commits that end before half of the plan could reach a majority.
     count = Math.max(1, count - count % 2);
 
+    // Each fault is excused in the same proportion.
+    double faultWeight = 1 - (double) excusedMillis / Math.max(1, faultMillis);
+    double windowMillis = (double) totalMillis / count;
+    List<Long> boundaries = new ArrayList<>();
+    faultFree.forEach(free -> boundaries.addAll(List.of(free.startMillis(), free.endMillis())));
+    boundaries.add(durationMillis);
     List<Interval> windows = new ArrayList<>();
     long startMillis = 0;
-    long passedMillis = 0;
-    for (Interval interval : faultFree) {
-      passedMillis += interval.getLengthMillis();
-      while (windows.size() + 1 < count
-          && totalMillis / count * (windows.size() + 1) <= passedMillis) {
+    double passedMillis = 0;
+    for (int index = 0; index < boundaries.size(); index++) {
+      long boundary = boundaries.get(index);
+      double weight = index % 2 == 0 ? faultWeight : 1;
+      passedMillis += weight * (boundary - (index == 0 ? 0 : boundaries.get(index - 1)));
+      while (windows.size() + 1 < count && windowMillis * (windows.size() + 1) <= passedMillis) {
         long endMillis =
-            interval.endMillis() - passedMillis + totalMillis / count * (windows.size() + 1);
+            boundary - Math.round((passedMillis - windowMillis * (windows.size() + 1)) / weight);
         windows.add(new Interval(startMillis, endMillis));
         startMillis = endMillis;
       }
     }
     windows.add(new Interval(startMillis, durationMillis));
     return windows;
+  }
+
+  /** A fault lasts as planned, and until each node that it held is ready again. */
+  private static IntervalSet collectFaultTimes(ClusterWorkload workload) {
+    IntervalSet times = new IntervalSet();
+    for (ClusterWorkload.PlannedFault fault : workload.faults()) {
+      ScheduledFault schedule = fault.schedule();
+      if (fault.effective() && canStopCommits(schedule.specification(), workload.configuration())) {
+        times.addInterval(
+            schedule.startMillis(),
+            schedule.startMillis() + Math.max(1, schedule.durationMillis()));
+      }
+    }
+    workload
+        .heldIntervals()
+        .forEach(
+            held ->
+                times.addInterval(
+                    held.startMillis(),
+                    Objects.requireNonNullElse(held.endMillis(), Long.MAX_VALUE)));
+    return times;
   }
 
   private static boolean canStopCommits(FaultSpecification fault, TestConfiguration configuration) {
@@ -70,15 +93,5 @@ final class CoverageWindows {
               >= configuration.workload().processCount() / configuration.database().countClusters();
       case CHECKER, COORDINATOR -> false;
     };
-  }
-
-  private static List<Interval> listFaultFreeIntervals(
-      List<ScheduledFault> schedule, long durationMillis) {
-    IntervalSet faultTimes = new IntervalSet();
-    schedule.forEach(
-        fault ->
-            faultTimes.addInterval(
-                fault.startMillis(), fault.startMillis() + Math.max(1, fault.durationMillis())));
-    return faultTimes.listGaps(durationMillis);
   }
 }

@@ -3,6 +3,7 @@ package io.isoproof.run.outcome;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.run.schedule.Keywords;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -52,6 +53,21 @@ public record HealthCheck(String name, Status status, String detail) {
         .collect(
             Collectors.joining(
                 "; ", "", omittedCount > 0 ? "; and " + omittedCount + " more" : ""));
+  }
+
+  Optional<Finding> toFinding() {
+    return switch (status) {
+      case FAILED ->
+          Optional.of(
+              new Finding(
+                  RunOutcome.Kind.UNHEALTHY,
+                  "The health check %s failed: %s.".formatted(name, detail)));
+      case NOT_CHECKED ->
+          Optional.of(
+              Finding.createUnknown(
+                  "The health check %s did not finish (%s).".formatted(name, detail)));
+      case PASSED, PARTLY_CHECKED, SKIPPED -> Optional.empty();
+    };
   }
 
   public boolean hasFailed() {

@@ -5,45 +5,39 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.RunLog;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Evaluates the checks under {@code health} in a test file. */
 final class HealthChecks {
   private HealthChecks() {}
 
-  /** Returns the result of each check that {@code settings} enables. */
+  /**
+   * Returns the result of each check that {@code settings} enables, for the failures of the {@code
+   * includedNodes}.
+   */
   static List<HealthCheck> evaluateChecks(
-      HealthSection settings, RunLog log, List<ClusterCoverage> clusters) {
+      HealthSection settings, RunLog log, Predicate<String> includedNodes, Coverage coverage) {
     List<HealthCheck> checks = new ArrayList<>();
     if (settings.nodeExits()) {
-      checks.add(NodeExitCheck.evaluateCheck(log));
+      checks.add(NodeExitCheck.evaluateCheck(log, includedNodes));
     }
     if (settings.convergence()) {
-      checks.add(ConvergenceCheck.evaluateCheck(log));
+      checks.add(ConvergenceCheck.evaluateCheck(log, includedNodes));
     }
     if (settings.maxOutage() != null) {
-      checks.add(checkOutage(clusters, settings.maxOutage()));
+      checks.add(checkOutage(coverage.longestOutageMillis(), settings.maxOutage()));
     }
     if (!settings.logPatterns().isEmpty()) {
-      checks.add(LogPatternCheck.evaluateCheck(log));
+      checks.add(LogPatternCheck.evaluateCheck(log, includedNodes));
     }
     return checks;
   }
 
-  private static HealthCheck checkOutage(List<ClusterCoverage> clusters, Duration limit) {
-    ClusterCoverage worst =
-        Collections.max(
-            clusters,
-            Comparator.comparingLong(cluster -> cluster.coverage().longestOutageMillis()));
-    long outageMillis = worst.coverage().longestOutageMillis();
+  private static HealthCheck checkOutage(long outageMillis, Duration limit) {
     String detail =
-        "the longest outage took %s%s, and the limit is %s"
-            .formatted(
-                Quantities.formatMillis(outageMillis),
-                clusters.size() == 1 ? "" : " in cluster " + worst.name(),
-                Quantities.formatDuration(limit));
+        "the longest outage took %s, and the limit is %s"
+            .formatted(Quantities.formatMillis(outageMillis), Quantities.formatDuration(limit));
     return HealthCheck.createResult(
         "max-outage",
         outageMillis > limit.toMillis() ? List.of(detail) : List.of(),

@@ -4,6 +4,7 @@ import io.isoproof.run.log.LogsRead;
 import io.isoproof.run.log.RunLog;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 
 /** The health check {@code log-patterns}, and what the logs contribute to {@code node-exits}. */
 final class LogPatternCheck {
@@ -11,10 +12,10 @@ final class LogPatternCheck {
 
   private LogPatternCheck() {}
 
-  static HealthCheck evaluateCheck(RunLog log) {
+  static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
     return HealthCheck.createResult(
         NAME,
-        listMatches(log, false),
+        listMatches(log, includedNodes, false),
         log.findLogsRead()
             .map(LogsRead::problems)
             .orElse(List.of("the run ended before the logs were read to their end")),
@@ -22,8 +23,8 @@ final class LogPatternCheck {
   }
 
   /** Returns the lines that show a crash which its server survived. */
-  static List<String> listCrashes(RunLog log) {
-    return listMatches(log, true);
+  static List<String> listCrashes(RunLog log, Predicate<String> includedNodes) {
+    return listMatches(log, includedNodes, true);
   }
 
   /** Returns the logs in which such a crash may have gone unnoticed. */
@@ -34,9 +35,10 @@ final class LogPatternCheck {
         .orElse(List.of());
   }
 
-  private static List<String> listMatches(RunLog log, boolean crash) {
+  private static List<String> listMatches(
+      RunLog log, Predicate<String> includedNodes, boolean crash) {
     return log.getLogMatches().stream()
-        .filter(match -> match.crash() == crash)
+        .filter(match -> match.crash() == crash && includedNodes.test(match.node()))
         .map(match -> match.node() + ": " + match.line())
         .toList();
   }

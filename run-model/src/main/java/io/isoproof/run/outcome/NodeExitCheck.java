@@ -3,6 +3,7 @@ package io.isoproof.run.outcome;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The health check {@code node-exits}. */
 final class NodeExitCheck {
@@ -10,11 +11,12 @@ final class NodeExitCheck {
 
   private NodeExitCheck() {}
 
-  static HealthCheck evaluateCheck(RunLog log) {
+  static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
     return HealthCheck.createResult(
         NAME,
         log.getProcessExits().stream()
             .filter(exit -> exit.role() == TargetRole.DATABASE && !exit.normal())
+            .filter(exit -> includedNodes.test(exit.name()))
             .map(exit -> exit.name() + " " + exit.reason())
             .toList(),
         List.of(),

@@ -37,7 +37,19 @@ public final class ProofClusters {
     return listClusterIndexes(log, result.proofs().values().stream().flatMap(List::stream));
   }
 
-  static int computeClusterIndex(ProofTransaction transaction) {
+  /** Returns the forbidden anomalies of {@code result} that have a proof from the cluster. */
+  static List<String> listAnomalyTypes(RunLog log, CheckResult result, int clusterIndex) {
+    return result.proofs().entrySet().stream()
+        .filter(
+            entry -> {
+              List<Integer> indexes = listClusterIndexes(log, entry.getValue().stream());
+              return indexes.isEmpty() || indexes.contains(clusterIndex);
+            })
+        .map(entry -> entry.getKey().toString())
+        .toList();
+  }
+
+  private static int computeClusterIndex(ProofTransaction transaction) {
     return KeySpace.computeClusterIndex(Long.parseLong(transaction.operations().getFirst().key()));
   }
 }

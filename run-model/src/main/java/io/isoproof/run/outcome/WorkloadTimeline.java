@@ -17,6 +17,9 @@ final class WorkloadTimeline {
   /** Workers report once a second, so a sample describes the time this much before its own. */
   static final long REPORT_DELAY_MILLIS = 1_000;
 
+  /** Any interval this long has a report of each running worker process. */
+  static final long MIN_OBSERVED_MILLIS = 2 * REPORT_DELAY_MILLIS;
+
   /** A longer sample follows a stall of the coordinator, and its counts have no known time. */
   private static final long MAX_SAMPLE_INTERVAL_MILLIS = 4_000;
 
@@ -73,7 +76,16 @@ final class WorkloadTimeline {
 
   /** Returns whether the activity had at least {@code level} at some time in {@code interval}. */
   boolean hasActivity(Interval interval, Level level) {
-    return getTimes(level).measureOverlapMillis(interval) > 0;
+    return measureActivityMillis(interval, level) > 0;
+  }
+
+  long measureActivityMillis(Interval interval, Level level) {
+    return getTimes(level).measureOverlapMillis(interval);
+  }
+
+  /** Returns the times at which no append committed, in order. */
+  List<Interval> listOutages() {
+    return getTimes(Level.APPENDS_COMMITTED).listGaps(workloadMillis);
   }
 
   /** Returns whether the workers recorded appends in {@code interval}, and never with a read. */
@@ -84,7 +96,7 @@ final class WorkloadTimeline {
 
   /** Returns the longest time for which workers ran between two commits of an append. */
   long computeLongestOutageMillis() {
-    return getTimes(Level.APPENDS_COMMITTED).listGaps(workloadMillis).stream()
+    return listOutages().stream()
         .mapToLong(getTimes(Level.RUNNING)::measureOverlapMillis)
         .max()
         .orElse(0);

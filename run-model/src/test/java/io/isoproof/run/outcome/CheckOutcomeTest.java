@@ -22,7 +22,12 @@ import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.MachineRecord;
+import io.isoproof.run.log.NodeChanged;
+import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
 import java.io.ByteArrayInputStream;
@@ -84,9 +89,9 @@ class CheckOutcomeTest {
       String role, String target, RunOutcome.Kind expected) {
     LoggedRun run =
         new LoggedRun(
-            "faults.schedule=[{at: 3s, duration: 55s, kind: pause, role: %s, target: %s}]"
+            "faults.schedule=[{at: 3s, duration: 34s, kind: pause, role: %s, target: %s}]"
                 .formatted(role, target));
-    run.appendsCommit = second -> second < 3;
+    run.appendsCommit = second -> second < 3 || second >= 37;
 
     assertThat(decideOutcome(run, Verdict.VALID).kind()).isEqualTo(expected);
   }
@@ -115,7 +120,7 @@ class CheckOutcomeTest {
     run.readsCommit = second -> second % 3 == 0;
     verifyPass(run);
     run.readsCommit = second -> second < 3;
-    verifyOutcome(run, 2, "without a committed read");
+    verifyOutcome(run, 2, "appends and reads in only 1 of");
 
     LoggedRun appendOnlyRun = new LoggedRun("workload.read-fraction=0");
     appendOnlyRun.readsCommit = _ -> false;
@@ -128,7 +133,7 @@ class CheckOutcomeTest {
     run.appendsCommit = second -> second < 5 || second >= 55;
     run.coordinatorRuns = run.appendsCommit;
     run.sampleIntervalMillis = second -> second == 55 ? 51_000 : 1_000;
-    verifyOutcome(run, 2, "Appends committed in only");
+    verifyOutcome(run, 2, "committed appends and reads in only");
   }
 
   @Test
@@ -136,7 +141,7 @@ class CheckOutcomeTest {
     LoggedRun run = new LoggedRun();
     verifyPass(run);
     verifyOutcome(run.addRecord(NODE_EXIT), 4, "node-exits failed");
-    verifyOutcome(run.addRecord(STUCK_FAULT), 3, "A fault is stuck");
+    verifyOutcome(run.addRecord(STUCK_FAULT), 3, "is stuck");
     run.sweepFailure = "timeout";
     verifyOutcome(run, 2, "sweep did not finish (timeout)");
     assertThat(decideOutcome(run, Verdict.INVALID, AnomalyType.G0).kind())
@@ -159,14 +164,14 @@ class CheckOutcomeTest {
   void commitsThatEndEarlyAreNoPass(String override, int endSecond) {
     LoggedRun run = new LoggedRun(override);
     run.appendsCommit = second -> second < endSecond;
-    verifyOutcome(run, 2, "Appends committed in only");
+    verifyOutcome(run, 2, "committed appends and reads in only");
   }
 
   @Test
   void committedReadsAloneAreNoPass() {
     LoggedRun run = new LoggedRun();
     run.appendsCommit = _ -> false;
-    verifyOutcome(run, 2, "Appends committed in only 0 of");
+    verifyOutcome(run, 2, "committed appends and reads in only 0 of");
   }
 
   @ParameterizedTest
@@ -180,13 +185,93 @@ class CheckOutcomeTest {
     }
   }
 
-  @Test
-  void databaseThatIsUnavailableDuringOneLongFaultPasses() {
+  @ParameterizedTest
+  @CsvSource({"5s, 30s, 0", "5s, 40s, 0", "5s, 50s, 2", "1s, 59s, 2"})
+  void timeUnderAFaultIsExcusedOnlyUpToHalfOfTheRun(String start, String duration, int exitCode) {
     LoggedRun run =
-        new LoggedRun("faults.schedule=[{at: 5s, duration: 50s, kind: crash, target: all}]");
+        new LoggedRun(
+            "faults.schedule=[{at: %s, duration: %s, kind: crash, target: all}]"
+                .formatted(start, duration));
     run.appendsCommit = second -> !run.isDuringFault(second, 2_000);
     run.transactionsEnd = run.appendsCommit;
+    verifyOutcome(run, exitCode, "Checked.");
+  }
+
+  @Test
+  void recoveryIsExcusedUntilTheNodeIsReady() {
+    LoggedRun run = new LoggedRun("faults.schedule=[{at: 10s, duration: 1s, kind: crash}]");
+    run.appendsCommit = second -> second < 10 || second >= 47;
+    verifyOutcome(run, 2, "resumed only at 47s");
+    run.addRecord(
+            new NodeChanged(0, 10_000, "n1", "a1", NodeState.HELD, 1L, "crashed", false, false))
+        .addRecord(
+            new NodeChanged(0, 47_000, "n1", "a1", NodeState.UP, 2L, "is ready", false, false));
     verifyPass(run);
+  }
+
+  @Test
+  void faultWithoutEffectExcusesNothing() {
+    LoggedRun run =
+        new LoggedRun(
+            "faults.schedule=[{at: 3s, duration: 41s, kind: pause}, {at: 55s, duration: 1s, kind: pause}, {at: 50s, duration: 1s, kind: pause}]");
+    run.appendsCommit = second -> second < 3 || second >= 47;
+    verifyPass(run);
+    run.takesEffect = fault -> fault.startMillis() > 3_000;
+    verifyOutcome(run, 2, "stopped committing at 3s");
+  }
+
+  @Test
+  void reasonLeadsWithTheCause() {
+    LoggedRun run =
+        new LoggedRun(
+            "faults.schedule=[{at: 2s, duration: 1s, kind: pause}, {at: 50s, duration: 2s, kind: crash}]");
+    run.appendsCommit = second -> second < 50;
+    run.sweepFailure = "timeout";
+    assertThat(verifyOutcome(run, 2, "sweep did not finish").result().reason())
+        .startsWith(
+            "The database stopped committing after fault 2 (crash at 50s) and never resumed.");
+  }
+
+  @Test
+  void everyPlannedKindMustTakeEffectUnlessItLeftThePlan() {
+    LoggedRun run = new LoggedRun();
+    run.takesEffect = fault -> fault.specification().kind() != FaultKind.PARTITION;
+    verifyOutcome(run, 2, "No planned partition fault took effect");
+    run.isSkipped = run.takesEffect.negate();
+    assertThat(verifyPass(run).run().coverage().formatSummary()).contains("more were skipped");
+  }
+
+  @Test
+  void lostMachinesAreRoutineUpToTheLimit() {
+    var first = new MachineRecord.LostMachine("a1", "h1", List.of("n1"), List.of());
+    var second = new MachineRecord.LostMachine("a2", "h2", List.of("n2"), List.of());
+    LoggedRun run = new LoggedRun().addRecord(new MachineRecord.MachinesLost(0, List.of(first)));
+    run.addRecord(createStuckFault(new FaultRecord.StuckPart("a1", List.of("n1"), true)));
+    verifyPass(run);
+    run.addRecord(
+        createStuckFault(
+            new FaultRecord.StuckPart("a1", List.of("n1"), true),
+            new FaultRecord.StuckPart("a3", List.of("n3"), false)));
+    verifyOutcome(run, 3, "is stuck");
+    run.addRecord(new MachineRecord.MachinesLost(0, List.of(first, second)));
+    verifyOutcome(run, 2, "2 node machines are lost (a1; a2), and fleet.max-lost is 1");
+  }
+
+  private static FaultRecord createStuckFault(FaultRecord.StuckPart... parts) {
+    return new FaultRecord(
+        99,
+        ScheduleOptions.DEFAULT.randomFaults().getFirst(),
+        List.of(),
+        FaultState.STUCK,
+        0,
+        null,
+        null,
+        0,
+        null,
+        true,
+        "timeout",
+        null,
+        List.of(parts));
   }
 
   @Test
@@ -227,7 +312,7 @@ class CheckOutcomeTest {
   void stoppedRunStillNeedsCommits() {
     LoggedRun run = new LoggedRun("duration=2h").endEarly(60, "of a stop", true);
     run.appendsCommit = second -> second < 3;
-    verifyOutcome(run, 2, "Appends committed in only 1 of");
+    verifyOutcome(run, 2, "committed appends and reads in only 1 of");
   }
 
   @Test
@@ -236,7 +321,7 @@ class CheckOutcomeTest {
     run.coordinatorRuns = second -> second < 5 || second >= 52;
     verifyPass(run);
     run.workersRun = run.coordinatorRuns;
-    verifyOutcome(run, 2, "Appends committed in only");
+    verifyOutcome(run, 2, "committed appends and reads in only");
   }
 
   @Test
@@ -245,7 +330,7 @@ class CheckOutcomeTest {
     run.agentsReport = second -> second < 5;
     verifyPass(run);
     run.appendsCommit = run.agentsReport;
-    verifyOutcome(run, 2, "Appends committed in only");
+    verifyOutcome(run, 2, "committed appends and reads in only");
   }
 
   @Test
@@ -253,7 +338,7 @@ class CheckOutcomeTest {
     LoggedRun run = new LoggedRun("faults=none");
     run.coordinatorRuns = second -> second < 5 || second >= 52;
     run.appendsCommit = run.coordinatorRuns;
-    verifyOutcome(run, 2, "Appends committed in only");
+    verifyOutcome(run, 2, "committed appends and reads in only");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -34,6 +35,7 @@ final class LoggedRun {
   IntPredicate activityIsRecorded = _ -> true;
 
   Predicate<ScheduledFault> takesEffect = _ -> true;
+  Predicate<ScheduledFault> isSkipped = _ -> false;
   String sweepFailure;
   String rereadFailure;
 
@@ -93,7 +95,9 @@ final class LoggedRun {
     }
     for (int index = 0; index < schedule.size(); index++) {
       ScheduledFault fault = schedule.get(index);
-      if (fault.startMillis() < end.timeMillis()) {
+      if (isSkipped.test(fault)) {
+        records.add(new FaultSkipped(0, index + 1, fault.specification(), "recovering"));
+      } else if (fault.startMillis() < end.timeMillis()) {
         records.add(
             FaultRecord.createIntent(index + 1, fault.specification(), List.of(), 0)
                 .toApplied(0, 0, null, takesEffect.test(fault), null)

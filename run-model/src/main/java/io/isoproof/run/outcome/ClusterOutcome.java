@@ -1,0 +1,114 @@
+package io.isoproof.run.outcome;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.isoproof.checker.CheckResult;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.ClusterNames;
+import io.isoproof.run.schedule.Keywords;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What the run found in one cluster under test. Findings about the whole run are not in it.
+ *
+ * @param readNodeCount the nodes that answered reads of the final sweep
+ */
+public record ClusterOutcome(
+    String name,
+    Coverage coverage,
+    int nodeCount,
+    long readNodeCount,
+    @JsonIgnore List<Finding> findings) {
+
+  static ClusterOutcome decideOutcome(ClusterWorkload workload, RunLog log, CheckResult result) {
+    TestConfiguration configuration = workload.configuration();
+    int clusterIndex = workload.clusterIndex();
+    Coverage coverage = Coverage.measureCoverage(workload);
+    Optional<ClusterSwept> sweep =
+        log.listSweeps().stream().filter(end -> end.clusterIndex() == clusterIndex).findFirst();
+    Set<String> nodes = Set.copyOf(workload.nodes());
+
+    List<Finding> findings = new ArrayList<>();
+    List<String> anomalyTypes = ProofClusters.listAnomalyTypes(log, result, clusterIndex);
+    if (!anomalyTypes.isEmpty()) {
+      findings.add(
+          new Finding(
+              result.gaps().isEmpty() ? RunOutcome.Kind.INVALID : RunOutcome.Kind.UNKNOWN,
+              "Proven anomalies: " + String.join(", ", anomalyTypes) + "."));
+    }
+    log.findStartFailure(clusterIndex)
+        .map(cause -> workload.formatSubject() + " did not start: " + cause + ".")
+        .or(() -> findUntestedPart(workload, coverage, sweep.map(ClusterSwept::failure)))
+        .ifPresent(reason -> findings.add(Finding.createUnknown(reason)));
+    List<FaultRecord> stuckFaults =
+        log.getStuckFaults().stream()
+            .filter(fault -> fault.specification().role() == TargetRole.DATABASE)
+            .filter(fault -> fault.specification().computeClusterIndex() == clusterIndex)
+            .toList();
+    RunEvidence.findStuckFaults(stuckFaults).ifPresent(findings::add);
+    HealthChecks.evaluateChecks(configuration.health(), log, nodes::contains, coverage).stream()
+        .filter(HealthCheck::hasFailed)
+        .forEach(check -> check.toFinding().ifPresent(findings::add));
+    return new ClusterOutcome(
+        ClusterNames.formatName(clusterIndex),
+        coverage,
+        nodes.size(),
+        sweep.stream()
+            .flatMap(end -> end.nodes().stream())
+            .filter(node -> node.readKeyCount() > 0)
+            .count(),
+        findings);
+  }
+
+  /** Returns what the workload and the sweep left untested, after the outage that explains it. */
+  private static Optional<String> findUntestedPart(
+      ClusterWorkload workload, Coverage coverage, Optional<String> sweepFailure) {
+    List<String> sentences = new ArrayList<>();
+    coverage
+        .findCommitShortfall(workload.formatSubject())
+        .ifPresentOrElse(
+            shortfall -> {
+              workload.describeLongestOutage().ifPresent(sentences::add);
+              sentences.add(shortfall);
+            },
+            () ->
+                sweepFailure
+                    .flatMap(_ -> workload.describeFinalOutage())
+                    .ifPresent(sentences::add));
+    sweepFailure.map(ClusterOutcome::describeSweepFailure).ifPresent(sentences::add);
+    return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(" ", sentences));
+  }
+
+  static String describeSweepFailure(String cause) {
+    return "The final sweep did not finish (" + cause + "), so lost writes would go unnoticed.";
+  }
+
+  Optional<String> findUnknownReason() {
+    return findings.stream()
+        .filter(finding -> finding.kind() == RunOutcome.Kind.UNKNOWN)
+        .map(Finding::text)
+        .findFirst();
+  }
+
+  public RunOutcome.Kind decideKind() {
+    return Finding.decideKind(findings);
+  }
+
+  @JsonProperty("outcome")
+  public String formatOutcome() {
+    return Keywords.formatKeyword(decideKind());
+  }
+
+  /** Returns why the cluster does not pass, or an empty text. */
+  @JsonProperty("reason")
+  public String formatReason() {
+    return String.join(" ", Finding.listTexts(findings));
+  }
+}

@@ -1,0 +1,172 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultSkipped;
+import io.isoproof.run.log.NodeInterval;
+import io.isoproof.run.log.NodeState;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.ClusterNames;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkerActivity;
+import io.isoproof.workload.WorkerActivity.Level;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The plan of one cluster, and what its workers and nodes did.
+ *
+ * @param faults the cluster's faults and those of the harness, in start order
+ * @param heldIntervals the times at which a fault held one of {@code nodes}
+ */
+record ClusterWorkload(
+    TestConfiguration configuration,
+    RunDuration duration,
+    int clusterIndex,
+    List<String> nodes,
+    List<PlannedFault> faults,
+    List<NodeInterval> heldIntervals,
+    WorkloadTimeline timeline) {
+
+  /** A fault of the schedule, and what became of it. */
+  record PlannedFault(int id, ScheduledFault schedule, boolean effective, boolean skipped) {}
+
+  static List<ClusterWorkload> listWorkloads(
+      TestConfiguration configuration, RunLog log, RunDuration duration) {
+    Map<Integer, List<PlannedFault>> faultsByClusterNumber =
+        listPlannedFaults(configuration, log).stream()
+            .collect(Collectors.groupingBy(fault -> fault.schedule.specification().cluster()));
+    Map<Integer, List<WorkerActivity>> activities = groupActivities(configuration, log);
+    List<String> allNodes = configuration.listProcessNames(TargetRole.DATABASE);
+    List<ClusterWorkload> workloads = new ArrayList<>();
+    for (int index = 0; index < configuration.database().countClusters(); index++) {
+      List<String> nodes = configuration.database().selectClusterPart(allNodes, index);
+      workloads.add(
+          new ClusterWorkload(
+              configuration,
+              duration,
+              index,
+              nodes,
+              Stream.of(0, index + 1)
+                  .flatMap(number -> faultsByClusterNumber.getOrDefault(number, List.of()).stream())
+                  .sorted(Comparator.comparingInt(PlannedFault::id))
+                  .toList(),
+              nodes.stream()
+                  .flatMap(node -> log.getNodeTimeline().listIntervals(node).stream())
+                  .filter(interval -> interval.state() == NodeState.HELD)
+                  .toList(),
+              new WorkloadTimeline(
+                  log.getSamples(),
+                  activities.getOrDefault(index, List.of()),
+                  index,
+                  duration.actualMillis())));
+    }
+    return workloads;
+  }
+
+  private static List<PlannedFault> listPlannedFaults(TestConfiguration configuration, RunLog log) {
+    List<ScheduledFault> schedule = configuration.generateSchedule();
+    Set<Integer> effectiveIds =
+        log.getFaults().stream()
+            .filter(FaultRecord::effective)
+            .map(FaultRecord::id)
+            .collect(Collectors.toSet());
+    Set<Integer> skippedIds =
+        log.getSkippedFaults().stream().map(FaultSkipped::faultId).collect(Collectors.toSet());
+    return IntStream.rangeClosed(1, schedule.size())
+        .mapToObj(
+            id ->
+                new PlannedFault(
+                    id, schedule.get(id - 1), effectiveIds.contains(id), skippedIds.contains(id)))
+        .toList();
+  }
+
+  private static Map<Integer, List<WorkerActivity>> groupActivities(
+      TestConfiguration configuration, RunLog log) {
+    Map<Integer, Integer> clusterIndexByStream = new HashMap<>();
+    log.getWorkerAssignments()
+        .forEach(
+            assignment ->
+                clusterIndexByStream.put(
+                    assignment.streamId(),
+                    configuration.computeClusterShare(assignment.processIndex()).clusterIndex()));
+    int defaultIndex = configuration.database().countClusters() == 1 ? 0 : -1;
+    return log.getActivities().stream()
+        .collect(
+            Collectors.groupingBy(
+                record -> clusterIndexByStream.getOrDefault(record.streamId(), defaultIndex),
+                Collectors.mapping(ActivityRecorded::activity, Collectors.toList())));
+  }
+
+  /** Returns the cluster as the subject of a sentence. */
+  String formatSubject() {
+    return configuration.database().countClusters() == 1
+        ? "The database"
+        : ClusterNames.formatName(clusterIndex);
+  }
+
+  Optional<String> describeLongestOutage() {
+    return timeline.listOutages().stream()
+        .max(Comparator.comparingLong(Interval::getLengthMillis))
+        .flatMap(this::describeOutage);
+  }
+
+  /** Describes the outage that lasted until the workload ended. */
+  Optional<String> describeFinalOutage() {
+    return timeline.listOutages().stream()
+        .filter(outage -> outage.endMillis() == duration.actualMillis())
+        .findFirst()
+        .flatMap(this::describeOutage);
+  }
+
+  private Optional<String> describeOutage(Interval outage) {
+    if (outage.getLengthMillis() < WorkloadTimeline.MIN_OBSERVED_MILLIS) {
+      return Optional.empty();
+    }
+    String start = Quantities.formatMillis(outage.startMillis());
+    String end = Quantities.formatMillis(outage.endMillis());
+    boolean isFinal = outage.endMillis() == duration.actualMillis();
+    long runningMillis = timeline.measureActivityMillis(outage, Level.RUNNING);
+    String predicate;
+    if (!Coverage.isMajority(runningMillis, outage.getLengthMillis())) {
+      predicate = "had no running worker for most of the time from " + start + " to " + end;
+    } else if (outage.startMillis() == 0) {
+      predicate = isFinal ? "never committed an append" : "committed no append until " + end;
+    } else {
+      predicate =
+          "stopped committing %s and %s"
+              .formatted(
+                  describePrecedingFault(outage.startMillis()).orElse("at " + start),
+                  isFinal ? "never resumed" : "resumed only at " + end);
+    }
+    return Optional.of(formatSubject() + " " + predicate + ".");
+  }
+
+  private Optional<String> describePrecedingFault(long elapsedMillis) {
+    return faults.reversed().stream()
+        .filter(PlannedFault::effective)
+        .filter(
+            fault ->
+                fault.schedule.startMillis()
+                    <= elapsedMillis + WorkloadTimeline.REPORT_DELAY_MILLIS)
+        .findFirst()
+        .map(
+            fault ->
+                "after fault %d (%s at %s)"
+                    .formatted(
+                        fault.id,
+                        fault.schedule.specification().kind(),
+                        Quantities.formatMillis(fault.schedule.startMillis())));
+  }
+}

@@ -1,0 +1,96 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.MachineRecord.LostMachine;
+import io.isoproof.run.log.RunLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a run's log shows, apart from its transactions.
+ *
+ * @param coverage the total over {@code clusters}
+ */
+public record RunEvidence(
+    RunDuration duration,
+    Coverage coverage,
+    List<HealthCheck> health,
+    List<ClusterOutcome> clusters) {
+  private static final int MAX_DESCRIBED_CLUSTER_COUNT = 3;
+
+  static RunEvidence collectEvidence(
+      TestConfiguration configuration, RunLog log, CheckResult result) {
+    RunDuration duration = RunDuration.measureDuration(configuration, log);
+    List<ClusterOutcome> clusters =
+        ClusterWorkload.listWorkloads(configuration, log, duration).stream()
+            .map(workload -> ClusterOutcome.decideOutcome(workload, log, result))
+            .toList();
+    Coverage coverage =
+        clusters.stream().map(ClusterOutcome::coverage).reduce(Coverage::addCoverage).orElseThrow();
+    return new RunEvidence(
+        duration,
+        coverage,
+        HealthChecks.evaluateChecks(configuration.health(), log, _ -> true, coverage),
+        clusters);
+  }
+
+  /** Returns every reason why the run does not pass, causes before their effects. */
+  List<Finding> listFindings(RunLog log) {
+    List<String> unknownReasons = new ArrayList<>();
+    findExcessLoss(log).ifPresent(unknownReasons::add);
+    duration.findShortfall().ifPresent(unknownReasons::add);
+    List<String> untested =
+        clusters.stream().flatMap(cluster -> cluster.findUnknownReason().stream()).toList();
+    untested.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT).forEach(unknownReasons::add);
+    if (untested.size() > MAX_DESCRIBED_CLUSTER_COUNT) {
+      unknownReasons.add(
+          "In all, %d of %d clusters were tested too little; results.json has each."
+              .formatted(untested.size(), clusters.size()));
+    }
+    coverage.findFaultShortfall().ifPresent(unknownReasons::add);
+
+    List<Finding> findings = new ArrayList<>();
+    unknownReasons.forEach(reason -> findings.add(Finding.createUnknown(reason)));
+    findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
+    health.forEach(check -> check.toFinding().ifPresent(findings::add));
+    return findings;
+  }
+
+  private static Optional<String> findExcessLoss(RunLog log) {
+    CoordinatorStarted start = log.findRunStart().orElseThrow();
+    long lostCount = log.getMachines().countLostNodeMachines();
+    long maxLostCount =
+        start.configuration().resolveMaxLostCount(start.placement().countNodeMachines());
+    List<String> agents =
+        log.getMachines().getLostMachines().stream()
+            .filter(machine -> !machine.nodes().isEmpty())
+            .map(LostMachine::agent)
+            .toList();
+    return lostCount <= maxLostCount
+        ? Optional.empty()
+        : Optional.of(
+            "%d node machines are lost (%s), and fleet.max-lost is %d."
+                .formatted(lostCount, HealthCheck.joinFindings(agents), maxLostCount));
+  }
+
+  /** Returns a finding unless each of {@code stuckFaults} is stuck only on lost machines. */
+  static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults) {
+    List<FaultRecord> faults =
+        stuckFaults.stream().filter(fault -> !fault.isStuckOnlyOnLostMachines()).toList();
+    return faults.stream()
+        .findFirst()
+        .map(
+            first ->
+                new Finding(
+                    RunOutcome.Kind.STUCK_FAULT,
+                    "Fault %d (%s) is stuck%s."
+                        .formatted(
+                            first.id(),
+                            first.specification().formatDescription(),
+                            faults.size() == 1 ? "" : ", the first of " + faults.size())));
+  }
+}
