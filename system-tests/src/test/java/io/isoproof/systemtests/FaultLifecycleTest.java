@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,9 +63,10 @@ class FaultLifecycleTest {
         new TestRun(
             directory.resolve("run"),
             ENDLESS_RUN
-                + "faults: {interval: 3s, duration: 4s, random: [{kind: "
-                + kind
-                + ", target: n1}]}");
+                + IntStream.range(0, 500)
+                    .mapToObj(
+                        index -> "{at: %ds, kind: %s, target: n1}".formatted(3 + 7 * index, kind))
+                    .collect(Collectors.joining(", ", "faults: {duration: 4s, schedule: [", "]}")));
     run.awaitCommits();
 
     killBeforeIntentIsDurable(targetCommand);
