@@ -14,7 +14,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 CYCLE_CLASSES = ["G0", "G1c", "G-single-item", "G-nonadjacent-item", "G2-item"]
-DIRECT_TYPES = {"aborted-read": "G1a", "intermediate-read": "G1b", "reordered-appends": "incompatible-order"}
+DIRECT_TYPES = {"aborted-read": "G1a", "intermediate-read": "G1b"}
+DIRECT_TYPES |= dict.fromkeys(["conflicting-appends", "reordered-appends", "reordered-committed-appends"], "incompatible-order")
 MAX_FILE_BYTES = 512 << 20
 
 # A schema is a type, a range, a literal, a tuple of alternatives, a list of one element schema, or a dict of fields.
@@ -36,7 +37,8 @@ CLAIM = (
     {"kind": ("incompatible-order", "lost-update"), "read": READ, "otherRead": READ},
     {"kind": ("aborted-read", "lost-write"), **WRITER_CLAIM},
     {"kind": "intermediate-read", **WRITER_CLAIM, "laterElement": str},
-    {"kind": "reordered-appends", **WRITER_CLAIM, "earlierElement": str},
+    {"kind": ("reordered-appends", "reordered-committed-appends"), **WRITER_CLAIM, "earlierElement": str},
+    {"kind": "conflicting-appends", **WRITER_CLAIM, "otherRead": READ, "otherWriter": LONG, "otherElement": str},
     {"kind": "dirty-update", **WRITER_CLAIM, "failedWriter": LONG, "failedElement": str},
 )
 OPERATION = ({"kind": "append", "key": str, "element": str}, {"kind": "read", "key": str, "elements": ([str], None)})
@@ -301,13 +303,13 @@ class Verifier:
             holds = edge.to == target.rank and self.is_valid_edge(edge, source, target)
             require(holds, f"{edge.kind} edge from {source.rank} to {edge.to} does not hold")
         kinds = [edge.kind for edge in claim.edges]
-        cycle_class = max(classify_cycle(kinds), int(self.assumes_committed_reads()))
+        cycle_class = classify_cycle(kinds)
         successors = index_relations(self.derive_relations(members, claim), cycle_class)
         for root, member in enumerate(members):
             length = measure_shortest_cycle(successors, root, cycle_class)
             require(length >= len(members), f"not minimal: transaction {member.rank} is in a cycle of {length} edges")
         suffix = "-realtime" if "realtime" in kinds else "-process" if "process" in kinds else ""
-        return CYCLE_CLASSES[cycle_class] + suffix
+        return CYCLE_CLASSES[max(cycle_class, int(self.assumes_committed_reads()))] + suffix
 
     def is_valid_writer_claim(self, claim, read):
         writer, element, elements = self.get_entry("transaction", claim.writer), claim.element, read.elements
@@ -320,7 +322,17 @@ class Verifier:
         if claim.kind == "intermediate-read":
             is_intermediate = occurs_before(element, claim.laterElement, appends) and claim.laterElement not in elements
             return is_intermediate and writer is not read.reader
-        if claim.kind == "reordered-appends":
+        if claim.kind == "conflicting-appends":
+            other_writer, other = self.get_entry("transaction", claim.otherWriter), self.get_read(**vars(claim.otherRead))
+            self.get_commit_observer(writer)
+            self.get_commit_observer(other_writer)
+            has_other = claim.otherElement in other_writer.appends[read.key] and claim.otherElement in other.elements
+            is_first = element != claim.otherElement and not occurs_before(claim.otherElement, element, elements)
+            is_other_first = not occurs_before(element, claim.otherElement, other.elements)
+            return other.key == read.key and has_other and is_first and is_other_first
+        if claim.kind == "reordered-committed-appends":
+            self.get_commit_observer(writer)
+        if claim.kind in ("reordered-appends", "reordered-committed-appends"):
             pair = (claim.earlierElement, element)
             return occurs_before(*pair, appends) and not occurs_before(*pair, elements)
         if claim.kind == "dirty-update":

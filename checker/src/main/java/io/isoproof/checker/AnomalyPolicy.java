@@ -3,51 +3,88 @@ package io.isoproof.checker;
 import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.OrderScope;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Which anomaly types a check looks for.
  *
  * @param forbiddenTypes the types that make the history invalid
  * @param searchedTypes those, and the types that only the verdicts for other models need
- * @param needsAllWriteCycles whether a verdict can depend on G0 alone. Otherwise, G1c or {@code
- *     incompatible-order} may be reported instead
- * @param models the requested models
+ * @param forbiddenTypesByModel for each model with a verdict, the {@code forbiddenTypes} of a check
+ *     of that model alone
  */
 record AnomalyPolicy(
     Set<AnomalyType> forbiddenTypes,
     Set<AnomalyType> searchedTypes,
-    boolean needsAllWriteCycles,
-    Collection<ConsistencyModel> models) {
-  private static final int FORBIDDEN_EXAMPLE_COUNT = 8;
-  private static final int PERMITTED_EXAMPLE_COUNT = 2;
+    Map<ConsistencyModel, Set<AnomalyType>> forbiddenTypesByModel) {
+  static final int FORBIDDEN_EXAMPLE_COUNT = 8;
+  static final int PERMITTED_EXAMPLE_COUNT = 2;
 
   static AnomalyPolicy fromOptions(CheckOptions options) {
-    Set<AnomalyType> forbidden = EnumSet.of(AnomalyType.LOST_WRITE);
-    options.models().forEach(model -> forbidden.addAll(model.getForbiddenAnomalies()));
-    forbidden.addAll(options.extraAnomalyTypes());
-    options
-        .extraAnomalyTypes()
-        .forEach(type -> forbidden.addAll(CycleTypes.listIncludedTypes(type)));
-    if (forbidden.contains(AnomalyType.G1C)) {
-      // A key without one order has no wr or rw edges, so it could hide a forbidden cycle.
-      forbidden.add(AnomalyType.INCOMPATIBLE_ORDER);
+    Set<AnomalyType> forbidden = listForbiddenTypes(options.models(), options);
+    Map<ConsistencyModel, Set<AnomalyType>> byModel = new EnumMap<>(ConsistencyModel.class);
+    for (ConsistencyModel model :
+        options.allModels()
+            ? ConsistencyModel.listReportedModels(options.models())
+            : options.models()) {
+      byModel.put(model, listForbiddenTypes(List.of(model), options));
     }
     return new AnomalyPolicy(
-        forbidden,
-        options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden,
-        options.allModels()
-            || options.extraAnomalyTypes().stream().anyMatch(AnomalyType::isCycle)
-            || options.models().stream().anyMatch(model -> !model.forbids(AnomalyType.G1C)),
-        options.models());
+        forbidden, options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden, byModel);
+  }
+
+  private static Set<AnomalyType> listForbiddenTypes(
+      List<ConsistencyModel> models, CheckOptions options) {
+    Set<AnomalyType> types = EnumSet.of(AnomalyType.LOST_WRITE);
+    models.forEach(model -> types.addAll(model.getForbiddenAnomalies()));
+    types.addAll(options.extraAnomalyTypes());
+    options.extraAnomalyTypes().forEach(type -> types.addAll(CycleTypes.listIncludedTypes(type)));
+    // A key without one order has no wr or rw edges, so it could hide a G1c. And without G1a, its
+    // reads disagree about committed appends.
+    if (types.contains(AnomalyType.G1C)
+        || (types.contains(AnomalyType.G0) && !permitsDirtyReads(types))) {
+      types.add(AnomalyType.INCOMPATIBLE_ORDER);
+    }
+    return types;
+  }
+
+  static boolean permitsDirtyReads(Set<AnomalyType> types) {
+    return !types.contains(AnomalyType.G1A);
   }
 
   boolean permitsDirtyReads() {
-    return !forbiddenTypes.contains(AnomalyType.G1A);
+    return permitsDirtyReads(forbiddenTypes);
+  }
+
+  /** Returns whether a verdict counts an indeterminate commit only if the final sweep shows it. */
+  boolean mayPermitDirtyReads() {
+    return hasVerdict(AnomalyPolicy::permitsDirtyReads);
+  }
+
+  boolean mayForbidDirtyReads() {
+    return hasVerdict(types -> !permitsDirtyReads(types));
+  }
+
+  /**
+   * Returns whether a verdict can depend on a write cycle of {@code type} through a transaction
+   * that may have been rolled back, although it permits the G1c that such a cycle is reported as.
+   */
+  boolean needsUncertainWriteCycles(AnomalyType type) {
+    return type.isWriteCycle()
+        && hasVerdict(
+            types ->
+                types.contains(type)
+                    && !types.contains(AnomalyType.ofCycle(CycleClass.G1C, type.getOrderScope()))
+                    && (types.contains(AnomalyType.G1A)
+                        || types.contains(AnomalyType.DIRTY_UPDATE)));
   }
 
   OrderScope findWidestScope() {
@@ -61,12 +98,14 @@ record AnomalyPolicy(
     return forbiddenTypes.contains(type) ? FORBIDDEN_EXAMPLE_COUNT : PERMITTED_EXAMPLE_COUNT;
   }
 
-  /**
-   * Returns whether the verdict, or that of a requested model, can depend on {@code type} alone.
-   */
+  /** Returns whether a verdict can depend on {@code type} alone. */
   boolean isWidestForbiddenType(AnomalyType type) {
-    return isWidestType(type, forbiddenTypes)
-        || models.stream().anyMatch(model -> isWidestType(type, model.getForbiddenAnomalies()));
+    return hasVerdict(types -> isWidestType(type, types));
+  }
+
+  /** Tests the forbidden types of the overall verdict and of each model's. */
+  private boolean hasVerdict(Predicate<Set<AnomalyType>> filter) {
+    return filter.test(forbiddenTypes) || forbiddenTypesByModel.values().stream().anyMatch(filter);
   }
 
   private static boolean isWidestType(AnomalyType type, Set<AnomalyType> types) {

@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.checker.inference.KeySelection;
+import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.rules.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleSearch;
@@ -18,9 +19,11 @@ import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -31,12 +34,17 @@ final class CheckPipeline implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int SWEEP_PROBE_BLOCK_COUNT = 4;
 
+  /** The direct anomalies that are found only in reads of a prefix of the version order. */
+  private static final List<AnomalyType> VERSION_ORDER_TYPES =
+      List.of(AnomalyType.G1B, AnomalyType.DIRTY_UPDATE, AnomalyType.LOST_UPDATE);
+
   private final HistorySource history;
   private final CheckOptions options;
   private final AnomalyPolicy policy;
   private final WorkerPool pool;
   private final Storage storage;
 
+  private final DependencyGraph graph;
   private final Inference inference;
   private final CycleSearch search;
   private final ProofCollector collector;
@@ -58,14 +66,15 @@ final class CheckPipeline implements AutoCloseable {
         new WorkerPool(
             budget.limitThreadCount(Math.min(options.threadCount(), partitionCount)),
             storage.pageLimiter()::limitMappedPages);
-    DependencyGraph graph =
-        new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
+    graph = new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
     Timeline timeline = new Timeline(graph);
     boolean expectsDigests = !history.isComplete() || !RangeDigest.selectRecords(history).isEmpty();
     InferenceSettings settings =
         new InferenceSettings(
             policy.findWidestScope(),
             policy.permitsDirtyReads(),
+            policy.mayPermitDirtyReads(),
+            policy.mayForbidDirtyReads(),
             expectsDigests || expectsSweep(history, tuning),
             expectsDigests,
             partitionCount,
@@ -83,12 +92,7 @@ final class CheckPipeline implements AutoCloseable {
             inference,
             search,
             new ProofFactory(
-                history,
-                inference,
-                timeline,
-                pool,
-                policy.permitsDirtyReads(),
-                tuning.getWalkSegmentLength()));
+                history, inference, graph, timeline, pool, tuning.getWalkSegmentLength()));
   }
 
   /** Analyzes the remaining blocks and returns the result. */
@@ -98,26 +102,67 @@ final class CheckPipeline implements AutoCloseable {
     List<RangeDigest> mismatches = listMismatches(digests);
     inference.finishHistory(!digests.isEmpty());
     searchGraph();
-    if (policy.needsAllWriteCycles() && (search.mayHaveWriteCycles() || hasUnorderedKey())) {
-      inference.linkCommittedWriters();
+    List<Gap> gaps = history.getGaps();
+    List<Proof> proofs = collectFinalProofs(!gaps.isEmpty());
+    return ResultFactory.createResult(
+        options,
+        policy,
+        proofs,
+        gaps,
+        inference.computeStatistics(),
+        types ->
+            inference
+                .getLostWriteDetector()
+                .explainUnprovenLoss(AnomalyPolicy.permitsDirtyReads(types))
+                .or(() -> mismatches.stream().findFirst().map(CheckPipeline::explainMismatch))
+                .or(() -> explainUndecidedType(types, proofs)));
+  }
+
+  private List<Proof> collectFinalProofs(boolean hasGaps) {
+    List<Finding> conflicts = List.of();
+    if (policy.mayPermitDirtyReads() && (search.mayHaveWriteCycles() || hasUnorderedKey())) {
+      conflicts = inference.linkCommittedWriters();
       inference.publishGraph();
       search.updateWriteCycles();
     }
-    List<Gap> gaps = history.getGaps();
-    CheckResult result =
-        ResultFactory.createResult(
-            options,
-            policy,
-            collector.collectFinalProofs(!gaps.isEmpty()),
-            gaps,
-            inference.computeStatistics());
-    return inference
-        .getLostWriteDetector()
-        .explainUnprovenLoss()
-        .or(() -> mismatches.stream().findFirst().map(CheckPipeline::explainMismatch))
-        .filter(_ -> result.verdict() == Verdict.VALID)
-        .map(result::withUnknownVerdict)
-        .orElse(result);
+    List<Proof> proofs = new ArrayList<>(collector.collectFinalProofs(hasGaps, conflicts));
+    if (policy.searchedTypes().stream().anyMatch(policy::needsUncertainWriteCycles)) {
+      graph.assumeCommittedReads();
+      search.updateWriteCycles();
+      proofs.addAll(collector.collectWriteCycles());
+    }
+    return proofs;
+  }
+
+  /** Returns why one of {@code types} may occur in reads that those types otherwise permit. */
+  private Optional<String> explainUndecidedType(Set<AnomalyType> types, List<Proof> proofs) {
+    return VERSION_ORDER_TYPES.stream()
+        .filter(
+            type ->
+                types.contains(type)
+                    && !types.contains(AnomalyType.INCOMPATIBLE_ORDER)
+                    && hasUnorderedKey())
+        .findFirst()
+        .map(
+            "The reads of a key have no single order, so %s is not ruled out. Forbid incompatible-order too."
+                ::formatted)
+        .or(() -> explainUncertainCommit(types, proofs));
+  }
+
+  /** Unlike G1a, a dirty update does not follow from the rollback of every commit witness. */
+  private static Optional<String> explainUncertainCommit(
+      Set<AnomalyType> types, List<Proof> proofs) {
+    return proofs.stream()
+        .map(proof -> proof.claim().classifyAnomaly())
+        .filter(
+            type ->
+                types.contains(type)
+                    && types.contains(AnomalyType.DIRTY_UPDATE)
+                    && type.isWriteCycle())
+        .findFirst()
+        .map(
+            "The history has %s if its indeterminate transactions committed, and may have dirty-update otherwise. Forbid G1a too."
+                ::formatted);
   }
 
   /** Analyzes new blocks and the new times of old ones. Returns false if there were none. */
@@ -176,11 +221,10 @@ final class CheckPipeline implements AutoCloseable {
     return ResultFactory.createResult(
         options,
         policy,
-        collector.collectInterimProofs(policy.searchedTypes()).stream()
-            .distinct()
-            .collect(Collectors.groupingBy(Proof::type)),
+        collector.collectInterimProofs(policy.searchedTypes()),
         history.getGaps(),
-        inference.computeStatistics());
+        inference.computeStatistics(),
+        _ -> Optional.empty());
   }
 
   @Override

@@ -9,12 +9,10 @@ import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +62,7 @@ final class ProofCollector {
 
   /** Returns proofs of {@code types} from a history that is still growing. */
   List<Proof> collectInterimProofs(Set<AnomalyType> types) {
+    factory.clearKeyCache();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : types) {
@@ -78,8 +77,13 @@ final class ProofCollector {
         .toList();
   }
 
-  /** Returns the proofs for a finished history. */
-  Map<AnomalyType, List<Proof>> collectFinalProofs(boolean hasGaps) {
+  /**
+   * Returns the proofs for a finished history.
+   *
+   * @param conflicts the result of {@link Inference#linkCommittedWriters}
+   */
+  List<Proof> collectFinalProofs(boolean hasGaps, List<Finding> conflicts) {
+    factory.clearKeyCache();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {
@@ -89,12 +93,29 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
-    Map<AnomalyType, List<Proof>> proofs =
-        proveAll(findings, cycles).stream()
-            .sorted(Comparator.comparingInt(proof -> proof.transactions().size()))
-            .collect(Collectors.groupingBy(Proof::type));
-    proofs.replaceAll((type, group) -> group.stream().limit(policy.getExampleCount(type)).toList());
-    return proofs;
+    // Where all examples of their type count, one conflict suffices for the verdicts of other
+    // models.
+    int conflictCount =
+        policy.forbiddenTypes().contains(AnomalyType.INCOMPATIBLE_ORDER)
+            ? 1
+            : AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT;
+    return Stream.of(
+            factory.proveFindings(findings),
+            factory.proveConflicts(selectEvenly(conflicts, conflictCount)),
+            factory.proveCycles(cycles))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns proofs of the write cycles that the search finds now, in each searched order scope. */
+  List<Proof> collectWriteCycles() {
+    List<CycleCandidate> cycles = new ArrayList<>();
+    for (AnomalyType type : policy.searchedTypes()) {
+      if (type.isWriteCycle()) {
+        cycles.addAll(selectCycles(type, cycles));
+      }
+    }
+    return factory.proveCycles(cycles);
   }
 
   /** Returns examples of {@code type}, given those of the types before it. */
@@ -115,23 +136,30 @@ final class ProofCollector {
     return cycles;
   }
 
-  private List<Proof> proveAll(List<Finding> findings, List<CycleCandidate> cycles) {
-    return Stream.concat(
-            factory.proveFindings(findings).stream(), factory.proveCycles(cycles).stream())
-        .distinct()
-        .toList();
-  }
-
-  /** Returns the first finding in each of several equal ranges of ranks. */
   private List<Finding> selectFindings(AnomalyType type) {
     List<Finding> findings = inference.getFindings().listFindings(type);
     int count = policy.getExampleCount(type);
-    if (findings.isEmpty() && type == AnomalyType.LOST_WRITE) {
-      return inference.getLostWriteDetector().listIndeterminateCandidates().stream()
-          .filter(factory::hasCommittedBeforeSweep)
-          .limit(count)
-          .toList();
+    if (!findings.isEmpty() || type != AnomalyType.LOST_WRITE) {
+      return selectEvenly(findings, count);
     }
+    List<Finding> certain =
+        policy.mayPermitDirtyReads()
+            ? selectIndeterminateLosses(/* permitsDirtyReads= */ true, count)
+            : List.of();
+    return certain.isEmpty() && policy.mayForbidDirtyReads()
+        ? selectIndeterminateLosses(/* permitsDirtyReads= */ false, count)
+        : certain;
+  }
+
+  private List<Finding> selectIndeterminateLosses(boolean permitsDirtyReads, int count) {
+    return inference.getLostWriteDetector().listIndeterminateCandidates().stream()
+        .filter(finding -> factory.hasCommittedBeforeSweep(finding, permitsDirtyReads))
+        .limit(count)
+        .toList();
+  }
+
+  /** Returns the first finding in each of {@code count} equal ranges of ranks. */
+  private static List<Finding> selectEvenly(List<Finding> findings, int count) {
     if (findings.size() <= count) {
       return findings;
     }

@@ -6,57 +6,102 @@ import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives verdicts from proofs. */
 final class ResultFactory {
   private ResultFactory() {}
 
+  /**
+   * Returns the result for {@code proofs}.
+   *
+   * @param unknownReasonFinder returns why some forbidden types are not ruled out without a proof
+   */
   static CheckResult createResult(
       CheckOptions options,
       AnomalyPolicy policy,
-      Map<AnomalyType, List<Proof>> allProofs,
+      List<Proof> proofs,
       List<Gap> gaps,
-      CheckStatistics statistics) {
-    Map<AnomalyType, List<Proof>> forbidden = new EnumMap<>(AnomalyType.class);
-    Map<AnomalyType, List<Proof>> permitted = new EnumMap<>(AnomalyType.class);
-    allProofs.forEach(
-        (type, proofs) ->
-            (policy.forbiddenTypes().contains(type) ? forbidden : permitted).put(type, proofs));
-    boolean isUnknown = !gaps.isEmpty() || isEmpty(statistics);
+      CheckStatistics statistics,
+      Function<Set<AnomalyType>, Optional<String>> unknownReasonFinder) {
+    Function<Set<AnomalyType>, Verdict> verdictFinder =
+        types -> {
+          if (!gaps.isEmpty() || isEmpty(statistics)) {
+            return Verdict.UNKNOWN;
+          }
+          if (violatesAny(proofs, types)) {
+            return Verdict.INVALID;
+          }
+          return unknownReasonFinder.apply(types).isPresent() ? Verdict.UNKNOWN : Verdict.VALID;
+        };
     Map<ConsistencyModel, Verdict> modelVerdicts = new EnumMap<>(ConsistencyModel.class);
-    for (ConsistencyModel model :
-        options.allModels()
-            ? ConsistencyModel.listReportedModels(options.models())
-            : options.models()) {
-      modelVerdicts.put(
-          model, decideVerdict(isUnknown, allProofs.keySet().stream().anyMatch(model::forbids)));
-    }
+    policy
+        .forbiddenTypesByModel()
+        .forEach((model, types) -> modelVerdicts.put(model, verdictFinder.apply(types)));
+    Map<AnomalyType, List<Proof>> forbidden =
+        selectExamples(
+            proofs,
+            proof -> proof.violates(policy.forbiddenTypes()),
+            AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT);
+    Map<AnomalyType, List<Proof>> permitted =
+        selectExamples(
+            proofs,
+            proof -> options.allModels() && !forbidden.containsKey(proof.type()),
+            AnomalyPolicy.PERMITTED_EXAMPLE_COUNT);
+    String reason = explainVerdict(forbidden.keySet(), gaps, statistics);
     return new CheckResult(
-        decideVerdict(isUnknown, !forbidden.isEmpty()),
-        explainVerdict(forbidden.keySet(), gaps, statistics),
+        verdictFinder.apply(policy.forbiddenTypes()),
+        forbidden.isEmpty() && gaps.isEmpty() && !isEmpty(statistics)
+            ? unknownReasonFinder.apply(policy.forbiddenTypes()).orElse(reason)
+            : reason,
         options.models(),
-        Collections.unmodifiableMap(forbidden),
-        Collections.unmodifiableMap(permitted),
-        ViolatedModels.of(allProofs.keySet(), options.models()),
+        forbidden,
+        permitted,
+        ViolatedModels.of(
+            model ->
+                Stream.concat(forbidden.values().stream(), permitted.values().stream())
+                    .anyMatch(examples -> violatesAny(examples, model.getForbiddenAnomalies())),
+            options.models()),
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
         statistics);
   }
 
-  private static boolean isEmpty(CheckStatistics statistics) {
-    return statistics.okCount() == 0 || statistics.keyCount() == 0;
+  private static boolean violatesAny(List<Proof> proofs, Set<AnomalyType> types) {
+    return proofs.stream().anyMatch(proof -> proof.violates(types));
   }
 
-  private static Verdict decideVerdict(boolean isUnknown, boolean isViolated) {
-    if (isUnknown) {
-      return Verdict.UNKNOWN;
-    }
-    return isViolated ? Verdict.INVALID : Verdict.VALID;
+  /** Prefers the proofs of each type that hold where reads may be dirty, and then short ones. */
+  private static Map<AnomalyType, List<Proof>> selectExamples(
+      List<Proof> proofs, Predicate<Proof> filter, int count) {
+    Set<AnomalyType> alwaysForbidden = ConsistencyModel.READ_UNCOMMITTED.getForbiddenAnomalies();
+    alwaysForbidden.add(AnomalyType.LOST_WRITE);
+    Comparator<Proof> bySize = Comparator.comparingInt(proof -> proof.transactions().size());
+    Map<AnomalyType, List<Proof>> examples = new EnumMap<>(AnomalyType.class);
+    proofs.stream()
+        .filter(filter)
+        .distinct()
+        .sorted(
+            Comparator.comparing((Proof proof) -> !proof.violates(alwaysForbidden))
+                .thenComparing(bySize))
+        .collect(Collectors.groupingBy(Proof::type))
+        .forEach(
+            (type, group) ->
+                examples.put(type, group.stream().limit(count).sorted(bySize).toList()));
+    return Collections.unmodifiableMap(examples);
+  }
+
+  private static boolean isEmpty(CheckStatistics statistics) {
+    return statistics.okCount() == 0 || statistics.keyCount() == 0;
   }
 
   static String explainVerdict(Set<AnomalyType> types, List<Gap> gaps, CheckStatistics statistics) {

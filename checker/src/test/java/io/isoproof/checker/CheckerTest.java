@@ -49,12 +49,12 @@ class CheckerTest {
   }
 
   @Test
-  void lostWriteInvalidatesRunButNotModelWithoutRealTime() {
+  void lostWriteInvalidatesEveryVerdictButViolatesOnlyModelsWithRealTime() {
     CheckResult result = Checker.check(parseHistory("@0-1 ax1", "@2-3 sweep rx"), OPTIONS);
 
     assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
     assertThat(result.modelVerdicts())
-        .containsExactly(Map.entry(SNAPSHOT_ISOLATION, Verdict.VALID));
+        .containsExactly(Map.entry(SNAPSHOT_ISOLATION, Verdict.INVALID));
     assertThat(result.violatedModels().not()).containsExactly(STRONG_SNAPSHOT_ISOLATION);
   }
 

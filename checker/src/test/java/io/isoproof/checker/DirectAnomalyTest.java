@@ -81,7 +81,7 @@ class DirectAnomalyTest {
   void repeatedElementIsFoundInCompatibleAndIncompatibleReads() {
     assertThat(findAnomalies("ax1", "rx11")).containsExactly(DUPLICATE_ELEMENTS);
     assertThat(findAnomalies("ax1", "ax2", "rx1", "rx22"))
-        .containsExactly(DUPLICATE_ELEMENTS, INCOMPATIBLE_ORDER, G0);
+        .containsExactly(DUPLICATE_ELEMENTS, INCOMPATIBLE_ORDER);
   }
 
   @Test
@@ -99,7 +99,7 @@ class DirectAnomalyTest {
   void appendThatSweepLacksIsLostWrite() {
     assertThat(findAnomalies("@0-1 ax1", "@2-3 sweep rx")).contains(LOST_WRITE);
     assertThat(findAnomalies("@0-1 ax1", "rx1", "ax2", "@2-3 sweep rx2"))
-        .containsExactly(LOST_WRITE, INCOMPATIBLE_ORDER, G0);
+        .containsExactly(LOST_WRITE, INCOMPATIBLE_ORDER);
   }
 
   @Test

@@ -21,7 +21,11 @@ import java.util.List;
   @JsonSubTypes.Type(value = Claim.FutureRead.class, name = "future-read"),
   @JsonSubTypes.Type(value = Claim.DuplicateElements.class, name = "duplicate-elements"),
   @JsonSubTypes.Type(value = Claim.IncompatibleOrder.class, name = "incompatible-order"),
+  @JsonSubTypes.Type(value = Claim.ConflictingAppends.class, name = "conflicting-appends"),
   @JsonSubTypes.Type(value = Claim.ReorderedAppends.class, name = "reordered-appends"),
+  @JsonSubTypes.Type(
+      value = Claim.ReorderedCommittedAppends.class,
+      name = "reordered-committed-appends"),
   @JsonSubTypes.Type(value = Claim.GarbageRead.class, name = "garbage-read"),
   @JsonSubTypes.Type(value = Claim.LostWrite.class, name = "lost-write"),
   @JsonSubTypes.Type(value = Claim.LostUpdate.class, name = "lost-update")
@@ -51,7 +55,11 @@ public sealed interface Claim {
       case MissedOwnAppend _ -> AnomalyType.MISSED_OWN_APPEND;
       case FutureRead _ -> AnomalyType.FUTURE_READ;
       case DuplicateElements _ -> AnomalyType.DUPLICATE_ELEMENTS;
-      case IncompatibleOrder _, ReorderedAppends _ -> AnomalyType.INCOMPATIBLE_ORDER;
+      case IncompatibleOrder _,
+          ConflictingAppends _,
+          ReorderedAppends _,
+          ReorderedCommittedAppends _ ->
+          AnomalyType.INCOMPATIBLE_ORDER;
       case GarbageRead _ -> AnomalyType.GARBAGE_READ;
       case LostWrite _ -> AnomalyType.LOST_WRITE;
       case LostUpdate _ -> AnomalyType.LOST_UPDATE;
@@ -145,11 +153,32 @@ public sealed interface Claim {
   record IncompatibleOrder(ReadReference read, ReadReference otherRead) implements Claim {}
 
   /**
+   * Two reads of one key disagree on the order of two committed appends: {@code read} contains
+   * {@code element} without {@code otherElement} before it, and {@code otherRead} the reverse.
+   */
+  record ConflictingAppends(
+      ReadReference read,
+      long writer,
+      String element,
+      ReadReference otherRead,
+      long otherWriter,
+      String otherElement)
+      implements Claim {}
+
+  /**
    * {@code writer} appended {@code earlierElement} and then {@code element}, but {@code read}
    * contains {@code element} without {@code earlierElement} before it.
    */
   record ReorderedAppends(ReadReference read, long writer, String earlierElement, String element)
       implements Claim {}
+
+  /** {@link ReorderedAppends} of a committed {@code writer}. */
+  record ReorderedCommittedAppends(
+      ReadReference read, long writer, String earlierElement, String element) implements Claim {
+    public ReorderedAppends toReorderedAppends() {
+      return new ReorderedAppends(read, writer, earlierElement, element);
+    }
+  }
 
   /**
    * {@code read} contains an {@code element} that no transaction of the history appended to the

@@ -101,8 +101,9 @@ public enum ConsistencyModel {
   }
 
   /**
-   * Returns whether an anomaly of {@code type} violates this model. Durability is a separate claim:
-   * {@code lost-write} also invalidates a run whose model permits it.
+   * Returns whether every anomaly of {@code type} violates this model; {@link Proof#violates}
+   * decides a single one. Durability is a separate claim: {@code lost-write} also invalidates a run
+   * whose model permits it.
    */
   public boolean forbids(AnomalyType type) {
     return switch (type) {

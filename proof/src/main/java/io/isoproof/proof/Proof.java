@@ -24,6 +24,32 @@ public record Proof(
     return assumesCommittedReads(transactions, commitWitnesses);
   }
 
+  /**
+   * Returns whether this proof rules out every execution that has none of {@code forbiddenTypes},
+   * whichever indeterminate transactions committed. If a commit witness is a dirty read, it is G1a.
+   */
+  public boolean violates(Set<AnomalyType> forbiddenTypes) {
+    boolean areWitnessesConclusive =
+        forbiddenTypes.contains(AnomalyType.G1A) || !assumesCommittedReads();
+    return switch (type) {
+      case LOST_WRITE -> forbiddenTypes.contains(type) && areWitnessesConclusive;
+      // Without G0, each key has one order of its committed appends.
+      case INCOMPATIBLE_ORDER ->
+          forbiddenTypes.contains(type)
+              || (forbiddenTypes.contains(AnomalyType.G0)
+                  && hasCommittedWriters()
+                  && areWitnessesConclusive);
+      default ->
+          forbiddenTypes.contains(type)
+              || (forbiddenTypes.contains(claim.classifyAnomaly()) && areWitnessesConclusive);
+    };
+  }
+
+  private boolean hasCommittedWriters() {
+    return claim instanceof Claim.ConflictingAppends
+        || claim instanceof Claim.ReorderedCommittedAppends;
+  }
+
   static boolean assumesCommittedReads(
       List<ProofTransaction> transactions, List<CommitWitness> commitWitnesses) {
     Set<Long> sweepRanks =

@@ -56,6 +56,9 @@ public final class ProofAssembler {
     return switch (claim) {
       case Claim.Cycle cycle -> cycle.edges().stream().map(Edge::from).toList();
       case Claim.LostWrite lostWrite -> List.of(lostWrite.writer());
+      case Claim.ReorderedCommittedAppends reordered -> List.of(reordered.writer());
+      case Claim.ConflictingAppends conflict ->
+          Stream.of(conflict.writer(), conflict.otherWriter()).distinct().toList();
       default -> List.of();
     };
   }
@@ -77,6 +80,7 @@ public final class ProofAssembler {
           List.of(writer, read.transaction());
       case Claim.DirtyUpdate(var read, long failedWriter, _, long writer, _) ->
           List.of(failedWriter, writer, read.transaction());
+      case Claim.ReorderedCommittedAppends(var read, _, _, _) -> List.of(read.transaction());
       case Claim.Internal(var read) -> List.of(read.transaction());
       case Claim.MissedOwnAppend(var read, _) -> List.of(read.transaction());
       case Claim.FutureRead(var read, _) -> List.of(read.transaction());
@@ -84,6 +88,8 @@ public final class ProofAssembler {
       case Claim.GarbageRead(var read, _) -> List.of(read.transaction());
       case Claim.LostWrite(var read, _, _) -> List.of(read.transaction());
       case Claim.IncompatibleOrder(var read, var otherRead) ->
+          List.of(read.transaction(), otherRead.transaction());
+      case Claim.ConflictingAppends(var read, _, _, var otherRead, _, _) ->
           List.of(read.transaction(), otherRead.transaction());
       case Claim.LostUpdate(var read, var otherRead) ->
           List.of(read.transaction(), otherRead.transaction());

@@ -19,9 +19,15 @@ public record ViolatedModels(List<ConsistencyModel> not, List<ConsistencyModel> 
   /** Returns the violated ones of {@link ConsistencyModel#listReportedModels}. */
   public static ViolatedModels of(
       Collection<AnomalyType> anomalyTypes, Collection<ConsistencyModel> requested) {
+    return of(model -> anomalyTypes.stream().anyMatch(model::forbids), requested);
+  }
+
+  /** Returns those of {@link ConsistencyModel#listReportedModels} that pass {@code isViolated}. */
+  public static ViolatedModels of(
+      Predicate<ConsistencyModel> isViolated, Collection<ConsistencyModel> requested) {
     List<ConsistencyModel> violated =
         ConsistencyModel.listReportedModels(requested).stream()
-            .filter(model -> anomalyTypes.stream().anyMatch(model::forbids))
+            .filter(isViolated)
             .sorted(Comparator.comparing(ConsistencyModel::toString))
             .toList();
     Predicate<ConsistencyModel> isWeakest =

@@ -11,6 +11,7 @@ import io.isoproof.proof.ReadReference;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -19,14 +20,15 @@ import java.util.stream.IntStream;
 final class CommitWitnessFinder {
   private final TransactionCache history;
   private final Inference inference;
-  private final int workerIndex;
+  private final LongFunction<KeyView> keyLoader;
   private final TransactionBlock block = new TransactionBlock();
   private int decodedBlockIndex = -1;
 
-  CommitWitnessFinder(TransactionCache history, Inference inference, int workerIndex) {
+  CommitWitnessFinder(
+      TransactionCache history, Inference inference, LongFunction<KeyView> keyLoader) {
     this.history = history;
     this.inference = inference;
-    this.workerIndex = workerIndex;
+    this.keyLoader = keyLoader;
   }
 
   /** Returns the transaction that {@link #findWitness} loads unless it uses the sweep. */
@@ -34,7 +36,7 @@ final class CommitWitnessFinder {
     return writer.getKeys().stream()
         .flatMapToLong(
             key -> {
-              KeyView view = inference.loadKey(workerIndex, key);
+              KeyView view = keyLoader.apply(key);
               return writer
                   .getAppends(key)
                   .longStream()
@@ -62,7 +64,7 @@ final class CommitWitnessFinder {
       long writer, boolean requiresSweep, OptionalLong endLimit) {
     LoadedTransaction transaction = history.loadTransaction(writer);
     for (long key : transaction.getKeys()) {
-      KeyView view = inference.loadKey(workerIndex, key);
+      KeyView view = keyLoader.apply(key);
       for (long value : transaction.getAppends(key)) {
         OptionalLong reader = view.findReader(value);
         if (reader.isEmpty() || (requiresSweep && !view.isAnySwept(LongList.of(value)))) {

@@ -2,6 +2,7 @@ package io.isoproof.checker.evidence;
 
 import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
+import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.KeyView;
@@ -24,10 +25,16 @@ import java.util.function.LongFunction;
 /** Reduces closed walks to minimal cycles. One thread owns an instance. */
 final class CycleMinimizer {
   private final TransactionCache history;
+  private final DependencyGraph dependencyGraph;
   private final Timeline timeline;
   private final LongFunction<KeyView> keyLoader;
 
-  CycleMinimizer(TransactionCache history, Timeline timeline, LongFunction<KeyView> keyLoader) {
+  CycleMinimizer(
+      TransactionCache history,
+      DependencyGraph dependencyGraph,
+      Timeline timeline,
+      LongFunction<KeyView> keyLoader) {
+    this.dependencyGraph = dependencyGraph;
     this.history = history;
     this.timeline = timeline;
     this.keyLoader = keyLoader;
@@ -106,9 +113,9 @@ final class CycleMinimizer {
     return graph.findMinimalCycle(type, eligible::get);
   }
 
-  /** Returns whether {@code transaction} committed even if reads are dirty. */
+  /** The graph knows the writers that the sweep read only if a verdict needs them. */
   private boolean hasCertainlyCommitted(LoadedTransaction transaction) {
-    return transaction.isOk()
+    return !dependencyGraph.mayHaveAborted(transaction.getRank())
         || transaction.getKeys().stream()
             .anyMatch(key -> keyLoader.apply(key).isAnySwept(transaction.getAppends(key)));
   }
@@ -175,21 +182,10 @@ final class CycleMinimizer {
       Map<Integer, LoadedTransaction> users,
       List<ReadReference> conflictingReads) {
     KeyView view = keyLoader.apply(key);
+    KeyDependencies dependencies = new KeyDependencies(history, key, users, view.getOrder());
+    dependencies.addWriteEdges(graph);
     if (view.isOrdered()) {
-      KeyDependencies dependencies =
-          new KeyDependencies(
-              history,
-              key,
-              users,
-              view.getVersionOrder(),
-              length -> keyLoader.apply(key).findWitness(length));
-      dependencies.addWriteEdges(graph);
       dependencies.addReadEdges(graph);
-      return;
-    }
-    for (ObservedRead read : listReads(view.listWriteOrderReaders(), key)) {
-      new KeyDependencies(history, key, users, read.values(), _ -> read.reference().transaction())
-          .addWriteEdges(graph);
     }
     listReads(view.listConflictingReaders(), key)
         .forEach(read -> conflictingReads.add(read.reference()));

@@ -2,6 +2,9 @@ package io.isoproof.checker.evidence;
 
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.inference.finding.Finding;
+import io.isoproof.checker.inference.finishing.CommittedWriteOrder.Conflict;
+import io.isoproof.checker.inference.finishing.CommittedWriteOrder.Observation;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Claim;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -22,6 +25,38 @@ final class DirectClaims {
     key = finding.key();
     value = finding.element();
     reader = history.loadTransaction(finding.reader());
+  }
+
+  static Claim createConflictClaim(TransactionCache history, long key, Conflict conflict) {
+    Observation first = conflict.first();
+    Observation other = conflict.other();
+    DirectClaims firstClaims = forObservation(history, key, first);
+    if (other == null) {
+      Claim.ReorderedAppends claim = firstClaims.createReorderedAppends();
+      return new Claim.ReorderedCommittedAppends(
+          claim.read(), claim.writer(), claim.earlierElement(), claim.element());
+    }
+    DirectClaims otherClaims = forObservation(history, key, other);
+    return new Claim.ConflictingAppends(
+        firstClaims.findReadWithoutPreceding(other.value()).reference(),
+        first.writer(),
+        firstClaims.formatElement(),
+        otherClaims.findReadWithoutPreceding(first.value()).reference(),
+        other.writer(),
+        otherClaims.formatElement());
+  }
+
+  private static DirectClaims forObservation(
+      TransactionCache history, long key, Observation observation) {
+    return new DirectClaims(
+        history,
+        new Finding(
+            AnomalyType.INCOMPATIBLE_ORDER,
+            key,
+            observation.reader(),
+            observation.writer(),
+            observation.value(),
+            0));
   }
 
   Claim createClaim() {
@@ -70,6 +105,10 @@ final class DirectClaims {
         key, read -> read.values().contains(value) && filter.test(read.values()));
   }
 
+  private ObservedRead findReadWithoutPreceding(long otherValue) {
+    return findReadWhere(values -> !values.subList(0, values.indexOf(value)).contains(otherValue));
+  }
+
   private Claim createIntermediateRead() {
     LongList appends = loadOther().getAppends(key);
     long later = appends.getLong(appends.indexOf(value) + 1);
@@ -78,10 +117,9 @@ final class DirectClaims {
         read.reference(), finding.other(), formatElement(), history.formatElement(later));
   }
 
-  private Claim createReorderedAppends() {
+  private Claim.ReorderedAppends createReorderedAppends() {
     long earlier = getPrecedingValue(loadOther().getAppends(key));
-    ObservedRead read =
-        findReadWhere(values -> !values.subList(0, values.indexOf(value)).contains(earlier));
+    ObservedRead read = findReadWithoutPreceding(earlier);
     return new Claim.ReorderedAppends(
         read.reference(), finding.other(), history.formatElement(earlier), formatElement());
   }

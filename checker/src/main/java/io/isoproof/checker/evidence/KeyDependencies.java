@@ -3,9 +3,8 @@ package io.isoproof.checker.evidence;
 import io.isoproof.checker.evidence.InducedSubgraph.Endpoint;
 import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.inference.KeyView;
 import io.isoproof.proof.Edge;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Map;
 import java.util.Objects;
@@ -63,30 +62,25 @@ final class KeyDependencies {
     }
   }
 
-  /**
-   * Locates the operations of {@code transactionsByVertex} in {@code order}.
-   *
-   * @param witnessFinder returns a transaction with a read that starts with the given number of
-   *     elements of {@code order}
-   */
+  /** Locates the operations of {@code transactionsByVertex} in {@code order}. */
   KeyDependencies(
       TransactionCache history,
       long key,
       Map<Integer, LoadedTransaction> transactionsByVertex,
-      LongList order,
-      IntToLongFunction witnessFinder) {
+      KeyView.ObservedOrder order) {
     this.history = history;
     this.key = key;
-    this.witnessFinder = witnessFinder;
-    Long2IntMap indexes = new Long2IntOpenHashMap(order.size());
-    order.forEach((long value) -> indexes.putIfAbsent(value, indexes.size()));
+    witnessFinder = order.witnessFinder();
     transactionsByVertex.forEach(
         (vertex, transaction) -> {
           Access access = new Access(vertex, transaction);
           transaction
               .getAppends(key)
               .forEach(
-                  (long value) -> access.addAppend(value, indexes.getOrDefault(value, UNREAD)));
+                  (long value) -> {
+                    int index = order.indexFinder().applyAsInt(value);
+                    access.addAppend(value, index < 0 ? UNREAD : index);
+                  });
           transaction.getReads(key).forEach(access::addRead);
           accessesByVertex.put(vertex, access);
         });

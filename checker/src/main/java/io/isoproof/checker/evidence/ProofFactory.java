@@ -1,5 +1,6 @@
 package io.isoproof.checker.evidence;
 
+import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.finding.Finding;
@@ -26,22 +27,43 @@ public final class ProofFactory {
   private final Inference inference;
   private final Timeline timeline;
   private final WorkerPool pool;
-  private final boolean permitsDirtyReads;
+  private final DependencyGraph graph;
   private final int segmentLength;
+  private KeyCache keys;
 
   public ProofFactory(
       HistorySource history,
       Inference inference,
+      DependencyGraph graph,
       Timeline timeline,
       WorkerPool pool,
-      boolean permitsDirtyReads,
       int segmentLength) {
     this.segmentLength = segmentLength;
-    this.permitsDirtyReads = permitsDirtyReads;
+    this.graph = graph;
     this.history = new TransactionCache(history, inference);
     this.inference = inference;
     this.timeline = timeline;
     this.pool = pool;
+    keys = new KeyCache(inference);
+  }
+
+  /** Forgets the loaded keys. Call this before the other methods once inference has continued. */
+  public void clearKeyCache() {
+    keys = new KeyCache(inference);
+  }
+
+  /** Returns a verified proof for each result of {@link Inference#linkCommittedWriters}. */
+  public List<Proof> proveConflicts(List<Finding> findings) {
+    history.borrowDecodeBuffers();
+    return pool.mapInputs(
+        findings,
+        (worker, finding) ->
+            proveClaim(
+                worker,
+                DirectClaims.createConflictClaim(
+                    history,
+                    finding.key(),
+                    inference.loadKey(worker, finding.key()).findConflict().orElseThrow())));
   }
 
   /** Returns a verified proof for each of {@code findings}. */
@@ -78,9 +100,11 @@ public final class ProofFactory {
 
   /**
    * Returns whether a read before the sweep shows that the writer of a missing append committed.
+   *
+   * @param permitsDirtyReads whether only an earlier read of the sweep shows that
    */
-  public boolean hasCommittedBeforeSweep(Finding lostWrite) {
-    return new CommitWitnessFinder(history, inference, 0)
+  public boolean hasCommittedBeforeSweep(Finding lostWrite, boolean permitsDirtyReads) {
+    return createWitnessFinder(0)
         .findWitnessBefore(lostWrite.other(), lostWrite.reader(), permitsDirtyReads)
         .isPresent();
   }
@@ -119,12 +143,16 @@ public final class ProofFactory {
   }
 
   private CycleMinimizer createMinimizer(int workerIndex) {
-    return new CycleMinimizer(history, timeline, key -> inference.loadKey(workerIndex, key));
+    return new CycleMinimizer(history, graph, timeline, keys.createLoader(workerIndex));
+  }
+
+  private CommitWitnessFinder createWitnessFinder(int workerIndex) {
+    return new CommitWitnessFinder(history, inference, keys.createLoader(workerIndex));
   }
 
   private LongList listWitnesses(int workerIndex, MinimalCycle cycle) {
     LongList ranks = LongArrayList.toList(cycle.drafts().stream().mapToLong(EdgeDraft::witness));
-    CommitWitnessFinder finder = new CommitWitnessFinder(history, inference, workerIndex);
+    CommitWitnessFinder finder = createWitnessFinder(workerIndex);
     for (LoadedTransaction member : cycle.members()) {
       if (!member.isOk()) {
         finder.findFirstReader(member).ifPresent(ranks::add);
@@ -141,13 +169,21 @@ public final class ProofFactory {
   }
 
   private Proof proveClaim(int workerIndex, Claim claim) {
-    CommitWitnessFinder finder = new CommitWitnessFinder(history, inference, workerIndex);
-    // A write cycle is G0 only with witnesses in the sweep, whose transactions are large.
-    boolean prefersSweep = claim.classifyAnomaly().isWriteCycle();
+    CommitWitnessFinder finder = createWitnessFinder(workerIndex);
+    // The sweep's transactions are large. As witnesses, they make these claims hold with dirty
+    // reads.
+    boolean prefersSweep =
+        !claim.classifyAnomaly().isCycle() || claim.classifyAnomaly().isWriteCycle();
     LongFunction<Optional<CommitWitness>> witnesses =
         claim instanceof Claim.LostWrite lostWrite
             ? rank ->
-                finder.findWitnessBefore(rank, lostWrite.read().transaction(), permitsDirtyReads)
+                finder
+                    .findWitnessBefore(
+                        rank, lostWrite.read().transaction(), /* requiresSweep= */ true)
+                    .or(
+                        () ->
+                            finder.findWitnessBefore(
+                                rank, lostWrite.read().transaction(), /* requiresSweep= */ false))
             : rank -> finder.findWitness(rank, prefersSweep);
     Proof proof =
         new ProofAssembler(history)

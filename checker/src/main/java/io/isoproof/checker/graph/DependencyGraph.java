@@ -34,6 +34,7 @@ public final class DependencyGraph {
   private final RankSet observedRanks = new RankSet();
   private final RankSet sweptRanks = new RankSet();
   private long transactionCount;
+  private boolean assumesCommittedReads;
 
   /** Creates an empty graph with {@code 2^pageShift} vertices in a page, at most 65,536. */
   public DependencyGraph(int pageShift, MappedPageLimiter pageLimiter, ReadAhead readAhead) {
@@ -106,7 +107,14 @@ public final class DependencyGraph {
 
   /** Returns whether a vertex with edges could have been rolled back, if reads are dirty. */
   public boolean mayHaveAborted(long vertex) {
-    return indeterminateRanks.contains(vertex) && !sweptRanks.contains(vertex);
+    return indeterminateRanks.contains(vertex)
+        && !sweptRanks.contains(vertex)
+        && !assumesCommittedReads;
+  }
+
+  /** Between phases, makes {@link #mayHaveAborted} false for every vertex. */
+  public void assumeCommittedReads() {
+    assumesCommittedReads = true;
   }
 
   /** Adds vertices without edges. No transaction may be added after an auxiliary vertex. */

@@ -8,6 +8,7 @@ import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.archive.ArchiveAllocators;
+import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.finishing.BlockEndRanges;
 import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
@@ -30,6 +31,7 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.RangeSums;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -174,12 +177,23 @@ public final class Inference {
   /**
    * Completes the ww edges among the transactions that committed even if reads are dirty. It visits
    * every key of a finished history twice.
+   *
+   * @return a sample of the keys for which {@link KeyView#findConflict} has a result
    */
-  public void linkCommittedWriters() {
+  public List<Finding> linkCommittedWriters() {
     markSweptWriters();
+    FindingSampler conflicts = new FindingSampler();
     visitAllKeys(
-        (worker, state) ->
-            new CommittedWriteOrder(state, graph.getSweptRanks()).addEdges(worker.edges));
+        (worker, state) -> {
+          CommittedWriteOrder order = new CommittedWriteOrder(state, graph);
+          Optional<CommittedWriteOrder.Conflict> conflict = order.findConflict();
+          order.addEdges(worker.edges, conflict.isEmpty());
+          conflict.ifPresent(
+              found ->
+                  conflicts.addFinding(
+                      AnomalyType.INCOMPATIBLE_ORDER, state, found.first().reader(), 0, 0));
+        });
+    return conflicts.listFindings(AnomalyType.INCOMPATIBLE_ORDER);
   }
 
   private RankSet getCommittedRanks() {
@@ -356,7 +370,7 @@ public final class Inference {
 
   /** Returns what is known about {@code key}. Workers may call this in phases of other stages. */
   public KeyView loadKey(int workerIndex, long key) {
-    return new KeyView(loadState(workerIndex, key), graph.getSweptRanks());
+    return new KeyView(loadState(workerIndex, key), graph);
   }
 
   /** Returns buffers that other stages may overwrite until inference continues. */

@@ -9,6 +9,7 @@ import io.isoproof.checker.inference.archive.KeyArchive;
 import io.isoproof.checker.inference.finishing.KeyFinisher;
 import io.isoproof.checker.inference.finishing.LostWriteDetector;
 import io.isoproof.checker.inference.grouping.BlockGrouper;
+import io.isoproof.checker.inference.key.DivergentReads;
 import io.isoproof.checker.inference.rules.DependencyResolver;
 import io.isoproof.checker.inference.rules.ElementRecorder;
 import io.isoproof.checker.inference.rules.GroupAnalyzer;
@@ -51,7 +52,8 @@ final class InferenceWorker {
             context.graph(),
             () -> pageBuilder.limitQueuedChanges(context.settings().getMaxQueuedEdgeCount()));
     resolver = new DependencyResolver(edges, context.findings(), context.graph().getSweepKinds());
-    recorder = new ElementRecorder(context, resolver);
+    recorder =
+        new ElementRecorder(context, resolver, new DivergentReads(bulkPool, context.graph()));
     analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
 
     sweepEdges =

@@ -113,23 +113,11 @@ final class ExecutionSearch {
         .anyMatch(visible -> read.values().equals(computeList(read.key(), visible, List.of())));
   }
 
-  /**
-   * Returns whether the read, without its uncommitted elements, has the writers of a prefix of the
-   * final list. Read-uncommitted orders transactions, and not the appends within one.
-   */
+  /** Returns whether the read, without its uncommitted elements, is a prefix of the final list. */
   private boolean followsCommitOrder(Read read) {
-    return streamPrefixes(listWriters(read.key(), computeList(read.key(), commitOrder, List.of())))
-        .anyMatch(listWriters(read.key(), read.values())::equals);
-  }
-
-  private List<RecordedTransaction> listWriters(long key, List<Long> values) {
-    return values.stream()
-        .flatMap(
-            value ->
-                commitOrder.stream()
-                    .filter(
-                        writer -> streamAppends(writer).anyMatch(new Append(key, value)::equals)))
-        .toList();
+    List<Long> finalList = computeList(read.key(), commitOrder, List.of());
+    return streamPrefixes(finalList)
+        .anyMatch(read.values().stream().filter(finalList::contains).toList()::equals);
   }
 
   /** Tests each read of an ok transaction, together with the transaction's earlier appends. */

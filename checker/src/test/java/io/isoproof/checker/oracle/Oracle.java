@@ -8,6 +8,7 @@ import io.isoproof.proof.ConsistencyModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +17,32 @@ import java.util.stream.Stream;
  */
 record Oracle(List<RecordedTransaction> history) {
   boolean satisfiesModel(ConsistencyModel model) {
-    return readsOnlyAppendedElements() && searchOutcomes(model, 0, List.of());
+    return satisfiesModels(List.of(model), /* forbidsAbortedReads= */ false);
+  }
+
+  /** Returns whether one outcome of the indeterminate transactions satisfies all {@code models}. */
+  boolean satisfiesModels(List<ConsistencyModel> models, boolean forbidsAbortedReads) {
+    return readsOnlyAppendedElements()
+        && searchOutcomes(
+            0,
+            List.of(),
+            committed ->
+                history.stream()
+                        .allMatch(
+                            each ->
+                                committed.contains(each)
+                                    || models.stream()
+                                        .noneMatch(model -> isKnownCommitted(each, model)))
+                    && (!forbidsAbortedReads
+                        || history.stream()
+                            .allMatch(
+                                each ->
+                                    committed.contains(each)
+                                        || streamAppends(each).noneMatch(this::isObserved)))
+                    && models.stream()
+                        .allMatch(
+                            model ->
+                                new ExecutionSearch(model.toString(), committed).findExecution()));
   }
 
   /**
@@ -79,17 +105,20 @@ record Oracle(List<RecordedTransaction> history) {
   }
 
   private boolean searchOutcomes(
-      ConsistencyModel model, int index, List<RecordedTransaction> committed) {
+      int index,
+      List<RecordedTransaction> committed,
+      Predicate<List<RecordedTransaction>> isPermitted) {
     if (index == history.size()) {
-      return new ExecutionSearch(model.toString(), committed).findExecution();
+      return isPermitted.test(committed);
     }
     RecordedTransaction transaction = history.get(index);
-    return (!isKnownCommitted(transaction, model) && searchOutcomes(model, index + 1, committed))
+    return (transaction.outcome() != Outcome.OK
+            && searchOutcomes(index + 1, committed, isPermitted))
         || (transaction.outcome() != Outcome.FAIL
             && searchOutcomes(
-                model,
                 index + 1,
-                Stream.concat(committed.stream(), Stream.of(transaction)).toList()));
+                Stream.concat(committed.stream(), Stream.of(transaction)).toList(),
+                isPermitted));
   }
 
   private boolean readsOnlyAppendedElements() {

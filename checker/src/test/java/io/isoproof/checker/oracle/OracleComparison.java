@@ -18,6 +18,7 @@ import io.isoproof.proof.verify.ProofVerifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ final class OracleComparison {
   private static final int VARIANT_ODDS = 8;
   private static final List<ConsistencyModel> MODELS =
       ConsistencyModel.listReportedModels(List.of());
+
+  private static final List<ConsistencyModel> DIRTY_READ_MODELS =
+      MODELS.stream().filter(model -> model.toString().endsWith("read-uncommitted")).toList();
 
   private final SeededChecker checker;
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
@@ -63,14 +67,19 @@ final class OracleComparison {
         addCount("variant with other resources");
       }
       case 1 -> {
-        assertThat(checker.checkHistory(source, options.withAllModels(false), seed).verdict())
-            .as("verdict for %s alone", model)
-            .isEqualTo(result.verdict());
+        for (ConsistencyModel single : List.of(model, MODELS.get(random.nextInt(MODELS.size())))) {
+          assertThat(
+                  checker
+                      .checkHistory(source, CheckOptions.forModels(single).withThreadCount(1), seed)
+                      .verdict())
+              .as("verdict for %s alone", single)
+              .isEqualTo(result.modelVerdicts().get(single));
+        }
         addCount("variant with one model");
       }
       case 2 -> assertSoundnessWithGap(history, options, random, seed);
       case 3, 4 -> assertMonotonicity(history, result, options, random, seed);
-      default -> {}
+      default -> assertCombinedVerdict(history, source, random, seed);
     }
   }
 
@@ -96,7 +105,38 @@ final class OracleComparison {
     boolean hasCommit =
         oracle.history().stream().anyMatch(transaction -> transaction.outcome() == Outcome.OK);
     assertThat(result.verdict())
-        .isEqualTo(!hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : Verdict.VALID);
+        .isEqualTo(!hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : Verdict.VALID)
+        .isEqualTo(result.modelVerdicts().get(result.models().getFirst()));
+  }
+
+  /** Checks a model that permits dirty reads together with G1a or with any other model. */
+  private void assertCombinedVerdict(
+      List<RecordedTransaction> history, HistorySource source, SplittableRandom random, long seed) {
+    ConsistencyModel weakModel = DIRTY_READ_MODELS.get(random.nextInt(DIRTY_READ_MODELS.size()));
+    boolean forbidsAbortedReads = random.nextBoolean();
+    List<ConsistencyModel> models =
+        forbidsAbortedReads
+            ? List.of(weakModel)
+            : List.of(weakModel, MODELS.get(random.nextInt(MODELS.size())));
+    CheckOptions options =
+        CheckOptions.forModels(models)
+            .withExtraAnomalyTypes(forbidsAbortedReads ? Set.of(AnomalyType.G1A) : Set.of())
+            .withAllModels(random.nextBoolean())
+            .withThreadCount(1);
+    CheckResult result = checker.checkHistory(source, options, seed);
+    Oracle oracle = new Oracle(history);
+    boolean isViolated =
+        result.proofs().keySet().stream().anyMatch(type -> type != AnomalyType.LOST_WRITE);
+    if (oracle.satisfiesModels(models, forbidsAbortedReads)) {
+      assertThat(isViolated).as("false anomaly under %s", options).isFalse();
+    } else if (!isStatedLimit(oracle, models.getLast())) {
+      assertThat(isViolated).as("missed violation under %s", options).isTrue();
+    }
+    if (forbidsAbortedReads) {
+      assertThat(result.modelVerdicts()).containsEntry(weakModel, result.verdict());
+    }
+    assertProofs(source, result);
+    addCount("variant with combined models");
   }
 
   /** Only snapshot isolation depends on the order of unread appends. */

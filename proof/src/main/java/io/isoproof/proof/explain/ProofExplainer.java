@@ -59,7 +59,10 @@ public final class ProofExplainer {
       case Claim.FutureRead claim -> explainFutureRead(claim);
       case Claim.DuplicateElements claim -> explainDuplicateElements(claim);
       case Claim.IncompatibleOrder claim -> explainIncompatibleOrder(claim);
+      case Claim.ConflictingAppends claim -> explainConflictingAppends(claim);
       case Claim.ReorderedAppends claim -> explainReorderedAppends(claim);
+      case Claim.ReorderedCommittedAppends claim ->
+          explainReorderedAppends(claim.toReorderedAppends());
       case Claim.GarbageRead claim -> explainGarbageRead(claim);
       case Claim.LostWrite claim -> explainLostWrite(claim);
       case Claim.LostUpdate claim -> explainLostUpdate(claim);
@@ -153,6 +156,18 @@ public final class ProofExplainer {
         "A list only grows, so one read must be a prefix of the other, but one has {} where the other has {}.",
         formatWitness(difference[0]),
         formatWitness(difference[1]));
+  }
+
+  private Sentence explainConflictingAppends(Claim.ConflictingAppends claim) {
+    addStep("{} and committed.", citeAppend(claim.writer(), claim.read(), claim.element()));
+    addStep(
+        "{} and committed.", citeAppend(claim.otherWriter(), claim.read(), claim.otherElement()));
+    addReadStep(claim.read(), claim.element(), claim.otherElement());
+    addReadStep(claim.otherRead(), claim.element(), claim.otherElement());
+    return fromTemplate(
+        "A list only grows, so the reads disagree on whether {} or {} was appended first.",
+        formatWitness(claim.element()),
+        formatWitness(claim.otherElement()));
   }
 
   private Sentence explainReorderedAppends(Claim.ReorderedAppends claim) {

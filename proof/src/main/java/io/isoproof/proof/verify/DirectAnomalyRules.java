@@ -103,6 +103,22 @@ final class DirectAnomalyRules {
         otherRead);
   }
 
+  void verifyConflictingAppends(Claim.ConflictingAppends claim) {
+    ResolvedRead read = evidence.resolveRead(claim.read());
+    ResolvedRead otherRead = evidence.resolveRead(claim.otherRead()).requireKey(read.key());
+    evidence.requireAppend(claim.writer(), read.key(), claim.element());
+    evidence.requireAppend(claim.otherWriter(), read.key(), claim.otherElement());
+    evidence.requireCommitted(claim.writer());
+    evidence.requireCommitted(claim.otherWriter());
+    read.requireBefore(claim.element(), claim.otherElement());
+    otherRead.requireBefore(claim.otherElement(), claim.element());
+  }
+
+  void verifyReorderedCommittedAppends(Claim.ReorderedCommittedAppends claim) {
+    evidence.requireCommitted(claim.writer());
+    verifyReorderedAppends(claim.toReorderedAppends());
+  }
+
   void verifyReorderedAppends(Claim.ReorderedAppends claim) {
     ResolvedRead read = evidence.resolveRead(claim.read());
     requireAppendOrder(claim.writer(), read.key(), claim.earlierElement(), claim.element());

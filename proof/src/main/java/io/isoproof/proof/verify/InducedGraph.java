@@ -38,7 +38,7 @@ final class InducedGraph {
 
   InducedGraph(Proof proof, Claim.Cycle cycle, Evidence evidence) {
     List<Edge> edges = cycle.edges();
-    cycleClass = proof.type().getCycleClass();
+    cycleClass = cycle.classifyAnomaly().getCycleClass();
     vertices = edges.stream().map(edge -> evidence.getTransaction(edge.from())).toList();
     sourcesByVertex = Stream.<List<Source>>generate(ArrayList::new).limit(edges.size()).toList();
     Map<String, KeyObservations> keys = observeKeys(edges, evidence);

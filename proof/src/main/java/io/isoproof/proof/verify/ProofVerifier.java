@@ -29,7 +29,9 @@ public final class ProofVerifier {
       case Claim.FutureRead claim -> rules.verifyFutureRead(claim);
       case Claim.DuplicateElements claim -> rules.verifyDuplicateElements(claim);
       case Claim.IncompatibleOrder claim -> rules.verifyIncompatibleOrder(claim);
+      case Claim.ConflictingAppends claim -> rules.verifyConflictingAppends(claim);
       case Claim.ReorderedAppends claim -> rules.verifyReorderedAppends(claim);
+      case Claim.ReorderedCommittedAppends claim -> rules.verifyReorderedCommittedAppends(claim);
       case Claim.GarbageRead claim -> rules.verifyGarbageRead(claim);
       case Claim.LostWrite claim -> rules.verifyLostWrite(claim);
       case Claim.LostUpdate claim -> rules.verifyLostUpdate(claim);
@@ -44,7 +46,8 @@ public final class ProofVerifier {
       cycle.conflictingReads().forEach(evidence::resolveRead);
       // A clock witness must not give edges unless an edge has shown that it holds.
       evidence.requireAllUsed();
-      new MinimalityRule(new InducedGraph(proof, cycle, evidence), actualType.getCycleClass())
+      new MinimalityRule(
+              new InducedGraph(proof, cycle, evidence), cycle.classifyAnomaly().getCycleClass())
           .verifyMinimality();
     }
     evidence.requireAllUsed();

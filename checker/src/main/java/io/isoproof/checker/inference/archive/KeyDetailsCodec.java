@@ -1,7 +1,6 @@
 package io.isoproof.checker.inference.archive;
 
 import io.isoproof.checker.inference.key.Append;
-import io.isoproof.checker.inference.key.DivergentReads;
 import io.isoproof.checker.inference.key.ElementTable;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.storage.VarintReader;
@@ -11,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 
 /** Encodes the fields of a {@link KeyState} that its summary lacks. One thread owns an instance. */
 final class KeyDetailsCodec {
-  private static final int FIXED_FIELD_COUNT = 17;
+  private static final int FIXED_FIELD_COUNT = 18;
   private static final int MAX_FIELDS_PER_ENTRY = 4;
 
   private static final int ORDERED = 1;
@@ -19,7 +18,6 @@ final class KeyDetailsCodec {
   private static final int LISTED = 4;
   private static final int SWEPT = 8;
   private static final int HAS_NOTES = 16;
-  private static final int HAS_DIVERGENT_READS = 32;
 
   /** These low bits of an append's first integer are its attributes, or 0 if those follow. */
   private static final int SHORT_ATTRIBUTE_BITS = 2;
@@ -39,27 +37,21 @@ final class KeyDetailsCodec {
 
   /** Writes {@code state}, without its key and its first {@code omittedCount} values. */
   void writeDetails(KeyState state, int omittedCount) {
-    DivergentReads divergentReads = state.divergentReads;
+
     int entryCount =
         state.elements.size()
             + state.tailReaders.size()
             + state.waitingReads.size()
             + state.updaters.size();
-    writer.beginRecord(
-        FIXED_FIELD_COUNT
-            + entryCount * MAX_FIELDS_PER_ENTRY
-            + (divergentReads == null ? 0 : divergentReads.countFields()));
+    writer.beginRecord(FIXED_FIELD_COUNT + entryCount * MAX_FIELDS_PER_ENTRY);
     writer.writeUnsigned(
         (state.ordered ? ORDERED : 0)
             | (state.interleaved ? INTERLEAVED : 0)
             | (state.isListed ? LISTED : 0)
             | (state.sweepReader != KeyState.NONE ? SWEPT : 0)
-            | (state.elements.hasNotes() ? HAS_NOTES : 0)
-            | (divergentReads != null ? HAS_DIVERGENT_READS : 0));
+            | (state.elements.hasNotes() ? HAS_NOTES : 0));
     writeFields(state);
-    if (divergentReads != null) {
-      divergentReads.writeTo(writer);
-    }
+
     writeReaders(state);
     writeRank(state.firstRank);
     writeElements(state.elements, omittedCount);
@@ -74,9 +66,7 @@ final class KeyDetailsCodec {
     state.interleaved = (flags & INTERLEAVED) != 0;
     state.isListed = (flags & LISTED) != 0;
     readFields(state, (flags & SWEPT) != 0);
-    if ((flags & HAS_DIVERGENT_READS) != 0) {
-      state.divergentReads = DivergentReads.readFrom(reader);
-    }
+
     readReaders(state);
     state.firstRank = readRank();
     int size = reader.readCount();
@@ -101,6 +91,7 @@ final class KeyDetailsCodec {
     writer.writeSigned(state.workloadRead - KeyState.packRead(state.witness, state.length));
     if (!state.ordered) {
       writer.writeUnsigned(state.conflictingReader);
+      writer.writeUnsigned(state.lastDivergentRead);
     }
     if (state.sweepReader != KeyState.NONE) {
       writer.writeUnsigned(state.sweepReader);
@@ -120,6 +111,7 @@ final class KeyDetailsCodec {
     state.workloadRead = reader.readSigned() + KeyState.packRead(state.witness, state.length);
     if (!state.ordered) {
       state.conflictingReader = reader.readUnsigned();
+      state.lastDivergentRead = reader.readUnsigned();
     }
     if (isSwept) {
       state.sweepReader = reader.readUnsigned();

@@ -1,51 +1,66 @@
 package io.isoproof.checker.inference.finishing;
 
+import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.DivergentReads;
+import io.isoproof.checker.inference.key.DivergentReads.Read;
 import io.isoproof.checker.inference.key.KeyState;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The order of a key's certainly committed writers, from all of its reads. Dirty reads cannot
- * change it: without the elements of other writers, each read is a prefix of the final list. One
- * thread owns an instance.
+ * The order of a key's certainly committed appends, from the read that has the most of them. Dirty
+ * reads cannot change it: without the elements of other writers, each read is a prefix of the final
+ * list. One thread owns an instance.
  */
 public final class CommittedWriteOrder {
   private final KeyState state;
-  private final RankSet sweptRanks;
+  private final DependencyGraph graph;
 
-  /** The committed writer of each element in the read that has the most. */
-  private final LongList writers = new LongArrayList();
+  /** For each prefix of the version order, the number of committed elements in it. */
+  private final int[] countsByLength;
 
-  private long longestReader;
+  /** The numbers of the committed elements of {@link #longestRead}. */
+  private final IntList order = new IntArrayList();
 
-  /** The first read that has another writer at {@link #conflictIndex} of {@link #writers}. */
-  private long conflictingReader = KeyState.NONE;
+  private Read longestRead;
+  private int longestCount;
+  private @Nullable Conflict conflict;
 
-  private long conflictingWriter;
-  private int conflictIndex;
+  /** An element in a read. Both transactions are ranks. */
+  public record Observation(long reader, long writer, long value) {}
 
-  public CommittedWriteOrder(KeyState state, RankSet sweptRanks) {
+  /**
+   * Why no order of the committed appends explains the reads.
+   *
+   * @param other an element that another read has instead of {@code first}, or null if {@code
+   *     first} does not follow its writer's previous append
+   */
+  public record Conflict(Observation first, @Nullable Observation other) {}
+
+  public CommittedWriteOrder(KeyState state, DependencyGraph graph) {
     this.state = state;
-    this.sweptRanks = sweptRanks;
-    longestReader = state.witness;
-    int[] countsByLength = new int[state.length + 1];
-    for (int index = 0; index < state.length; index++) {
-      if (Append.hasCommitted(state.getAppendAt(index), sweptRanks)) {
-        writers.add(Append.getRank(state.getAppendAt(index)));
-      }
-      countsByLength[index + 1] = writers.size();
+    this.graph = graph;
+    countsByLength = new int[state.length + 1];
+    for (int element = 0; element < state.length; element++) {
+      countsByLength[element + 1] = countsByLength[element] + (hasCommitted(element) ? 1 : 0);
     }
-    if (state.divergentReads != null) {
-      mergeReads(state.divergentReads, countsByLength);
-    }
+    longestRead = new Read(state.witness, state.length, LongList.of());
+    longestCount = countsByLength[state.length];
+    DivergentReads.visitReads(state, graph, this::selectIfLonger);
+    addCommittedElements(longestRead, 0, order);
   }
 
   /**
@@ -59,67 +74,118 @@ public final class CommittedWriteOrder {
         .forEach(append -> sweptRanks.add(Append.getRank(append)));
   }
 
-  /** Returns the ranks of the transactions whose reads witness the edges. */
-  public LongList listReaders() {
-    return LongArrayList.toList(
-        LongStream.of(longestReader, conflictingReader)
-            .filter(rank -> rank != KeyState.NONE)
-            .distinct());
+  /** Returns the rank of a transaction with a read that starts with {@link #listValues}. */
+  public long getReader() {
+    return longestRead.reader();
   }
 
-  /** Adds the ww edges among the committed writers, unless the version order has given them. */
-  public void addEdges(EdgeBuffer edges) {
-    if (state.ordered && writers.size() == state.length) {
+  /** Returns the list that witnesses the edges, with its uncommitted elements. */
+  public LongList listValues() {
+    return LongArrayList.toList(
+        LongStream.concat(
+            IntStream.range(0, longestRead.prefixLength()).mapToLong(state.elements::getValue),
+            longestRead.suffix().longStream()));
+  }
+
+  public Optional<Conflict> findConflict() {
+    if (state.ordered && !state.interleaved) {
+      return Optional.empty();
+    }
+    if (matchesOrder(new Read(state.witness, state.length, LongList.of()), 0)) {
+      DivergentReads.visitReads(state, graph, read -> matchesOrder(read, read.prefixLength()));
+    }
+    return Optional.ofNullable(conflict).or(this::findReorderedAppend);
+  }
+
+  /**
+   * Adds the ww edges among the committed writers, unless the version order has given them.
+   *
+   * @param isComplete whether no read conflicts, so that the order has every append that was read
+   */
+  public void addEdges(EdgeBuffer edges, boolean isComplete) {
+    if (order.isEmpty() || (state.ordered && order.size() == state.length)) {
       return;
     }
-    for (int index = 1; index < writers.size(); index++) {
-      edges.addEdge(writers.getLong(index - 1), writers.getLong(index), EdgeKind.WRITE_WRITE);
+    BitSet orderedElements = new BitSet();
+    long lastWriter = getWriter(order.getInt(0));
+    for (int index = 0; index < order.size(); index++) {
+      int element = order.getInt(index);
+      orderedElements.set(element);
+      edges.addEdge(lastWriter, getWriter(element), EdgeKind.WRITE_WRITE);
+      lastWriter = getWriter(element);
     }
-    if (conflictingReader != KeyState.NONE) {
-      edges.addEdge(writers.getLong(conflictIndex), conflictingWriter, EdgeKind.WRITE_WRITE);
-      edges.addEdge(conflictingWriter, writers.getLong(conflictIndex), EdgeKind.WRITE_WRITE);
-    } else if (!writers.isEmpty()) {
-      linkUnreadWriters(edges);
-    }
-  }
-
-  private void mergeReads(DivergentReads reads, int[] countsByLength) {
-    int[] countsByNode = new int[reads.getNodes().size()];
-    for (int number = 0;
-        number < countsByNode.length && conflictingReader == KeyState.NONE;
-        number++) {
-      DivergentReads.Node node = reads.getNodes().get(number);
-      int count = node.parent() < 0 ? countsByLength[~node.parent()] : countsByNode[node.parent()];
-      long append = state.elements.getAppend(state.elements.findElement(node.value()));
-      if (Append.hasCommitted(append, sweptRanks)) {
-        mergeWriter(count++, Append.getRank(append), reads.getReader(number));
-      }
-      countsByNode[number] = count;
-    }
-  }
-
-  private void mergeWriter(int index, long writer, long reader) {
-    if (index == writers.size()) {
-      writers.add(writer);
-      longestReader = reader;
-    } else if (writers.getLong(index) != writer) {
-      conflictingReader = reader;
-      conflictingWriter = writer;
-      conflictIndex = index;
-    }
-  }
-
-  /** A writer with more appends than the longest read contains follows that read's last writer. */
-  private void linkUnreadWriters(EdgeBuffer edges) {
-    Long2IntOpenHashMap readCounts = new Long2IntOpenHashMap();
-    writers.forEach((long writer) -> readCounts.addTo(writer, 1));
-    for (int element = 0; element < state.elements.size(); element++) {
-      long append = state.elements.getAppend(element);
-      if (Append.hasCommitted(append, sweptRanks)
-          && readCounts.addTo(Append.getRank(append), -1) == 0) {
-        edges.addEdge(
-            writers.getLong(writers.size() - 1), Append.getRank(append), EdgeKind.WRITE_WRITE);
+    for (int element = 0; isComplete && element < state.elements.size(); element++) {
+      if (hasCommitted(element) && !orderedElements.get(element)) {
+        edges.addEdge(lastWriter, getWriter(element), EdgeKind.WRITE_WRITE);
       }
     }
+  }
+
+  private boolean selectIfLonger(Read read) {
+    int count = countsByLength[read.prefixLength()];
+    if (count + read.suffix().size() > longestCount) {
+      IntList elements = new IntArrayList();
+      addCommittedElements(read, read.prefixLength(), elements);
+      if (count + elements.size() > longestCount) {
+        longestRead = read;
+        longestCount = count + elements.size();
+      }
+    }
+    return true;
+  }
+
+  /** Compares {@code read} from {@code fromIndex} on, and sets {@link #conflict} if it differs. */
+  private boolean matchesOrder(Read read, int fromIndex) {
+    IntList elements = new IntArrayList();
+    addCommittedElements(read, fromIndex, elements);
+    for (int index = 0; index < elements.size(); index++) {
+      int expected = order.getInt(countsByLength[fromIndex] + index);
+      if (elements.getInt(index) != expected) {
+        conflict =
+            new Conflict(
+                createObservation(longestRead, expected),
+                createObservation(read, elements.getInt(index)));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Optional<Conflict> findReorderedAppend() {
+    LongSet sequences = new LongOpenHashSet();
+    for (int index = 0; index < order.size(); index++) {
+      long append = state.elements.getAppend(order.getInt(index));
+      if (!Append.isFirst(append) && !sequences.remove(Append.getSequence(append) - 1)) {
+        return Optional.of(new Conflict(createObservation(longestRead, order.getInt(index)), null));
+      }
+      if (Append.isIntermediate(append)) {
+        sequences.add(Append.getSequence(append));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void addCommittedElements(Read read, int fromIndex, IntList elements) {
+    for (int index = fromIndex; index < read.prefixLength() + read.suffix().size(); index++) {
+      int element =
+          index < read.prefixLength()
+              ? index
+              : state.elements.findElement(read.suffix().getLong(index - read.prefixLength()));
+      if (hasCommitted(element)) {
+        elements.add(element);
+      }
+    }
+  }
+
+  private Observation createObservation(Read read, int element) {
+    return new Observation(read.reader(), getWriter(element), state.elements.getValue(element));
+  }
+
+  private boolean hasCommitted(int element) {
+    return Append.hasCommitted(state.elements.getAppend(element), graph.getSweptRanks());
+  }
+
+  private long getWriter(int element) {
+    return Append.getRank(state.elements.getAppend(element));
   }
 }

@@ -9,6 +9,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.AnomalyType;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,12 @@ public final class LostWriteDetector {
   private final Queue<Finding> indeterminateCandidates = new ConcurrentLinkedQueue<>();
   private volatile @Nullable UnprovenLoss firstUnprovenLoss;
 
-  private record UnprovenLoss(Finding finding, boolean isKeySwept) {}
+  /** {@code mayBeRolledBack} is whether only a read that may be dirty shows the commit. */
+  private record UnprovenLoss(Finding finding, boolean isKeySwept, boolean mayBeRolledBack) {
+    static final Comparator<UnprovenLoss> ORDER =
+        Comparator.comparing(UnprovenLoss::mayBeRolledBack)
+            .thenComparing(UnprovenLoss::finding, Finding.ORDER);
+  }
 
   /** The time columns of one block. */
   private static final class BlockTimes {
@@ -76,8 +82,10 @@ public final class LostWriteDetector {
    * Describes the first append that the sweep should have returned, and that is not provably lost.
    * That is no anomaly, but it rules out the verdict valid.
    */
-  public Optional<String> explainUnprovenLoss() {
-    return Optional.ofNullable(firstUnprovenLoss).map(this::explainLoss);
+  public Optional<String> explainUnprovenLoss(boolean permitsDirtyReads) {
+    return Optional.ofNullable(firstUnprovenLoss)
+        .filter(loss -> !permitsDirtyReads || !loss.mayBeRolledBack())
+        .map(this::explainLoss);
   }
 
   private String explainLoss(UnprovenLoss loss) {
@@ -107,9 +115,9 @@ public final class LostWriteDetector {
     long append = state.elements.getAppend(element);
     long writer = Append.getRank(append);
     boolean isAcknowledged = Append.getStatus(append) == Append.OK;
-    if (!isAcknowledged
-        && context.settings().permitsDirtyReads()
-        && context.graph().mayHaveAborted(writer)) {
+    boolean mayBeRolledBack =
+        context.settings().permitsDirtyReads() && context.graph().mayHaveAborted(writer);
+    if (mayBeRolledBack && !context.settings().mayForbidDirtyReads()) {
       return;
     }
     boolean isKeySwept = state.sweepReader != KeyState.NONE;
@@ -118,19 +126,20 @@ public final class LostWriteDetector {
     Finding finding =
         new Finding(
             AnomalyType.LOST_WRITE, state.key, reader, writer, state.elements.getValue(element), 0);
+    UnprovenLoss loss = new UnprovenLoss(finding, isKeySwept, mayBeRolledBack);
     long commitWitness = isAcknowledged ? writer : state.getReader(element);
     if (isProvable && !isAcknowledged) {
       indeterminateCandidates.add(finding);
     } else if (isProvable
         ? findings.mayKeep(AnomalyType.LOST_WRITE, writer)
-        : commitWitness != KeyState.UNREAD && isFirstUnprovenLoss(finding)) {
+        : commitWitness != KeyState.UNREAD && isFirstUnprovenLoss(loss)) {
       Timing sweep = loadTiming(reader);
       boolean isOrdered = endsBefore(commitWitness, sweep.startStamp());
       if (isProvable && isOrdered) {
         findings.addFinding(finding);
-      } else if (isFirstUnprovenLoss(finding)
+      } else if (isFirstUnprovenLoss(loss)
           && (isOrdered || precedesByWallClock(loadTiming(commitWitness), sweep))) {
-        recordUnprovenLoss(new UnprovenLoss(finding, isKeySwept));
+        recordUnprovenLoss(loss);
       }
     }
   }
@@ -156,13 +165,13 @@ public final class LostWriteDetector {
     return distanceMicros > (isUnmeasured ? 0 : WALL_CLOCK_MARGIN_MICROS);
   }
 
-  private boolean isFirstUnprovenLoss(Finding finding) {
+  private boolean isFirstUnprovenLoss(UnprovenLoss loss) {
     UnprovenLoss first = firstUnprovenLoss;
-    return first == null || Finding.ORDER.compare(finding, first.finding()) < 0;
+    return first == null || UnprovenLoss.ORDER.compare(loss, first) < 0;
   }
 
   private synchronized void recordUnprovenLoss(UnprovenLoss loss) {
-    if (isFirstUnprovenLoss(loss.finding())) {
+    if (isFirstUnprovenLoss(loss)) {
       firstUnprovenLoss = loss;
     }
   }

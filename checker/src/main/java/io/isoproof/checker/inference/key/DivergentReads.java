@@ -1,87 +1,76 @@
 package io.isoproof.checker.inference.key;
 
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.storage.BumpAllocator;
+import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
- * The reads of a key that are no prefix of its version order, as a trie that branches off that
- * order. A node is a list: {@code ~length} is a prefix of the order, and other nodes are numbered
- * from 0. The owner of the key's state owns an instance.
+ * An off-heap log of the reads that are no prefix of their key's version order. The records of one
+ * key are linked from {@link KeyState#lastDivergentRead}. One thread owns an instance, and any
+ * thread may read the log while none writes.
  */
 public final class DivergentReads {
-  /** The node of the empty list. */
-  public static final int ROOT = ~0;
+  /** The address that ends a key's records. */
+  public static final long NONE = 0;
 
-  private static final int BYTES_PER_NODE = 72;
-  private static final int FIELDS_PER_NODE = 3;
+  private static final int FIXED_FIELD_COUNT = 4;
 
-  private final Object2IntMap<Node> numbers = new Object2IntOpenHashMap<>();
-  private final List<Node> nodes = new ArrayList<>();
-  private final LongList readers = new LongArrayList();
+  private final VarintWriter writer = new VarintWriter();
+  private final BumpAllocator allocator;
+  private final DependencyGraph graph;
 
-  /** The list of {@code parent}, followed by {@code value}. */
-  public record Node(int parent, long value) {}
+  /**
+   * The first {@code prefixLength} elements of the version order, followed by the values of {@code
+   * suffix}. No element is repeated.
+   *
+   * @param reader the rank of a transaction with a read that starts with this list
+   */
+  public record Read(long reader, int prefixLength, LongList suffix) {}
 
-  /** Notes that {@code reader} read {@code value} after {@code parent}, and returns that node. */
-  public static int extendRead(KeyState state, int parent, long value, long reader) {
-    if (parent < 0 && ~parent < state.length && state.elements.getValue(~parent) == value) {
-      return parent - 1;
+  public DivergentReads(MemoryPool pool, DependencyGraph graph) {
+    this.graph = graph;
+    allocator = new BumpAllocator(pool);
+  }
+
+  /** Logs the {@code length} distinct values from {@code offset} of {@code pool} as a read. */
+  public void addRead(KeyState state, long reader, long[] pool, int offset, int length) {
+    int prefixLength = 0;
+    while (prefixLength < Math.min(length, state.length)
+        && state.elements.getValue(prefixLength) == pool[offset + prefixLength]) {
+      prefixLength++;
     }
-    if (state.divergentReads == null) {
-      state.divergentReads = new DivergentReads();
+    writer.beginRecord(FIXED_FIELD_COUNT + length - prefixLength);
+    writer.writeUnsigned(state.lastDivergentRead);
+    writer.writeUnsigned(reader);
+    writer.writeUnsigned(prefixLength);
+    writer.writeUnsigned(length - prefixLength);
+    for (int index = prefixLength; index < length; index++) {
+      writer.writeSigned(pool[offset + index]);
     }
-    return state.divergentReads.internNode(new Node(parent, value), reader);
+    state.lastDivergentRead = writer.storeRecord(allocator, 1);
+    graph.limitMappedPages();
   }
 
-  public static DivergentReads readFrom(VarintReader input) {
-    DivergentReads reads = new DivergentReads();
-    for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      reads.internNode(
-          new Node((int) input.readSigned(), input.readSigned()), input.readUnsigned());
+  /** Passes the reads of a key to {@code visitor}, latest first, while it returns true. */
+  public static void visitReads(KeyState state, DependencyGraph graph, Predicate<Read> visitor) {
+    VarintReader input = new VarintReader();
+    boolean proceed = true;
+    for (long address = state.lastDivergentRead; proceed && address != NONE; ) {
+      graph.limitMappedPages();
+      graph.getReadAhead().recordAccess(address);
+      input.setAddress(address);
+      address = input.readUnsigned();
+      long reader = input.readUnsigned();
+      int prefixLength = input.readCount();
+      long[] suffix = new long[input.readCount()];
+      Arrays.setAll(suffix, _ -> input.readSigned());
+      proceed = visitor.test(new Read(reader, prefixLength, LongArrayList.wrap(suffix)));
     }
-    return reads;
-  }
-
-  public void writeTo(VarintWriter output) {
-    output.writeUnsigned(nodes.size());
-    for (int number = 0; number < nodes.size(); number++) {
-      output.writeSigned(nodes.get(number).parent());
-      output.writeSigned(nodes.get(number).value());
-      output.writeUnsigned(readers.getLong(number));
-    }
-  }
-
-  /** Returns the number of integers that {@link #writeTo} writes. */
-  public int countFields() {
-    return 1 + nodes.size() * FIELDS_PER_NODE;
-  }
-
-  /** Returns the nodes by number. A parent precedes its children. */
-  public List<Node> getNodes() {
-    return nodes;
-  }
-
-  /** Returns the rank of a transaction with a read that starts with the list of a node. */
-  public long getReader(int number) {
-    return readers.getLong(number);
-  }
-
-  long estimateBytes() {
-    return (long) nodes.size() * BYTES_PER_NODE;
-  }
-
-  private int internNode(Node node, long reader) {
-    int number = numbers.computeIfAbsent(node, (Node _) -> nodes.size());
-    if (number == nodes.size()) {
-      nodes.add(node);
-      readers.add(reader);
-    }
-    return number;
   }
 }

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that later operations on one key can depend on. Instances are reused for other keys.
@@ -65,8 +64,8 @@ public final class KeyState {
   /** The rank of the transaction whose read ended {@link #ordered}. */
   public long conflictingReader;
 
-  /** The reads that are no prefix of the version order, if there are any. */
-  public @Nullable DivergentReads divergentReads;
+  /** The address of the key's latest record in {@link DivergentReads}. */
+  public long lastDivergentRead;
 
   /** Whether some writer's consecutive appends are not consecutive in the version order. */
   public boolean interleaved;
@@ -134,7 +133,7 @@ public final class KeyState {
     witness = NONE;
     workloadRead = 0;
     ordered = true;
-    divergentReads = null;
+    lastDivergentRead = DivergentReads.NONE;
     interleaved = false;
     resolvedLength = 0;
     lastWriter = NONE;
@@ -248,7 +247,6 @@ public final class KeyState {
 
   long estimateBytes() {
     return FIXED_BYTES
-        + (divergentReads == null ? 0 : divergentReads.estimateBytes())
         + elements.getHeapBytes()
         + (long) updaters.size() * BYTES_PER_UPDATER
         + ((long) waitingReads.size() + tailReaders.elements().length) * Long.BYTES;

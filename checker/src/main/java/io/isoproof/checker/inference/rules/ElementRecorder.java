@@ -23,6 +23,7 @@ public final class ElementRecorder {
   private final InferenceContext context;
   private final FindingSampler findings;
   private final DependencyResolver resolver;
+  private final DivergentReads divergentReads;
 
   /** The pool range that is known to be a prefix of the version order. */
   private int matchedOffset;
@@ -35,17 +36,19 @@ public final class ElementRecorder {
   private int divergentLength;
   private final LongOpenHashSet divergentValues = new LongOpenHashSet();
 
-  /** Its node in {@link DivergentReads}, which ends before the first repeated element. */
-  private int divergentNode;
+  /** The length of its prefix without a repeated element, and a reader of that prefix. */
+  private int distinctLength;
 
-  private boolean hasDuplicate;
+  private long divergentReader;
 
   private long readCount;
 
   private long committedAppendCount;
 
-  public ElementRecorder(InferenceContext context, DependencyResolver resolver) {
+  public ElementRecorder(
+      InferenceContext context, DependencyResolver resolver, DivergentReads divergentReads) {
     this.resolver = resolver;
+    this.divergentReads = divergentReads;
     this.context = context;
     this.findings = context.findings();
   }
@@ -63,6 +66,13 @@ public final class ElementRecorder {
     matchedOffset = NO_OFFSET;
     matchedLength = 0;
     divergentOffset = NO_OFFSET;
+  }
+
+  /** Logs the pending divergent read. Call this at the end of a group. */
+  void flushDivergentRead(KeyState state, long[] pool) {
+    if (divergentOffset != NO_OFFSET && context.settings().mayPermitDirtyReads()) {
+      divergentReads.addRead(state, divergentReader, pool, divergentOffset, distinctLength);
+    }
   }
 
   /** Records an {@link Append}, and returns whether an earlier read returned its element. */
@@ -140,12 +150,12 @@ public final class ElementRecorder {
 
   private void recordDivergentRead(KeyState state, long rank, long[] pool, int offset, int length) {
     if (offset != divergentOffset) {
+      flushDivergentRead(state, pool);
       divergentOffset = offset;
       divergentLength = 0;
       divergentValues.clear();
       divergentValues.trim(2 * length);
-      divergentNode = DivergentReads.ROOT;
-      hasDuplicate = false;
+      distinctLength = 0;
     }
     for (; divergentLength < length; divergentLength++) {
       long value = pool[offset + divergentLength];
@@ -155,9 +165,9 @@ public final class ElementRecorder {
       }
       if (!divergentValues.add(value)) {
         findings.addFinding(AnomalyType.DUPLICATE_ELEMENTS, state, rank, 0, value);
-        hasDuplicate = true;
-      } else if (!hasDuplicate) {
-        divergentNode = DivergentReads.extendRead(state, divergentNode, value, rank);
+      } else if (distinctLength == divergentLength) {
+        distinctLength++;
+        divergentReader = rank;
       }
     }
   }

@@ -57,6 +57,7 @@ public final class GroupAnalyzer {
       }
       operation = end;
     }
+    recorder.flushDivergentRead(state, block.elements);
     resolver.resolveKnownWriters(state);
     state.endRank = block.endRank;
     state.operationCount += to - from;

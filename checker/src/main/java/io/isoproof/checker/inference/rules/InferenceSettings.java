@@ -3,11 +3,12 @@ package io.isoproof.checker.inference.rules;
 import io.isoproof.proof.OrderScope;
 
 /**
- * Parameters of inference. Only {@code orderScope} and {@code permitsDirtyReads} can change a
- * verdict.
+ * Parameters of inference. Only the first four can change a verdict.
  *
  * @param orderScope the order edges that the search will need
  * @param permitsDirtyReads whether only the final sweep shows that a missing append had committed
+ * @param mayPermitDirtyReads whether any verdict, also that of a single model, permits dirty reads
+ * @param mayForbidDirtyReads whether any verdict forbids them
  * @param expectsSweep whether the history probably ends with a final sweep
  * @param heapBudgetBytes the heap for decoded blocks and queued edges
  * @param activeKeyBytes the heap for active keys
@@ -21,6 +22,8 @@ import io.isoproof.proof.OrderScope;
 public record InferenceSettings(
     OrderScope orderScope,
     boolean permitsDirtyReads,
+    boolean mayPermitDirtyReads,
+    boolean mayForbidDirtyReads,
     boolean expectsSweep,
     boolean expectsDigests,
     int partitionCount,
