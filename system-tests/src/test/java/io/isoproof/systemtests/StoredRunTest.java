@@ -69,13 +69,11 @@ class StoredRunTest {
     List<String> types = new ArrayList<>(listAnomalyTypes(results));
     if (name.equals("imported")) {
       types.add("missed-own-append");
-      results.withObjectProperty("statistics").put("dependency-count", 23);
     } else if (name.equals("lost-write")) {
-      // Diverging reads now yield dependencies, so G0 replaces two less severe types.
-      types.removeAll(List.of("G0-process", "G-nonadjacent-item-process"));
-      types.add("G0");
+      // The longest read of a divergent key gives ww edges, so G0-process hides a less severe type.
+      types.remove("G1c-process");
       results.withObjectProperty("model-verdicts").put("read-uncommitted", false);
-      results.withObjectProperty("statistics").put("dependency-count", 1283);
+      results.withObjectProperty("statistics").put("dependency-count", 1318);
     }
     return results.set("anomaly-types", Json.MAPPER.valueToTree(types));
   }
