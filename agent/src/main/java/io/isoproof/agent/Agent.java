@@ -42,6 +42,7 @@ public final class Agent implements AutoCloseable {
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 1000;
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration FINAL_REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   private final FileChannel lock;
   private final Transport transport;
@@ -200,7 +201,11 @@ public final class Agent implements AutoCloseable {
   public void close() {
     closed = true;
     timers.shutdown();
-    service.close();
+    service
+        .close()
+        .orTimeout(FINAL_REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null) // The journal keeps what was not delivered.
+        .join();
     transport.close();
     try {
       lock.close();

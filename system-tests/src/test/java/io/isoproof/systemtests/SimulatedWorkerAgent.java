@@ -116,9 +116,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
         Role.WORKER,
         ProcessStatus.State.RUNNING,
         1,
-        0,
-        null,
-        null,
+        List.of(),
         SystemScheduler.readClockMillis() / 100,
         0);
   }
@@ -147,7 +145,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
           new CoordinatorRequest.Report(
               new AgentStatus(List.of(createProcessStatus()), List.of(), 0, null),
               List.of(status),
-              List.of()));
+              List.of(),
+              0));
     }
   }
 

@@ -16,7 +16,9 @@ public final class RequestFailedException extends IOException {
     /** The peer serves another run. */
     BUSY,
     /** The request needs an open run, and the connection has none. */
-    NOT_OPEN
+    NOT_OPEN,
+    /** The data that the request needs is gone for good. */
+    DATA_LOST
   }
 
   private final Reason reason;

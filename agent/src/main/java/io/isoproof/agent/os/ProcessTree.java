@@ -46,9 +46,14 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
     }
   }
 
+  /** Returns whether the machine has booted since the root started. */
+  public boolean predatesBoot() {
+    return !bootId.equals(CURRENT_BOOT_ID);
+  }
+
   @JsonIgnore
   public boolean isRootAlive() {
-    return bootId.equals(CURRENT_BOOT_ID) && ProcessEntry.isAlive(pid, startTicks);
+    return !predatesBoot() && ProcessEntry.isAlive(pid, startTicks);
   }
 
   /** Returns this tree's processes, including daemons that have left its session. */

@@ -32,6 +32,11 @@ public enum Signal {
     this.number = number;
   }
 
+  /** Returns the code that a shell reports for a process that this signal has ended. */
+  public int getExitCode() {
+    return 128 + number;
+  }
+
   /** Calls kill(2) for one process. Callers confirm the effect in the process table. */
   public void sendTo(long pid) {
     if (pid <= 1) {

@@ -28,33 +28,71 @@ final class ChildProcess {
    * Delays the program until the agent has recorded its process ID. If the agent dies first, the
    * shell reads end-of-file and exits, so no unrecorded process can exist.
    */
-  private static final List<String> START_BARRIER =
-      Commands.concatenate(
-          Commands.SUPERVISED_PREFIX,
-          List.of("sh", "-c", "read -r line && exec \"$@\"", "isoproof"));
+  private static final String START_BARRIER = "read -r line && exec \"$@\"";
+
+  /**
+   * Sends a node's process ID to the agent, and then its output to the {@link ExitWatcher}'s log.
+   */
+  private static final String NODE_PROLOGUE = "echo $$; exec >&3 2>&3 3>&-; ";
 
   private final Process process;
   private final ProcessTree tree;
+  private final @Nullable ExitWatcher exitWatcher;
   private final @Nullable Object firstInput;
   private final Thread outputReader;
 
-  /** Creates the process, which waits for {@link #releaseBarrier}. */
+  /**
+   * Creates the process, which waits for {@link #releaseBarrier}.
+   *
+   * @param exitCodeDirectory null unless the process is a node, which gets an {@link ExitWatcher}
+   */
   ChildProcess(
-      NodeCommand.Foreground command, LaunchPlan plan, Path logFile, Consumer<String> lineConsumer)
+      NodeCommand.Foreground command,
+      LaunchPlan plan,
+      Path logFile,
+      @Nullable Path exitCodeDirectory,
+      Consumer<String> lineConsumer)
       throws IOException {
     firstInput = plan.firstInput();
     String marker = UUID.randomUUID().toString();
     Redirect log = Redirect.appendTo(logFile.toFile());
     ProcessBuilder builder =
-        new ProcessBuilder(Commands.concatenate(START_BARRIER, command.arguments()))
-            .directory(plan.workingDirectory().toFile())
-            .redirectError(log)
-            .redirectOutput(firstInput == null ? log : Redirect.PIPE);
+        new ProcessBuilder().directory(plan.workingDirectory().toFile()).redirectError(log);
     builder.environment().putAll(command.environment());
-    builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
-    process = builder.start();
-    tree = ProcessTree.identify(process.pid(), marker);
+    if (exitCodeDirectory == null) {
+      builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
+      process =
+          builder
+              .command(prependScript(START_BARRIER, command))
+              .redirectOutput(firstInput == null ? log : Redirect.PIPE)
+              .start();
+      tree = ProcessTree.identify(process.pid(), marker);
+      exitWatcher = null;
+    } else {
+      // The watcher lacks the marker, so that it is no member of the tree, and no fault hits it.
+      Path codeFile = exitCodeDirectory.resolve(marker);
+      ExitWatcher.wrapCommand(
+          builder,
+          Commands.concatenate(
+              List.of("env", ProcessTree.MARKER_VARIABLE + "=" + marker),
+              prependScript(NODE_PROLOGUE + START_BARRIER, command)),
+          codeFile);
+      process = builder.start();
+      String pid = process.inputReader(UTF_8).readLine();
+      if (pid == null) {
+        throw new IOException("The node's exit watcher did not start. Read " + logFile);
+      }
+      tree = ProcessTree.identify(Long.parseLong(pid), marker);
+      exitWatcher =
+          new ExitWatcher(ProcessTree.identify(process.pid(), marker), codeFile.toString());
+    }
     outputReader = Thread.ofPlatform().daemon().start(() -> relayOutput(lineConsumer));
+  }
+
+  private static List<String> prependScript(String script, NodeCommand.Foreground command) {
+    return Commands.concatenate(
+        Commands.concatenate(Commands.SUPERVISED_PREFIX, List.of("sh", "-c", script, "isoproof")),
+        command.arguments());
   }
 
   private void relayOutput(Consumer<String> lineConsumer) {
@@ -67,6 +105,10 @@ final class ChildProcess {
 
   ProcessTree getTree() {
     return tree;
+  }
+
+  @Nullable ExitWatcher getExitWatcher() {
+    return exitWatcher;
   }
 
   void releaseBarrier() throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,11 +38,12 @@ record CleanStop(
   private static final Logger LOGGER = LoggerFactory.getLogger(CleanStop.class);
 
   /** See {@link ProcessControl#stopProcess}. */
-  boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
+  ProcessControl.StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
+      throws IOException {
     ProcessTree tree = incarnation.tree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {
-      return true;
+      return new ProcessControl.StopResult(false, awaitAbnormalExitCode());
     }
     tree.resume();
     List<ProcessEntry> servers = serverFinder.get();
@@ -53,9 +55,19 @@ record CleanStop(
     long deadlineNanos = requestExit(role, targets, timeout, onExitRequested);
     awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
     boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
+    boolean rootExited = !tree.isRootAlive();
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
-    return exited;
+    return new ProcessControl.StopResult(
+        !exited, rootExited ? awaitAbnormalExitCode() : OptionalInt.empty());
+  }
+
+  private OptionalInt awaitAbnormalExitCode() throws IOException {
+    ExitWatcher watcher = incarnation.exitWatcher();
+    return (watcher == null ? OptionalInt.empty() : watcher.awaitExitCode())
+        .stream()
+            .filter(code -> code != 0 && code != incarnation.stopSignal().getExitCode())
+            .findFirst();
   }
 
   /** Returns the reading of {@link System#nanoTime} until which the processes may take to exit. */

@@ -1,11 +1,25 @@
 package io.isoproof.agent.process;
 
+import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One start of a process. It is written to disk, so it holds no command text.
  *
  * @param service whether a command stops the process, instead of {@code stopSignal}
+ * @param exitWatcher null unless the process is a node that runs in the foreground
+ * @param serverSockets the sockets on which the node's server listened when it was last ready
  */
-record Incarnation(ProcessTree tree, Signal stopSignal, boolean service, String workingDirectory) {}
+record Incarnation(
+    ProcessTree tree,
+    Signal stopSignal,
+    boolean service,
+    String workingDirectory,
+    @Nullable ExitWatcher exitWatcher,
+    @Nullable ListeningSockets serverSockets) {
+  Incarnation withServerSockets(ListeningSockets sockets) {
+    return new Incarnation(tree, stopSignal, service, workingDirectory, exitWatcher, sockets);
+  }
+}

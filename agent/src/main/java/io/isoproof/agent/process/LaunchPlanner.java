@@ -20,6 +20,7 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.workload.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,6 +81,14 @@ final class LaunchPlanner {
 
   Optional<Node> findNode(String name) {
     return run.findNode(name);
+  }
+
+  NodeDirectory resolveNodeDirectory(String name) {
+    return new NodeDirectory(runDirectory.resolveNode(name), run.runId());
+  }
+
+  Duration getStopTimeout(String name) {
+    return settings.getStopTimeout(name);
   }
 
   String redactSecrets(String text) {

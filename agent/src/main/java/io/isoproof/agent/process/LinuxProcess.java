@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.network.NodeProcess;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
@@ -55,7 +56,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   /** Null unless the process is a node. */
   private final @Nullable ServerLocator serverLocator;
 
-  private final @Nullable ServerWatcher serverWatcher;
+  private final ServerWatcher serverWatcher = new ServerWatcher();
 
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
@@ -78,7 +79,6 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     this.logFile = logFile;
     this.lineConsumer = lineConsumer;
     serverLocator = planner.findNode(name).map(node -> new ServerLocator(node.port())).orElse(null);
-    serverWatcher = planner.findNode(name).map(node -> new ServerWatcher(node.port())).orElse(null);
     if (Files.exists(recordFile)) {
       latestIncarnation = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
     }
@@ -119,11 +119,19 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
       NodeCommand.Foreground command, LaunchPlan plan, Consumer<Incarnation> incarnationStore)
       throws IOException {
     Signal stopSignal = Signal.valueOf(command.stopSignal());
-    ChildProcess started = new ChildProcess(command, plan, logFile, lineConsumer);
+    Path exitCodeDirectory =
+        planner.findNode(name).isPresent() ? recordFile.resolveSibling("exit-codes") : null;
+    ChildProcess started =
+        new ChildProcess(command, plan, logFile, exitCodeDirectory, lineConsumer);
     try {
       incarnationStore.accept(
           new Incarnation(
-              started.getTree(), stopSignal, false, plan.workingDirectory().toString()));
+              started.getTree(),
+              stopSignal,
+              false,
+              plan.workingDirectory().toString(),
+              started.getExitWatcher(),
+              null));
       started.releaseBarrier();
     } catch (IOException e) {
       started.closeInput();
@@ -140,7 +148,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
         new ServiceStart(name, command, plan.workingDirectory()).startService(logFile);
     stopCommand = command.stopCommand();
     incarnationStore.accept(
-        new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString()));
+        new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString(), null, null));
     planner.refreshSenders();
   }
 
@@ -165,13 +173,29 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   }
 
   @Override
-  public boolean pollServerExit() {
-    return serverWatcher != null && serverWatcher.pollExit(getTree());
+  public void markReady() throws IOException {
+    int port =
+        planner.findNode(name).orElseThrow(() -> new IOException(name + " is no node")).port();
+    ListeningSockets sockets = serverWatcher.watchServers(getTree(), port);
+    planner.resolveNodeDirectory(name).assignToRun();
+    latestIncarnation = getIncarnation().withServerSockets(sockets);
   }
 
   @Override
-  public void forgetServerExit() {
-    Objects.requireNonNull(serverWatcher).forgetServers();
+  public boolean hasRunDirectory() {
+    return planner.resolveNodeDirectory(name).belongsToRun();
+  }
+
+  @Override
+  public boolean pollServerExit() {
+    Incarnation incarnation = getIncarnation();
+    ListeningSockets sockets = incarnation.serverSockets();
+    return sockets != null && serverWatcher.pollExit(incarnation.tree(), sockets);
+  }
+
+  @Override
+  public boolean hasDiedWithMachine() throws IOException {
+    return getIncarnation().service() ? getTree().predatesBoot() : awaitExitCode().isEmpty();
   }
 
   @Override
@@ -269,7 +293,12 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   }
 
   @Override
-  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested)
+  public Duration getStopTimeout() {
+    return planner.getStopTimeout(name);
+  }
+
+  @Override
+  public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
       throws IOException {
     return new CleanStop(
             name, getIncarnation(), resolveStopCommand(), child, this::findServers, logFile)
@@ -278,6 +307,10 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   @Override
   public OptionalInt awaitExitCode() throws IOException {
+    ExitWatcher watcher = getIncarnation().exitWatcher();
+    if (watcher != null) {
+      return watcher.awaitExitCode();
+    }
     ChildProcess current = child;
     return current == null ? OptionalInt.empty() : current.awaitExitCode();
   }

@@ -6,12 +6,16 @@ import io.isoproof.agent.log.LogFollower;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ListeningSockets;
+import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.workload.DatabaseHandles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,12 +72,42 @@ final class NodePlanner {
             : DatabaseHandles.callLauncher(
                 "prepareStart", () -> launcher.prepareStart(toClusterNode(node), directory, false));
     assignOwner(directory, launcher);
-    if (firstStart
-        && command instanceof NodeCommand.Service service
-        && !service.wipeCommand().isEmpty()) {
-      runInNodeDirectory(name, Commands.concatenate(prefix, service.wipeCommand()));
+    if (!(command instanceof NodeCommand.Service service)) {
+      requireFreePort(node);
+    } else if (firstStart) {
+      if (isPortInUse(node)) {
+        // The service may have run since its installation, or since an earlier run.
+        runInNodeDirectory(name, Commands.concatenate(prefix, service.stopCommand()));
+        Polling.waitUntil(settings.getStopTimeout(name), () -> !isPortInUse(node));
+      }
+      requireFreePort(node);
+      if (!service.wipeCommand().isEmpty()) {
+        runInNodeDirectory(name, Commands.concatenate(prefix, service.wipeCommand()));
+      }
     }
     return new LaunchPlan(prependArguments(addClockPrefix(name, prefix), command), directory, null);
+  }
+
+  private static void requireFreePort(Node node) throws IOException {
+    if (isPortInUse(node)) {
+      throw new IOException(
+          "a process that this run did not start listens on %s. Stop it, or choose another port"
+              .formatted(node.formatAddress()));
+    }
+  }
+
+  /** A listener on the same port of another address is no obstacle, which only bind(2) tells. */
+  private static boolean isPortInUse(Node node) {
+    if (ListeningSockets.findTcpSockets(ProcessHandle.current().pid(), port -> port == node.port())
+        .linkTargets()
+        .isEmpty()) {
+      return false;
+    }
+    try (var _ = new ServerSocket(node.port(), 1, InetAddress.getByName(node.host()))) {
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private void runInNodeDirectory(String name, List<String> command) throws IOException {

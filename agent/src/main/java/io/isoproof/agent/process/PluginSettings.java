@@ -14,6 +14,7 @@ import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,14 @@ public final class PluginSettings {
 
   public int getPortCount() {
     return plugin.getPortCount();
+  }
+
+  /** Returns the plugin's limit, with the options of the cluster if {@code name} is a node. */
+  Duration getStopTimeout(String name) {
+    RunAssignment run = publicAssignment;
+    int clusterIndex = run.findNode(name).map(run::computeClusterIndex).orElse(0);
+    return plugin.getStopTimeout(
+        run.createCluster(clusterIndex, run.cluster().options()).options());
   }
 
   List<String> getCrashLogPatterns() {

@@ -37,9 +37,7 @@ final class UsageSampler {
         Role.AGENT,
         State.RUNNING,
         agent.pid(),
-        0,
-        null,
-        null,
+        List.of(),
         agent.cpuMillis(),
         agent.readResidentBytes());
   }

@@ -82,8 +82,30 @@ public sealed interface AgentRequest<R> extends Request<R> {
     }
   }
 
-  /** Starts the cluster's node {@code name} in {@code nodes/NAME}, and initializes it once. */
-  record StartNode(String name) implements StartProcess {}
+  /**
+   * Starts the cluster's node {@code name} in {@code nodes/NAME}, and initializes it once.
+   *
+   * @param hasData whether the node has been ready. The request then fails with {@code DATA_LOST}
+   *     unless its directory is still this run's: it would rejoin without the writes that it
+   *     acknowledged, and the verdict would blame the database for their loss.
+   */
+  record StartNode(String name, boolean hasData) implements StartProcess {
+    public StartNode(String name) {
+      this(name, false);
+    }
+  }
+
+  /**
+   * Journals that the incarnation {@code pid} of a node has passed the plugin's readiness check.
+   * Fails if another process serves the node's port.
+   */
+  record MarkReady(String name, long pid) implements RunRequest<Void> {}
+
+  /** Removes an entry that the run log holds from the journal of process {@code name}. */
+  record AcknowledgeEvent(String name, long eventId) implements RunRequest<Void> {}
+
+  /** Makes the agent report at once. */
+  record RequestReport() implements RunRequest<Void> {}
 
   /** Announces replaced recorders, for the processes and faults that start from now on. */
   record PlaceRecorders(List<String> addresses) implements RunRequest<Void> {}

@@ -12,9 +12,15 @@ public sealed interface CoordinatorRequest extends Request<Void> {
 
   /**
    * Sent to the connection that last opened the run: at the interval that it set, and at once when
-   * a process exits, a worker process starts or ends a task, or the checker prints a line. Output
-   * lines are in order, and are sent again if a report fails.
+   * a journal has a new entry, a worker process starts or ends a task, or the checker prints a
+   * line. Output lines are in order, and are sent again if a report fails.
+   *
+   * @param clockMillis the clock of {@link ProcessEvent#id}, read after {@code status}
    */
-  record Report(AgentStatus status, List<WorkerStatus> workerStatuses, List<JsonNode> checkerOutput)
+  record Report(
+      AgentStatus status,
+      List<WorkerStatus> workerStatuses,
+      List<JsonNode> checkerOutput,
+      long clockMillis)
       implements CoordinatorRequest {}
 }

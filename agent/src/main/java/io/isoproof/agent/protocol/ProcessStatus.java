@@ -1,14 +1,12 @@
 package io.isoproof.agent.protocol;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * The state of a supervised process.
  *
  * @param pid the ID of the latest incarnation's main process
- * @param unplannedExitCount how often it has exited without a request or a fault
- * @param lastExit describes the latest unplanned exit, with its code and the end of the log
- * @param lastExitCode the code of that exit, or null if the process was not a child of the agent
+ * @param events the entries of its journal that no coordinator has acknowledged, oldest first
  * @param cpuMillis the CPU time of the current incarnation's process tree
  * @param residentBytes the sum of the resident set sizes of that tree
  */
@@ -17,9 +15,7 @@ public record ProcessStatus(
     Role role,
     State state,
     long pid,
-    int unplannedExitCount,
-    @Nullable String lastExit,
-    @Nullable Integer lastExitCode,
+    List<ProcessEvent> events,
     long cpuMillis,
     long residentBytes) {
   /** The process name of every agent. No other process can have it, whatever the host names. */
@@ -32,7 +28,7 @@ public record ProcessStatus(
     PAUSED,
     /** Kept down by a crash or restart fault. */
     DOWN,
-    /** Stopped on request or by the end of the run, or a node that a restarted agent found dead. */
+    /** Stopped on request or by the end of the run, or a node that died with its machine. */
     STOPPED,
     /** Needs a new start request: it exited by itself, or is a worker whose crash was healed. */
     EXITED

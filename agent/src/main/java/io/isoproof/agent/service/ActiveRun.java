@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,8 @@ final class ActiveRun {
     this.host = host;
     this.runHost = runHost;
     reportSender = new ReportSender(host, this::getStatus);
-    supervisor = new ProcessSupervisor(host, runHost, reportSender::queueLine);
+    supervisor =
+        new ProcessSupervisor(host, runHost, reportSender::queueLine, reportSender::requestReport);
     processFaults = new ProcessFaults(host, runHost, supervisor);
     if (!resume) {
       processFaults.disableRestarts();
@@ -135,6 +137,18 @@ final class ActiveRun {
       case AgentRequest.GetStatus _ -> getStatus();
       case AgentRequest.ReadLogs(var timeout) -> runHost.readRemainingLogs(timeout);
       case AgentRequest.StartProcess start -> supervisor.startProcess(start);
+      case AgentRequest.MarkReady(var name, long pid) -> {
+        supervisor.getProcess(name).markReady(pid);
+        yield null;
+      }
+      case AgentRequest.AcknowledgeEvent(var name, long eventId) -> {
+        supervisor.getProcess(name).acknowledgeEvent(eventId);
+        yield null;
+      }
+      case AgentRequest.RequestReport _ -> {
+        reportSender.requestReport();
+        yield null;
+      }
       case AgentRequest.PlaceRecorders(var addresses) -> {
         runHost.mergeRecorders(addresses);
         yield null;
@@ -213,6 +227,12 @@ final class ActiveRun {
         lifetimeLock.readLock().unlock();
       }
     }
+  }
+
+  /** Stops every process, and returns the delivery of the report that says so. */
+  CompletableFuture<Void> interruptRun() {
+    endRun(STOP_ALL);
+    return reportSender.sendFinalReport();
   }
 
   /** Ends the run once, and returns the statuses of the faults that were active. */

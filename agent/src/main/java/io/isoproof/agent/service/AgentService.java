@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -188,9 +189,15 @@ public final class AgentService {
     }
   }
 
-  /** Ends the active run, keeps its files, and admits no other. */
-  public synchronized void close() {
+  /**
+   * Ends the active run, keeps its files, and admits no other.
+   *
+   * @return completes when the coordinator has learned how the run's nodes ended
+   */
+  public synchronized CompletableFuture<Void> close() {
     closed = true;
-    findActiveRun().ifPresent(run -> run.endRun(ActiveRun.STOP_ALL));
+    return findActiveRun()
+        .map(ActiveRun::interruptRun)
+        .orElse(CompletableFuture.completedFuture(null));
   }
 }

@@ -13,11 +13,19 @@ import java.util.OptionalInt;
  * descendants. Calls that change the process are serialized, except {@link #writeMessage}.
  */
 public interface ProcessControl {
+  /**
+   * How a process reacted to a stop request.
+   *
+   * @param timedOut whether it had to be killed
+   * @param abnormalExitCode a node's exit code, unless that is 0 or 128 plus the stop signal
+   */
+  record StopResult(boolean timedOut, OptionalInt abnormalExitCode) {}
+
   /** Stores {@code record} durably, with what a restarted agent needs to find the incarnation. */
   void writeRecord(ProcessRecord record) throws IOException;
 
   /**
-   * Starts a new incarnation.
+   * Starts a new incarnation. Fails if another process listens on a node's port.
    *
    * @param firstStart whether a node's data is initialized
    * @param onCreated is run once the incarnation exists, if possible before its program runs
@@ -28,12 +36,22 @@ public interface ProcessControl {
   boolean isAlive();
 
   /**
-   * Returns whether a node's server has exited without the wrapper that started it. Call it
-   * periodically. It is true until {@link #forgetServerExit}.
+   * Notes that the node has passed a readiness check: its directory is now this run's, and the
+   * processes on its port are its server. Fails if those are not this incarnation's.
+   */
+  void markReady() throws IOException;
+
+  /** Returns whether the node's directory is still the one of the last {@link #markReady}. */
+  boolean hasRunDirectory();
+
+  /**
+   * Returns whether the server of the last {@link #markReady} has exited without the wrapper that
+   * started it. Call it periodically.
    */
   boolean pollServerExit();
 
-  void forgetServerExit();
+  /** Returns whether the exited node was killed together with the harness, as in a reboot. */
+  boolean hasDiedWithMachine() throws IOException;
 
   /** Returns whether the process exits within {@code timeout}. */
   boolean awaitExit(Duration timeout) throws IOException;
@@ -47,8 +65,11 @@ public interface ProcessControl {
   /** Fails unless signals to this process reach whatever serves the port of its node. */
   void confirmServer() throws IOException;
 
-  /** Requests a clean exit, then kills what remains. Returns whether the exit was clean. */
-  boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException;
+  /** Returns how long the plugin lets a requested stop take. */
+  Duration getStopTimeout();
+
+  /** Requests a clean exit, then kills what remains. */
+  StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException;
 
   /** Returns the number of killed processes, after they have exited. */
   int killProcess(Runnable onSignalled) throws IOException;
@@ -67,7 +88,7 @@ public interface ProcessControl {
   /** Returns the shell command with which an operator can undo {@code fault} on this process. */
   String formatUndoCommand(ProcessFault fault);
 
-  /** Returns the code of the exited process, which only its parent can know. */
+  /** Returns the code of the exited process, unless its parent has died or is a service manager. */
   OptionalInt awaitExitCode() throws IOException;
 
   /** Describes the exit, with the end of the log. */

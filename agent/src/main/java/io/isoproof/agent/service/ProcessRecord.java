@@ -3,42 +3,39 @@ package io.isoproof.agent.service;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a process that survives a restart of its agent.
+ * The state of a process that survives a restart of its agent. A transition and its journal entry
+ * are stored in one write.
  *
  * @param faultIds the faults that hold the process in state PAUSED or DOWN
+ * @param ready whether the node's latest server has passed the plugin's readiness check
+ * @param journal the events that no coordinator has acknowledged, oldest first
  */
 public record ProcessRecord(
     StartProcess request,
     State state,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> faultIds,
-    int unplannedExitCount,
-    @Nullable String lastExit,
-    @Nullable Integer lastExitCode) {
+    boolean ready,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ProcessEvent> journal) {
 
   public ProcessStatus createStatus(long pid, long cpuMillis, long residentBytes) {
     return new ProcessStatus(
-        request.name(),
-        request.role(),
-        state,
-        pid,
-        unplannedExitCount,
-        lastExit,
-        lastExitCode,
-        cpuMillis,
-        residentBytes);
+        request.name(), request.role(), state, pid, journal, cpuMillis, residentBytes);
   }
 
   public boolean expectsProcess() {
     return state == State.RUNNING || state == State.PAUSED;
+  }
+
+  boolean describesNode() {
+    return request.role() == Role.NODE;
   }
 
   boolean usesPipes() {
@@ -46,8 +43,7 @@ public record ProcessRecord(
   }
 
   ProcessRecord withRequest(StartProcess newRequest) {
-    return new ProcessRecord(
-        newRequest, state, faultIds, unplannedExitCount, lastExit, lastExitCode);
+    return new ProcessRecord(newRequest, state, faultIds, ready, journal);
   }
 
   ProcessRecord withState(State newState) {
@@ -55,8 +51,7 @@ public record ProcessRecord(
   }
 
   private ProcessRecord withState(State newState, List<Long> newFaultIds) {
-    return new ProcessRecord(
-        request, newState, newFaultIds, unplannedExitCount, lastExit, lastExitCode);
+    return new ProcessRecord(request, newState, newFaultIds, ready, journal);
   }
 
   /** A process that is down stays so until its last fault ends, even if that is a pause. */
@@ -70,13 +65,25 @@ public record ProcessRecord(
     return withState(state, faultIds.stream().filter(id -> id != faultId).toList());
   }
 
-  ProcessRecord withUnplannedExit(String description, OptionalInt exitCode) {
+  ProcessRecord withReadiness(boolean newReady) {
+    return new ProcessRecord(request, state, faultIds, newReady, journal);
+  }
+
+  ProcessRecord withEvent(ProcessEvent event) {
     return new ProcessRecord(
         request,
         state,
         faultIds,
-        unplannedExitCount + 1,
-        description,
-        exitCode.isPresent() ? exitCode.getAsInt() : null);
+        ready,
+        Stream.concat(journal.stream(), Stream.of(event)).toList());
+  }
+
+  ProcessRecord withoutEvent(long eventId) {
+    return new ProcessRecord(
+        request,
+        state,
+        faultIds,
+        ready,
+        journal.stream().filter(event -> event.id() != eventId).toList());
   }
 }

@@ -21,18 +21,22 @@ final class ProcessSupervisor {
   private final AgentHost host;
   private final RunHost runHost;
   private final BiConsumer<Role, String> lineConsumer;
+  private final Runnable onEvent;
   private final Map<String, SupervisedProcess> processes = new ConcurrentSkipListMap<>();
 
   /**
    * Adopts the processes that earlier agent incarnations started.
    *
    * @param lineConsumer receives the output lines of worker and checker processes
+   * @param onEvent is run after each new entry of a journal
    */
-  ProcessSupervisor(AgentHost host, RunHost runHost, BiConsumer<Role, String> lineConsumer)
+  ProcessSupervisor(
+      AgentHost host, RunHost runHost, BiConsumer<Role, String> lineConsumer, Runnable onEvent)
       throws IOException {
     this.host = host;
     this.runHost = runHost;
     this.lineConsumer = lineConsumer;
+    this.onEvent = onEvent;
     for (ProcessRecord recovered : runHost.readProcessRecords()) {
       openProcess(recovered.request()).adoptProcess(recovered);
     }
@@ -43,7 +47,7 @@ final class ProcessSupervisor {
     if (process == null) {
       ProcessControl control =
           runHost.openProcess(request.name(), line -> lineConsumer.accept(request.role(), line));
-      process = new SupervisedProcess(control, host::getClockMillis);
+      process = new SupervisedProcess(control, host::getClockMillis, onEvent);
       processes.put(request.name(), process);
     }
     return process;
@@ -63,10 +67,12 @@ final class ProcessSupervisor {
 
   /** Writes {@code message} as a JSON line to the standard input of process {@code name}. */
   void sendMessage(String name, Object message) throws IOException {
-    findProcess(name)
-        .orElseThrow(() -> new IOException("This agent has started no process named " + name))
-        .getControl()
-        .writeMessage(message);
+    getProcess(name).getControl().writeMessage(message);
+  }
+
+  SupervisedProcess getProcess(String name) throws IOException {
+    return findProcess(name)
+        .orElseThrow(() -> new IOException("This agent has started no process named " + name));
   }
 
   void stopProcess(String name, Duration timeout) throws IOException {

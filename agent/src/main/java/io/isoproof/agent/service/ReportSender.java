@@ -127,7 +127,7 @@ final class ReportSender {
       workerStatuses.drainTo(sentStatuses);
       checkerOutput.drainTo(sentOutput);
       var _ =
-          link.sendReport(new Report(status, sentStatuses, sentOutput))
+          link.sendReport(new Report(status, sentStatuses, sentOutput, host.getClockMillis()))
               .whenComplete((_, error) -> delivery.complete(error == null));
     } catch (RuntimeException e) {
       LOGGER.error("Cannot create a report", e);
@@ -147,6 +147,14 @@ final class ReportSender {
   private synchronized void finishReport() {
     pendingDelivery = null;
     sendDueReport();
+  }
+
+  /** Sends the status of a run that has ended, whatever report is in flight. */
+  synchronized CompletableFuture<Void> sendFinalReport() {
+    return coordinator == null
+        ? CompletableFuture.completedFuture(null)
+        : coordinator.sendReport(
+            new Report(statusSupplier.get(), List.of(), List.of(), host.getClockMillis()));
   }
 
   synchronized void stopReports() {

@@ -1,53 +1,62 @@
 package io.isoproof.agent.service;
 
+import io.isoproof.agent.protocol.AgentRequest.StartNode;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state of one named process across its incarnations and the agent's. Thread-safe: transitions
- * are synchronized, and reading the state never waits for one.
+ * The state and the journal of one named process across its incarnations and the agent's.
+ * Thread-safe: transitions are synchronized, and reading the state never waits for one.
  */
 final class SupervisedProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(SupervisedProcess.class);
-  private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
 
-  /** 128 plus the number of SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE or SIGSEGV. */
-  private static final Set<Integer> PROGRAM_ERROR_EXIT_CODES = Set.of(132, 133, 134, 135, 136, 139);
-
   private final ProcessControl control;
   private final LongSupplier clockMillis;
+  private final Runnable onEvent;
   private volatile @Nullable ProcessRecord current;
   private volatile long lastLaunchMillis;
+  private long lastEventId = Long.MIN_VALUE;
 
-  SupervisedProcess(ProcessControl control, LongSupplier clockMillis) {
+  /** Whether the transitions describe what happened before this agent incarnation started. */
+  private boolean adopting;
+
+  /** {@code onEvent} is run after each new journal entry. */
+  SupervisedProcess(ProcessControl control, LongSupplier clockMillis, Runnable onEvent) {
     this.control = control;
     this.clockMillis = clockMillis;
+    this.onEvent = onEvent;
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
   }
 
-  /**
-   * Continues from the record of an earlier agent incarnation. A node that died together with that
-   * agent, as in a power loss, has not failed by itself.
-   */
+  /** Continues from the record of an earlier agent incarnation, and journals a node's end. */
   synchronized void adoptProcess(ProcessRecord recovered) throws IOException {
     current = recovered;
-    if (recovered.request().role() == Role.NODE && hasExited(recovered)) {
-      control.killProcess(() -> {});
-      updateRecord(recovered.withState(State.STOPPED));
+    if (recovered.describesNode() && hasExited(recovered)) {
+      adopting = true;
+      if (control.hasDiedWithMachine()) {
+        control.killProcess(() -> {});
+        enterStoppedState("stopped together with its agent or its machine");
+      } else {
+        detectExit();
+      }
+      adopting = false;
     }
   }
 
@@ -71,24 +80,68 @@ final class SupervisedProcess {
         return;
       }
     }
+    if (hasLostData(request)) {
+      throw new RequestFailedException(
+          RequestFailedException.Reason.DATA_LOST, "its directory is not this run's");
+    }
     launchProcess(
         findRecord()
             .map(previous -> previous.withRequest(request).withState(State.RUNNING))
-            .orElseGet(() -> new ProcessRecord(request, State.RUNNING, List.of(), 0, null, null)));
+            .orElseGet(
+                () -> new ProcessRecord(request, State.RUNNING, List.of(), false, List.of())));
+  }
+
+  private boolean hasLostData(StartProcess request) {
+    return request instanceof StartNode node
+        && node.hasData()
+        && (current == null || !control.hasRunDirectory());
   }
 
   private void launchProcess(ProcessRecord launched) throws IOException {
     lastLaunchMillis = clockMillis.getAsLong();
-    control.launchProcess(launched.request(), current == null, () -> updateRecord(launched));
+    control.launchProcess(
+        launched.request(), current == null, () -> updateRecord(launched.withReadiness(false)));
   }
 
   private long getMillisSinceLaunch() {
     return clockMillis.getAsLong() - lastLaunchMillis;
   }
 
+  /** Journals that the node's incarnation {@code pid} is ready, unless that has ended. */
+  synchronized void markReady(long pid) throws IOException {
+    detectExit();
+    ProcessRecord process = getRecord();
+    if (process.state() == State.RUNNING && control.describeProcess(process).pid() == pid) {
+      control.markReady();
+      ProcessRecord ready =
+          process.withReadiness(true).withRequest(new StartNode(process.request().name(), true));
+      updateRecord(addEvent(ready, Kind.READY, "is ready", OptionalInt.empty()));
+    }
+  }
+
+  /** The next write of the record omits the event. Until then, a restart reports it again. */
+  synchronized void acknowledgeEvent(long eventId) {
+    current = getRecord().withoutEvent(eventId);
+  }
+
+  private ProcessRecord addEvent(
+      ProcessRecord process, Kind kind, String description, OptionalInt exitCode) {
+    if (kind != Kind.EXITED && !process.describesNode()) {
+      return process;
+    }
+    lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
+    return process.withEvent(
+        new ProcessEvent(
+            lastEventId,
+            !adopting,
+            kind,
+            description,
+            exitCode.isPresent() ? exitCode.getAsInt() : null));
+  }
+
   /** Changes the state even if the disk is full, because healing and sealing must go on. */
   private void updateRecord(ProcessRecord updated) {
-    current = updated;
+    publishRecord(updated);
     try {
       control.writeRecord(updated);
     } catch (IOException e) {
@@ -96,9 +149,36 @@ final class SupervisedProcess {
     }
   }
 
+  private void publishRecord(ProcessRecord updated) {
+    boolean hasNewEvent =
+        updated.journal().size()
+            > findRecord().map(previous -> previous.journal().size()).orElse(0);
+    current = updated;
+    if (hasNewEvent) {
+      onEvent.run();
+    }
+  }
+
+  private void enterStoppedState(String description) {
+    updateRecord(
+        addEvent(
+            getRecord().withState(State.STOPPED), Kind.STOPPED, description, OptionalInt.empty()));
+  }
+
+  /** A node that outlives {@code timeout} has not failed, because its plugin did not set that. */
   synchronized void stopProcess(Duration timeout) throws IOException {
-    updateRecord(getRecord().withState(State.STOPPED));
-    control.stopProcess(getRecord().request().role(), timeout, () -> {});
+    if (getRecord().describesNode()) {
+      detectExit();
+    }
+    boolean wasRunning = getRecord().expectsProcess();
+    if (getRecord().state() != State.STOPPED) {
+      enterStoppedState("was stopped by its agent");
+    }
+    ProcessControl.StopResult result =
+        control.stopProcess(getRecord().request().role(), timeout, () -> {});
+    if (wasRunning && result.abnormalExitCode().isPresent()) {
+      recordExit(getRecord(), Kind.STOP_FAILED, result.abnormalExitCode());
+    }
   }
 
   /**
@@ -123,8 +203,9 @@ final class SupervisedProcess {
     return process.expectsProcess() && !control.isAlive();
   }
 
+  /** A process that listens before the node is ready may be only a step of its start. */
   private boolean hasServerExited(ProcessRecord process) {
-    return process.state() == State.RUNNING && control.pollServerExit();
+    return process.state() == State.RUNNING && process.ready() && control.pollServerExit();
   }
 
   private static boolean isRestartedByAgent(ProcessRecord process) {
@@ -148,8 +229,7 @@ final class SupervisedProcess {
     if (!hasExited(process)) {
       // The wrapper is left running, because it may start the server again.
       if (hasServerExited(process)) {
-        control.forgetServerExit();
-        recordUnplannedExit(process, OptionalInt.empty());
+        recordExit(process.withReadiness(false), Kind.SERVER_EXITED, OptionalInt.empty());
       }
       return;
     }
@@ -158,14 +238,20 @@ final class SupervisedProcess {
     if (process.usesPipes() && exitCode.orElse(-1) == 0) {
       updateRecord(process.withState(State.STOPPED));
     } else {
-      recordUnplannedExit(process.withState(State.EXITED), exitCode);
+      recordExit(process.withState(State.EXITED), classifyExit(process), exitCode);
     }
   }
 
-  private void recordUnplannedExit(ProcessRecord process, OptionalInt exitCode) {
+  private static Kind classifyExit(ProcessRecord process) {
+    return process.describesNode() && !process.ready() ? Kind.START_FAILED : Kind.EXITED;
+  }
+
+  /** Returns the exit's description. */
+  private String recordExit(ProcessRecord process, Kind kind, OptionalInt exitCode) {
     String description = control.describeExit(exitCode);
     LOGGER.warn("{} {}", process.request().name(), description);
-    updateRecord(process.withUnplannedExit(description, exitCode));
+    updateRecord(addEvent(process, kind, description, exitCode));
+    return description;
   }
 
   synchronized String applyCrash(long faultId, Runnable onSignalled) throws IOException {
@@ -179,15 +265,20 @@ final class SupervisedProcess {
     if (!enterFaultState(State.DOWN, faultId)) {
       return describeOverlap();
     }
-    if (!control.stopProcess(getRecord().request().role(), CLEAN_STOP_TIMEOUT, onExitRequested)) {
-      return "killed, because it did not stop within " + CLEAN_STOP_TIMEOUT.toSeconds() + " s";
+    Duration timeout = control.getStopTimeout();
+    ProcessControl.StopResult result =
+        control.stopProcess(getRecord().request().role(), timeout, onExitRequested);
+    if (result.timedOut()) {
+      String description =
+          "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
+      updateRecord(addEvent(getRecord(), Kind.STOP_TIMED_OUT, description, OptionalInt.empty()));
+      return description;
     }
-    OptionalInt exitCode = control.awaitExitCode();
-    if (!PROGRAM_ERROR_EXIT_CODES.contains(exitCode.orElse(0))) {
+    if (result.abnormalExitCode().isEmpty()) {
       return "stopped cleanly";
     }
-    recordUnplannedExit(getRecord(), exitCode);
-    return "crashed during its shutdown, with code " + exitCode.getAsInt();
+    recordExit(getRecord(), Kind.STOP_FAILED, result.abnormalExitCode());
+    return "crashed during its shutdown, with code " + result.abnormalExitCode().getAsInt();
   }
 
   synchronized String applyPause(long faultId) throws IOException {
@@ -219,9 +310,14 @@ final class SupervisedProcess {
     if (process.state() == State.RUNNING) {
       control.confirmServer();
     }
-    ProcessRecord updated = process.withFault(faultId, state);
+    ProcessRecord updated =
+        addEvent(
+            process.withFault(faultId, state),
+            Kind.HELD,
+            "is held by fault " + faultId,
+            OptionalInt.empty());
     control.writeRecord(updated);
-    current = updated;
+    publishRecord(updated);
     return updated.state() != process.state();
   }
 
@@ -241,19 +337,31 @@ final class SupervisedProcess {
     }
     if (process.state() == State.PAUSED) {
       control.resumeProcess();
-      updateRecord(process.withState(State.RUNNING));
+      ProcessRecord resumed = process.withState(State.RUNNING);
+      updateRecord(
+          process.ready()
+              ? addEvent(resumed, Kind.READY, "was resumed", OptionalInt.empty())
+              : resumed);
       return "resumed";
     }
-    control.killProcess(
-        () -> {}); // An agent that died during the fault may have left it half done.
-    if (!restart || process.request().role() == Role.WORKER) {
-      updateRecord(process.withState(restart ? State.EXITED : State.STOPPED));
-      return restart ? "ready to be replaced" : "left stopped, because the run has ended";
+    // An agent that died during the fault may have left it half done.
+    control.killProcess(() -> {});
+    if (!restart || hasLostData(process.request())) {
+      String description =
+          "was left stopped, because "
+              + (restart ? "its directory is not this run's" : "its agent ended the run");
+      enterStoppedState(description);
+      return description;
+    }
+    if (process.request().role() == Role.WORKER) {
+      updateRecord(process.withState(State.EXITED));
+      return "ready to be replaced";
     }
     launchProcess(process);
     if (control.awaitExit(STARTUP_OBSERVATION)) {
-      recordUnplannedExit(getRecord(), control.awaitExitCode());
-      throw new IOException("it was restarted but " + getRecord().lastExit());
+      throw new IOException(
+          "it was restarted but "
+              + recordExit(getRecord(), classifyExit(getRecord()), control.awaitExitCode()));
     }
     updateRecord(getRecord().withState(State.RUNNING));
     return "running as process " + control.describeProcess(getRecord()).pid();

@@ -8,6 +8,8 @@ import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,19 +167,112 @@ class AgentServiceTest {
     assertThat(node.launchCount).isOne();
   }
 
-  @Test
-  void nodeThatExitsByItselfHasAnUnplannedExit() throws IOException {
-    node.alive = false;
-    advanceClock(Duration.ofSeconds(1));
-    assertThat(getNodeStatus().lastExitCode()).isEqualTo(139);
+  private void markReady() throws IOException {
+    service.handleRequest(link, new AgentRequest.MarkReady("n1", node.launchCount));
+  }
+
+  private List<Kind> listEventKinds() throws IOException {
+    return getNodeStatus().events().stream().map(ProcessEvent::kind).toList();
+  }
+
+  private void applyFault(String kind) throws IOException {
+    service.handleRequest(
+        link, new AgentRequest.ApplyFault(1, FAULTS.get(kind), Duration.ofMinutes(1)));
   }
 
   @Test
-  void nodeThatDiesWithItsMachineIsStoppedWithoutAnUnplannedExit() throws IOException {
+  void exitOfAReadyNodeIsJournaledUntilItIsAcknowledged() throws IOException {
+    markReady();
+    node.alive = false;
+    advanceClock(Duration.ofSeconds(1));
+    startAgent();
+    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.EXITED);
+    ProcessEvent exit = getNodeStatus().events().getLast();
+    assertThat(exit).isEqualTo(new ProcessEvent(1_000, true, Kind.EXITED, "exited", 139));
+
+    service.handleRequest(openRun("first", 2), new AgentRequest.AcknowledgeEvent("n1", exit.id()));
+    assertThat(listEventKinds()).containsExactly(Kind.READY);
+  }
+
+  @Test
+  void exitBeforeReadinessIsAFailedStart() throws IOException {
+    node.alive = false;
+    advanceClock(Duration.ofSeconds(1));
+    assertThat(listEventKinds()).containsExactly(Kind.START_FAILED);
+  }
+
+  @Test
+  void readinessOfAnEarlierIncarnationIsIgnored() throws IOException {
+    service.handleRequest(link, new AgentRequest.MarkReady("n1", node.launchCount - 1));
+    assertThat(listEventKinds()).isEmpty();
+  }
+
+  @Test
+  void exitOfAListenerCountsOnlyOnceTheNodeIsReady() throws IOException {
+    node.serverExited = true;
+    advanceClock(Duration.ofSeconds(1));
+    markReady();
+    node.serverExited = true;
+    advanceClock(Duration.ofSeconds(1));
+    advanceClock(Duration.ofSeconds(1));
+    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.SERVER_EXITED);
+  }
+
+  @Test
+  void restartedAgentJournalsAnExitThatItMissed() throws IOException {
+    markReady();
     node.alive = false;
     startAgent();
+    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.EXITED);
+    assertThat(getNodeStatus().events().getLast().timeKnown()).isFalse();
+  }
+
+  @Test
+  void nodeThatDiesWithItsMachineIsStoppedWithoutAnExit() throws IOException {
+    node.alive = false;
+    node.poweredOff = true;
+    startAgent();
     assertThat(getNodeStatus().state()).isEqualTo(ProcessStatus.State.STOPPED);
-    assertThat(getNodeStatus().unplannedExitCount()).isZero();
+    assertThat(listEventKinds()).containsExactly(Kind.STOPPED);
+  }
+
+  @Test
+  void shutdownThatHangsIsJournaledWithThePluginsTimeout() throws IOException {
+    node.stopResult = new ProcessControl.StopResult(true, OptionalInt.empty());
+    applyFault("restart");
+    assertThat(listEventKinds()).containsExactly(Kind.HELD, Kind.STOP_TIMED_OUT);
+    assertThat(getNodeStatus().events().getLast().description()).contains("within 7.0 s");
+  }
+
+  @Test
+  void resumedNodeIsReadyAgain() throws IOException {
+    markReady();
+    applyFault("pause");
+    advanceClock(Duration.ofMinutes(1));
+    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.HELD, Kind.READY);
+  }
+
+  @Test
+  void closingAgentReportsTheStopAndThePanicOfItsNode() {
+    node.stopResult = new ProcessControl.StopResult(false, OptionalInt.of(101));
+    var _ = service.close();
+    assertThat(link.reports.getLast().status().processes().getFirst().events())
+        .extracting(ProcessEvent::kind)
+        .containsExactly(Kind.STOPPED, Kind.STOP_FAILED);
+  }
+
+  @Test
+  void nodeWhoseDirectoryWasReplacedStaysDown() throws IOException {
+    markReady();
+    applyFault("crash");
+    node.hasRunDirectory = false;
+    advanceClock(Duration.ofMinutes(1));
+    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.HELD, Kind.STOPPED);
+    for (String name : List.of("n1", "n2")) {
+      assertThatThrownBy(() -> service.handleRequest(link, new AgentRequest.StartNode(name, true)))
+          .matches(error -> RequestFailedException.hasReason(error, Reason.DATA_LOST));
+    }
+    assertThat(node.launchCount).isOne();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -128,7 +129,10 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public List<ProcessRecord> readProcessRecords() {
-      return processes.values().stream().map(process -> process.storedRecord).toList();
+      return processes.values().stream()
+          .map(process -> process.storedRecord)
+          .filter(Objects::nonNull)
+          .toList();
     }
 
     @Override
@@ -199,6 +203,10 @@ final class InMemoryHost implements AgentHost {
   static final class Control implements ProcessControl {
     boolean alive;
     boolean suspended;
+    boolean poweredOff;
+    boolean hasRunDirectory;
+    boolean serverExited;
+    StopResult stopResult = new StopResult(false, OptionalInt.empty());
     int launchCount;
     Consumer<String> output;
     private ProcessRecord storedRecord;
@@ -238,9 +246,14 @@ final class InMemoryHost implements AgentHost {
     public void confirmServer() {}
 
     @Override
-    public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
+    public Duration getStopTimeout() {
+      return Duration.ofSeconds(7);
+    }
+
+    @Override
+    public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
       killProcess(onExitRequested);
-      return true;
+      return stopResult;
     }
 
     @Override
@@ -283,11 +296,24 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public boolean pollServerExit() {
-      return false;
+      return serverExited;
     }
 
     @Override
-    public void forgetServerExit() {}
+    public void markReady() {
+      hasRunDirectory = true;
+      serverExited = false;
+    }
+
+    @Override
+    public boolean hasRunDirectory() {
+      return hasRunDirectory;
+    }
+
+    @Override
+    public boolean hasDiedWithMachine() {
+      return poweredOff;
+    }
 
     @Override
     public String describeExit(OptionalInt exitCode) {

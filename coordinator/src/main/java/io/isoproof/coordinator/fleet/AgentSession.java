@@ -3,6 +3,7 @@ package io.isoproof.coordinator.fleet;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.transport.RequestFailedException;
@@ -37,10 +38,13 @@ public final class AgentSession {
 
   private record Refusals(int count, String lastReason) {}
 
+  private record Exits(int count, ProcessEvent last) {}
+
   private final EventLoop loop;
   private final Map<String, ProcessStatus> processes = new HashMap<>();
   private final Map<String, Long> startMillisByProcess = new HashMap<>();
   private final Set<String> startingProcesses = new HashSet<>();
+  private final Map<String, Exits> exitsByProcess = new HashMap<>();
   private final Map<String, Refusals> refusalsByProcess = new HashMap<>();
   private final Throttle openThrottle;
   private AgentDescription description;
@@ -213,12 +217,12 @@ public final class AgentSession {
                     .formatted(processName, getName(), refusals.lastReason()))
         .or(
             () ->
-                findProcess(processName)
-                    .filter(process -> process.unplannedExitCount() >= MAX_FAILURE_COUNT)
+                Optional.ofNullable(exitsByProcess.get(processName))
+                    .filter(exits -> exits.count() >= MAX_FAILURE_COUNT)
                     .map(
-                        process ->
+                        exits ->
                             "%s exited unexpectedly on %s: %s"
-                                .formatted(processName, getName(), process.lastExit())));
+                                .formatted(processName, getName(), exits.last().description())));
   }
 
   public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
@@ -241,6 +245,17 @@ public final class AgentSession {
         .values()
         .removeIf(startMillis -> startMillis < lastContactMillis - STALE_REPORT_MILLIS);
     for (ProcessStatus reported : status.processes()) {
+      reported.events().stream()
+          .filter(event -> event.kind().isUnrequestedExit())
+          .forEach(
+              event ->
+                  exitsByProcess.merge(
+                      reported.name(),
+                      new Exits(1, event),
+                      (known, _) ->
+                          event.id() > known.last().id()
+                              ? new Exits(known.count() + 1, event)
+                              : known));
       processes.merge(
           reported.name(),
           reported,

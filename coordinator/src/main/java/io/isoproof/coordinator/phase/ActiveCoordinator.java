@@ -135,7 +135,7 @@ final class ActiveCoordinator {
   private RunOutcome runOnAgents(RunContext context, ControlClient client) {
     try {
       boolean hasPredecessor = manifest.placement() != null;
-      ExitMonitor exitMonitor = new ExitMonitor(context, hasPredecessor);
+      ExitMonitor exitMonitor = new ExitMonitor(context);
       fleet.addReportListener(new HangDetector(context)::processReport);
       RecorderSupervisor recorders =
           new RecorderSupervisor(context, client, exitMonitor, hasPredecessor);
@@ -144,7 +144,7 @@ final class ActiveCoordinator {
         return RunOutcome.createUnknown(
             "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
       }
-      RunLog predecessorLog = fencePredecessors(context, exitMonitor);
+      RunLog predecessorLog = fencePredecessors(context);
       recorders.startLogging(predecessorLog);
       context.machines().startLogging(predecessorLog.getMachines());
       context.clusters().restoreStates(predecessorLog);
@@ -179,7 +179,7 @@ final class ActiveCoordinator {
   }
 
   /** Returns the predecessors' log, or an empty one if no majority of recorders answers. */
-  private RunLog fencePredecessors(RunContext context, ExitMonitor exitMonitor) {
+  private RunLog fencePredecessors(RunContext context) {
     RunLog log;
     try {
       log =
@@ -201,7 +201,6 @@ final class ActiveCoordinator {
                 context.getConfiguration(),
                 context.getPlacement(),
                 log.getLoggedFaults()));
-    exitMonitor.addLoggedExits(log.getProcessExits());
     if (log.findRunStart().isPresent()) {
       messageSink.accept(
           "took over the run in phase %s, with epoch %d".formatted(log.getLastPhase(), epoch));

@@ -115,12 +115,12 @@ final class ClusterStart {
   }
 
   private List<String> listRequiredNodes() {
-    return nodeNames.stream().filter(name -> !context.machines().isNodeLost(name)).toList();
+    return nodeNames.stream().filter(name -> !supervisors.nodes.isNodeLost(name)).toList();
   }
 
   private List<String> pollUnreadyNodes() {
     return listRequiredNodes().stream()
-        .filter(name -> !context.readiness().pollReadiness(name, startMillis))
+        .filter(name -> !supervisors.nodes.pollReadiness(name, startMillis))
         .toList();
   }
 
@@ -129,7 +129,7 @@ final class ClusterStart {
     return names.isEmpty()
         ? "the database set-up did not begin"
         : "%d database nodes did not accept connections, such as %s"
-            .formatted(names.size(), context.readiness().describeFailure(names.getFirst()));
+            .formatted(names.size(), supervisors.nodes.describeFailure(names.getFirst()));
   }
 
   /** A call that hangs is followed by another after half of the timeout, or after a loss. */

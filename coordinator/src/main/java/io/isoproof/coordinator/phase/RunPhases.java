@@ -67,6 +67,7 @@ final class RunPhases {
     }
     workload.awaitHeals(context::isMachineLost);
     supervisors.faults.getFaultLog().reportOpenFaultsAsStuck();
+    supervisors.nodes.finishTimeline();
     supervisors.logs.finishReading(supervisors::isNodeExempt);
   }
 

@@ -53,7 +53,6 @@ final class StartupPhase {
           () -> supervisors.workers.computeResponsiveFraction() >= STARTING_WORKER_FRACTION,
           timeout);
     }
-    supervisors.exitMonitor.markStartupEnd();
     return EarlyEnd.findCause(context, supervisors).or(this::findFailureOfAllClusters);
   }
 

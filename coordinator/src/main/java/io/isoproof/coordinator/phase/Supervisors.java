@@ -18,7 +18,6 @@ import java.util.Map;
 
 /** Keeps each role running during every wait of every phase. Owned by the event loop. */
 final class Supervisors {
-  final ExitMonitor exitMonitor;
   final RecorderSupervisor recorders;
   final NodeSupervisor nodes;
   final WorkerSupervisor workers;
@@ -34,18 +33,17 @@ final class Supervisors {
       ExitMonitor exitMonitor,
       RecorderSupervisor recorders) {
     this.context = context;
-    this.exitMonitor = exitMonitor;
     this.recorders = recorders;
     WorkloadMetrics metrics = new WorkloadMetrics();
     metrics.inheritRecordedTotal(predecessorLog.getSamples());
-    nodes = new NodeSupervisor(context, exitMonitor, predecessorLog);
+    sampler = new MetricsSampler(context, metrics, recorders);
+    nodes = new NodeSupervisor(context, predecessorLog, sampler::getElapsedMillis);
     workers =
         new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());
     checker = new CheckerSupervisor(context, recorders, exitMonitor);
     faults =
         new FaultScheduler(context, predecessorLog, nodes, recorders, this::locateMovableProcesses);
     logs = new LogMonitor(context, predecessorLog);
-    sampler = new MetricsSampler(context, metrics, recorders);
     context
         .loop()
         .addPeriodicTask(
@@ -57,9 +55,11 @@ final class Supervisors {
             Duration.ofSeconds(1), () -> workers.moveStalledProcesses(faults::isClusterSettled));
   }
 
-  /** Returns whether no phase waits for the node: it is stuck, or its machine is lost. */
+  /**
+   * Returns whether no phase waits for the node: it is stuck, or its machine or its data is lost.
+   */
   boolean isNodeExempt(String nodeName) {
-    return context.machines().isNodeLost(nodeName) || faults.isNodeStuck(nodeName);
+    return nodes.isNodeLost(nodeName) || faults.isNodeStuck(nodeName);
   }
 
   private boolean isRecordingStallExpected(String workerName) {

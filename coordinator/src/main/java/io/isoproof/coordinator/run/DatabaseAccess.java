@@ -27,10 +27,6 @@ public interface DatabaseAccess {
 
   CompletableFuture<Boolean> checkReadiness(Node node);
 
-  default CompletableFuture<Boolean> setUpDatabase() {
-    return setUpCluster(0);
-  }
-
   CompletableFuture<Boolean> setUpCluster(int clusterIndex);
 
   CompletableFuture<Boolean> tearDownDatabase();

@@ -130,9 +130,9 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public Optional<String> pollRecovery(String node, long sinceMillis) {
-    return context.readiness().pollReadiness(node, sinceMillis)
+    return nodes.pollReadiness(node, sinceMillis)
         ? Optional.empty()
-        : Optional.of(context.readiness().describeFailure(node) + " is not ready again");
+        : Optional.of(nodes.describeFailure(node) + " is not ready again");
   }
 
   @Override
@@ -147,9 +147,7 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public boolean isNodeExempt(String node, int clusterIndex) {
-    return context.machines().isNodeLost(node)
-        || context.machines().hasLostMajority(clusterIndex)
-        || nodes.isUnreachable(node);
+    return nodes.isNodeLost(node) || context.machines().hasLostMajority(clusterIndex);
   }
 
   @Override

@@ -29,7 +29,7 @@ class PlantedDefectTest {
   @ParameterizedTest
   @CsvSource({
     "coordinator.fault.FaultEffects$Reply, confirmsAbsence, true, when one is logged as healed",
-    "coordinator.supervisor.ExitCounts, takeNewExitCount, false, a broken database never passes",
+    "coordinator.supervisor.JournalReader, logEvent, false, a broken database never passes",
     "run.outcome.Coverage, isMajority, true, an empty test never passes",
     "coordinator.phase.ActiveCoordinator, publishStatus, false, the run ends in bounded time",
     "agent.service.ReportSender, hasCoordinator, true, the next run"
@@ -60,7 +60,7 @@ class PlantedDefectTest {
   @CsvSource({
     "coordinator.fault.OpenFault, isIntentDurable, true, P4: fault",
     "agent.fault.FaultStateMachine, replayEntry, false, P4",
-    "coordinator.supervisor.ReadinessProbe, pollReadiness, true, leaves the right verdict",
+    "coordinator.run.ReadinessProbe, pollReadiness, true, leaves the right verdict",
     "coordinator.phase.RunPhases, isNodeExempt, false, a correct database is never blamed",
     "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, at most one harness failure"
   })

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The stored record and the latest incarnation of one named process on one machine. */
@@ -124,10 +125,18 @@ final class SimulatedProcessControl implements ProcessControl {
   public void confirmServer() {}
 
   @Override
-  public boolean stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
-    boolean clean = process.stopProcess(timeout);
+  public Duration getStopTimeout() {
+    return Duration.ofSeconds(20);
+  }
+
+  @Override
+  public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
+    boolean inTime = process.stopProcess(timeout);
     onExitRequested.run();
-    return clean;
+    boolean abnormal =
+        role == Role.NODE && inTime && !Set.of(0, 143).contains(process.getExitCode());
+    return new StopResult(
+        !inTime, abnormal ? OptionalInt.of(process.getExitCode()) : OptionalInt.empty());
   }
 
   @Override
@@ -168,7 +177,9 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public OptionalInt awaitExitCode() {
-    return isChild ? OptionalInt.of(process.getExitCode()) : OptionalInt.empty();
+    return isChild || process instanceof SimulatedNode
+        ? OptionalInt.of(process.getExitCode())
+        : OptionalInt.empty();
   }
 
   @Override
@@ -177,7 +188,17 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
-  public void forgetServerExit() {}
+  public void markReady() {}
+
+  @Override
+  public boolean hasRunDirectory() {
+    return true; // A simulated disk loses the process records together with the data.
+  }
+
+  @Override
+  public boolean hasDiedWithMachine() {
+    return process.lostPower;
+  }
 
   @Override
   public String describeExit(OptionalInt exitCode) {

@@ -26,7 +26,7 @@ public record NodeChanged(
     implements ControlRecord {
 
   /** Returns whether the node's server ended on its own or abnormally. */
-  boolean describesExit() {
+  public boolean describesExit() {
     return failed || state == NodeState.EXITED;
   }
 }

@@ -12,6 +12,8 @@ import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
@@ -39,6 +41,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -274,6 +277,18 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
         .filter(process -> process.name().equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  void markReady(String name) throws IOException {
+    call(new AgentRequest.MarkReady(name, getProcess(name).pid()));
+  }
+
+  /** Returns the journal entries of process {@code name} that describe an exit or a failed stop. */
+  List<ProcessEvent> listExits(String name) throws IOException {
+    Set<Kind> otherKinds = Set.of(Kind.READY, Kind.HELD, Kind.STOPPED);
+    return getProcess(name).events().stream()
+        .filter(event -> !otherKinds.contains(event.kind()))
+        .toList();
   }
 
   /** Returns the process {@code name} and its descendants, as the JDK sees them. */

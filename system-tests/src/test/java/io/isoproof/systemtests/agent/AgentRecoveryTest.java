@@ -60,7 +60,7 @@ class AgentRecoveryTest {
         }
       }
       assertThat(agent.getProcess("n2").pid()).isEqualTo(otherPid);
-      assertThat(agent.getProcess("n1").unplannedExitCount()).isZero();
+      assertThat(agent.listExits("n1")).isEmpty();
     }
   }
 

@@ -70,7 +70,7 @@ class ProcessFaultTest {
     assertThat(agent.resolveRunFile("logs/n1.log")).content().contains("clean shutdown");
     agent.healFault(3);
     agent.awaitNode("n1");
-    assertThat(agent.getProcess("n1").unplannedExitCount()).isZero();
+    assertThat(agent.listExits("n1")).isEmpty();
     assertThat(agent.resolveRunFile("nodes/n1/initializations")).content().hasLineCount(1);
   }
 
@@ -109,8 +109,8 @@ class ProcessFaultTest {
       assertThat(agent.getProcess("n1").residentBytes()).isGreaterThan(1 << 20);
       List<ProcessEntry> tree = agent.listTree("n1");
       ProcessHandle.of(tree.getFirst().pid()).orElseThrow().destroyForcibly();
-      waitUntil("the exit is reported", () -> agent.getProcess("n1").unplannedExitCount() == 1);
-      assertThat(agent.getProcess("n1").lastExit()).contains("code 137");
+      waitUntil("the exit is reported", () -> agent.listExits("n1").size() == 1);
+      assertThat(agent.listExits("n1").getFirst().description()).contains("code 137");
       waitUntil("the children exit", () -> tree.stream().noneMatch(ProcessEntry::isAlive));
     }
   }

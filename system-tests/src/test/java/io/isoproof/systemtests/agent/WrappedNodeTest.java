@@ -98,7 +98,8 @@ class WrappedNodeTest {
     try (AgentFixture agent =
         startWithWrapper(environment, directory, "while :; do timeout -s KILL 4 SERVER; done")) {
       agent.startRun(RUN_ID, 1, Map.of());
-      waitUntil("the exit is counted", () -> agent.getProcess("n1").unplannedExitCount() > 0);
+      agent.markReady("n1");
+      waitUntil("the exit is counted", () -> !agent.listExits("n1").isEmpty());
       assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
     }
   }
@@ -112,11 +113,10 @@ class WrappedNodeTest {
       agent.startRun(RUN_ID, 1, Map.of());
       assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail())
           .contains("crashed during its shutdown");
-      assertThat(agent.getProcess("n1").lastExitCode()).isEqualTo(134);
+      assertThat(agent.listExits("n1").getLast().exitCode()).isEqualTo(134);
       agent.call(new AgentRequest.HealFault(1));
-      waitUntil(
-          "the second exit is counted", () -> agent.getProcess("n1").unplannedExitCount() > 1);
-      assertThat(agent.getProcess("n1").lastExitCode()).isEqualTo(139);
+      waitUntil("the second exit is counted", () -> agent.listExits("n1").size() > 1);
+      assertThat(agent.listExits("n1").getLast().exitCode()).isEqualTo(139);
     }
   }
 

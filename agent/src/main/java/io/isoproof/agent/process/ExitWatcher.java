@@ -1,0 +1,51 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessTree;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * The parent of a node's main process: a shell that writes the exit code to a file. Only a parent
+ * learns that code, and the agent may be hung or dead at the time.
+ */
+record ExitWatcher(ProcessTree process, String codeFile) {
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final String COMMAND_VARIABLE = "ISOPROOF_COMMAND";
+
+  /** The node's command is in the environment, so that a search for it finds only the node. */
+  private static final String SCRIPT =
+      "command=$%1$s; unset %1$s; exec 3>&2 2>/dev/null; eval \"$command\"; echo $? >\"$0\""
+          .formatted(COMMAND_VARIABLE);
+
+  /** Process listings show the watcher as a part of the harness. */
+  private static final String RENAME_SCRIPT =
+      "exec -a 'isoproof exit-watcher' \"$BASH\" --norc -pc \"$@\"";
+
+  /**
+   * Makes {@code builder} start a watcher in a session of its own, which runs {@code command} with
+   * the builder's standard error as descriptor 3.
+   */
+  static void wrapCommand(ProcessBuilder builder, List<String> command, Path codeFile)
+      throws IOException {
+    Files.createDirectories(codeFile.getParent());
+    builder.environment().put(COMMAND_VARIABLE, Commands.quoteArguments(command));
+    builder.command(
+        "setsid", "bash", "--norc", "-pc", RENAME_SCRIPT, "isoproof", SCRIPT, codeFile.toString());
+  }
+
+  /** Returns the code of the exited node, or empty if the watcher died before it. */
+  OptionalInt awaitExitCode() throws IOException {
+    Polling.waitUntil(EXIT_TIMEOUT, () -> !process.isRootAlive());
+    Path file = Path.of(codeFile);
+    String text = Files.exists(file) ? Files.readString(file).strip() : "";
+    return text.matches("[0-9]{1,3}")
+        ? OptionalInt.of(Integer.parseInt(text))
+        : OptionalInt.empty();
+  }
+}

@@ -1,0 +1,41 @@
+package io.isoproof.agent.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of a process's journal. The agent stores it, and repeats it in every status until a
+ * coordinator sends {@link AgentRequest.AcknowledgeEvent}.
+ *
+ * @param id the agent's monotonic clock in milliseconds, raised if necessary to be unique for the
+ *     process
+ * @param timeKnown false if the event happened at some time before {@code id}, without an agent
+ * @param description a predicate whose subject is the process. An exit's ends with its last output.
+ * @param exitCode 128 plus the number for a signal; null unless it is an exit with a known code
+ */
+public record ProcessEvent(
+    long id, boolean timeKnown, Kind kind, String description, @Nullable Integer exitCode) {
+
+  /** What happened. Only {@link #EXITED} is journaled for a process that is not a node. */
+  public enum Kind {
+    /** The node serves: it is marked ready, or a pause of a ready one has ended. */
+    READY,
+    /** A fault is about to kill, stop or suspend the node. */
+    HELD,
+    /** The agent is about to stop the node outside any fault, or it died with its machine. */
+    STOPPED,
+    /** The main process exited without a request. A node's was ready. */
+    EXITED,
+    /** The main process of a node exited without a request, before it was ready. */
+    START_FAILED,
+    /** The ready server of a node exited, and the wrapper around it did not. */
+    SERVER_EXITED,
+    /** After a requested stop, the exit code was neither 0 nor 128 plus the stop signal. */
+    STOP_FAILED,
+    /** After a requested stop, the node outlived its plugin's stop timeout, and was killed. */
+    STOP_TIMED_OUT;
+
+    public boolean isUnrequestedExit() {
+      return this == EXITED || this == START_FAILED || this == SERVER_EXITED;
+    }
+  }
+}

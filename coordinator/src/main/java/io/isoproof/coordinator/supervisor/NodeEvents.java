@@ -1,0 +1,60 @@
+package io.isoproof.coordinator.supervisor;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.run.log.NodeState;
+import java.util.Optional;
+import java.util.Set;
+
+/** Decides what an entry of a node's journal means for its timeline and for {@code node-exits}. */
+final class NodeEvents {
+  /** The fields of a {@code NodeChanged} with the same names. */
+  record Meaning(NodeState state, String reason, boolean failed) {}
+
+  /** 128 plus the number of SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE or SIGSEGV. */
+  private static final Set<Integer> PROGRAM_ERROR_EXIT_CODES = Set.of(132, 133, 134, 135, 136, 139);
+
+  /**
+   * Before the workload, a wrapper may run a temporary server to initialize its data. An agent
+   * notices that server's exit within this time.
+   */
+  private static final long SERVER_EXIT_DELAY_MILLIS = 1_500;
+
+  private NodeEvents() {}
+
+  static Meaning interpretEvent(
+      ProcessEvent event,
+      long elapsedMillis,
+      Optional<NodeState> previousState,
+      DatabaseAccess database) {
+    String text = event.description();
+    int exitCode = requireNonNullElse(event.exitCode(), -1);
+    NodeState stoppedState = previousState.orElse(NodeState.STOPPED);
+    Meaning meaning =
+        switch (event.kind()) {
+          case READY -> new Meaning(NodeState.UP, text, false);
+          case HELD -> new Meaning(NodeState.HELD, text, false);
+          case STOPPED -> new Meaning(NodeState.STOPPED, text, false);
+          case EXITED -> new Meaning(NodeState.EXITED, text, true);
+          case START_FAILED ->
+              new Meaning(
+                  NodeState.EXITED,
+                  "was starting and " + text,
+                  PROGRAM_ERROR_EXIT_CODES.contains(exitCode));
+          case SERVER_EXITED ->
+              new Meaning(
+                  NodeState.EXITED,
+                  "has a server that " + text,
+                  elapsedMillis > SERVER_EXIT_DELAY_MILLIS);
+          case STOP_FAILED -> new Meaning(stoppedState, "was asked to stop and " + text, true);
+          case STOP_TIMED_OUT -> new Meaning(stoppedState, text, true);
+        };
+    boolean declaredNormal =
+        meaning.failed()
+            && event.kind() != ProcessEvent.Kind.STOP_TIMED_OUT
+            && database.isNormalExit(exitCode, text);
+    return declaredNormal ? new Meaning(meaning.state(), meaning.reason(), false) : meaning;
+  }
+}

@@ -1,0 +1,255 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.NodeChanged;
+import io.isoproof.run.log.NodeState;
+import io.isoproof.run.log.NodeTimeline;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.placement.Placement;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Keeps and logs the {@link NodeTimeline} from the agents' journals. Owned by the event loop. */
+final class NodeObserver {
+  /** How long an agent of a small fleet, which reports once a second, may be silent. */
+  private static final long REPORT_TIMEOUT_MILLIS = 3_000;
+
+  /** How long after {@code timeouts.agent} the other machines may take to confirm a loss. */
+  private static final Duration LOSS_CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
+
+  /** What is known about one node. */
+  private static final class Observation {
+    final String node;
+    final String agent;
+
+    /** The coordinator's clock at the last report, or at its own start. */
+    long reportClockMillis;
+
+    /** The run's elapsed time at the last report to any coordinator. */
+    long seenElapsedMillis;
+
+    /** Whether the node runs, or its agent may start it without a request. */
+    boolean mayRun;
+
+    /** Whether the timeline cannot be finished before the next report. */
+    boolean awaitsReport;
+
+    Observation(Placement.Location location) {
+      node = location.name();
+      agent = location.agent();
+    }
+  }
+
+  private final RunContext context;
+  private final NodeTimeline timeline;
+  private final LongSupplier elapsedMillis;
+  private final JournalReader journal;
+  private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
+
+  /** After the seal has begun, the nodes' end is not a part of the run. */
+  private boolean finished;
+
+  NodeObserver(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
+    this.context = context;
+    this.elapsedMillis = elapsedMillis;
+    timeline = predecessorLog.getNodeTimeline().copyTimeline();
+    journal = new JournalReader(context.log());
+    finished = !context.log().canWorkersRecord();
+    for (Placement.Location location : context.getPlacement().nodes()) {
+      Observation observation = new Observation(location);
+      observationsByNode.put(location.name(), observation);
+      if (predecessorLog.getLastPhase() == RunPhase.STARTING
+          && timeline.listIntervals(location.name()).isEmpty()) {
+        logChange(observation, NodeState.UNOBSERVED, 0, "has never been ready", false);
+      }
+      NodeState state = timeline.getState(location.name());
+      observation.reportClockMillis = context.getClockMillis();
+      observation.mayRun = state != NodeState.STOPPED;
+      observation.seenElapsedMillis =
+          state == NodeState.UNOBSERVED
+              ? timeline.listIntervals(location.name()).getLast().startMillis()
+              : predecessorLog.getSamples().isEmpty()
+                  ? 0
+                  : predecessorLog.getSamples().getLast().elapsedMillis();
+    }
+    context.fleet().addReportListener(this::processReport);
+    context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::detectSilence);
+  }
+
+  NodeTimeline getTimeline() {
+    return timeline;
+  }
+
+  private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
+    for (ProcessStatus process : report.status().processes()) {
+      Observation observation = observationsByNode.get(process.name());
+      if (finished || observation == null || !observation.agent.equals(agent.getName())) {
+        continue;
+      }
+      for (ProcessEvent event : process.events()) {
+        journal.logEvent(
+            agent,
+            process.name(),
+            event,
+            () -> applyEvent(observation, event, report.clockMillis()));
+      }
+      observation.reportClockMillis = context.getClockMillis();
+      observation.seenElapsedMillis = elapsedMillis.getAsLong();
+      observation.awaitsReport = false;
+      observation.mayRun =
+          process.state() != ProcessStatus.State.STOPPED
+              && process.state() != ProcessStatus.State.EXITED;
+      if (timeline.getState(process.name()) == NodeState.UNOBSERVED) {
+        timeline
+            .findObservedState(process.name())
+            .ifPresent(
+                state ->
+                    logChange(
+                        observation,
+                        state,
+                        observation.seenElapsedMillis,
+                        "is observed again",
+                        false));
+      }
+    }
+  }
+
+  /** An event's time is its age on the agent's clock, and lies between two reports. */
+  private NodeChanged applyEvent(Observation observation, ProcessEvent event, long agentMillis) {
+    long nowMillis = elapsedMillis.getAsLong();
+    long ageMillis = agentMillis - event.id();
+    // The age of an event from before a reboot is negative.
+    long eventMillis =
+        event.timeKnown() && ageMillis > -REPORT_TIMEOUT_MILLIS
+            ? Math.max(observation.seenElapsedMillis, nowMillis - Math.max(0, ageMillis))
+            : observation.seenElapsedMillis;
+    NodeEvents.Meaning meaning =
+        NodeEvents.interpretEvent(
+            event, eventMillis, timeline.findObservedState(observation.node), context.database());
+    NodeChanged change =
+        new NodeChanged(
+            context.getWallTimeMillis(),
+            eventMillis,
+            observation.node,
+            observation.agent,
+            meaning.state(),
+            event.id(),
+            context.database().redactSecrets(meaning.reason()),
+            meaning.failed(),
+            false);
+    if (timeline.addChange(change)) {
+      printChange(change);
+    }
+    return change;
+  }
+
+  private void printChange(NodeChanged change) {
+    if (change.describesExit()) {
+      context.printMessage(
+          "%s exited unexpectedly on %s: %s"
+              .formatted(change.node(), change.agent(), change.reason()));
+    } else if (change.state() == NodeState.STOPPED) {
+      context.printMessage(
+          "unplanned interruption: %s on %s %s"
+              .formatted(change.node(), change.agent(), change.reason()));
+    }
+  }
+
+  private void detectSilence() {
+    long timeoutMillis = REPORT_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
+    for (Observation observation : observationsByNode.values()) {
+      if (context.getClockMillis() - observation.reportClockMillis > timeoutMillis
+          || context.fleet().findConnectedAgent(observation.agent).isEmpty()) {
+        logSilence(observation);
+      }
+    }
+  }
+
+  private void logSilence(Observation observation) {
+    if (observation.mayRun && timeline.getState(observation.node) != NodeState.UNOBSERVED) {
+      logChange(
+          observation,
+          NodeState.UNOBSERVED,
+          observation.seenElapsedMillis,
+          "is unobserved, because agent %s does not report it".formatted(observation.agent),
+          false);
+    }
+  }
+
+  /** Logs that {@code node} stays down. */
+  void logDataLoss(String node) {
+    Observation observation = observationsByNode.get(node);
+    if (observation != null && !timeline.hasLostData(node)) {
+      observation.mayRun = false;
+      logChange(
+          observation,
+          NodeState.STOPPED,
+          observation.seenElapsedMillis,
+          "stays down, because its directory is not this run's",
+          true);
+      context.printMessage(
+          "%s stays down: %s has lost its data".formatted(node, observation.agent));
+    }
+  }
+
+  private void logChange(
+      Observation observation, NodeState state, long startMillis, String reason, boolean dataLost) {
+    if (!finished) {
+      NodeChanged change =
+          new NodeChanged(
+              context.getWallTimeMillis(),
+              startMillis,
+              observation.node,
+              observation.agent,
+              state,
+              null,
+              reason,
+              false,
+              dataLost);
+      timeline.addChange(change);
+      context.log().appendRecord(change);
+    }
+  }
+
+  /**
+   * Takes a last report of each node that may run, which is one round trip. A silent agent gets the
+   * time in which it is restarted, or its machine is found lost.
+   */
+  void finishTimeline() {
+    if (finished) {
+      return;
+    }
+    List<Observation> observations = List.copyOf(observationsByNode.values());
+    observations.forEach(observation -> observation.awaitsReport = true);
+    observations.stream()
+        .map(observation -> observation.agent)
+        .distinct()
+        .flatMap(agent -> context.fleet().findReadyAgent(agent).stream())
+        .forEach(agent -> agent.postRequest(new AgentRequest.RequestReport()));
+    Duration timeout = context.getTimeouts().agent().plus(LOSS_CONFIRMATION_TIMEOUT);
+    context
+        .loop()
+        .runUntil(
+            () ->
+                observations.stream()
+                    .noneMatch(
+                        observation ->
+                            observation.awaitsReport
+                                && observation.mayRun
+                                && !context.isMachineLost(observation.agent)
+                                && context.getClockMillis() - observation.reportClockMillis
+                                    < timeout.toMillis()),
+            timeout);
+    observations.stream().filter(observation -> observation.awaitsReport).forEach(this::logSilence);
+    finished = true;
+  }
+}
