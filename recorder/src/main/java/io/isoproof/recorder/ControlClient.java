@@ -52,6 +52,12 @@ public interface ControlClient extends AutoCloseable {
    */
   CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement);
 
+  /**
+   * Tells the recorders, now and with each later {@link #getStatuses}, that the workload has ended.
+   * Their acknowledgements pass that on, so it reaches every writer that can still record.
+   */
+  void announceWorkloadEnd();
+
   /** Returns each recorder's status, by index. Needs no epoch, and does not fail on timeout. */
   CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout);
 

@@ -35,6 +35,9 @@ public interface StreamWriter extends AutoCloseable {
     default void onStoredSamples(
         int recorderIndex, List<ClockSample> samples, long localReceiveNanos) {}
 
+    /** A reply says that the workload has ended. Precedes the acknowledgement that it completes. */
+    default void onWorkloadEnded() {}
+
     /** No further batch will be acknowledged. A missing majority is not a failure. */
     void onFailed(RecordingException exception);
   }

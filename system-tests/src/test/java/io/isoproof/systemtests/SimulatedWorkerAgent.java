@@ -139,6 +139,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               null,
               false,
               0,
+              0,
               0);
       sendRequest(
           connection,

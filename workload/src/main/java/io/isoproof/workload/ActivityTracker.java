@@ -38,6 +38,11 @@ public final class ActivityTracker {
     lastRecordMillis = startMillis;
   }
 
+  /** Returns {@link WorkerStatus#workloadMillis} at {@code clockMillis}. */
+  public long computeWorkloadMillis(long clockMillis) {
+    return clockMillis - originClockMillis;
+  }
+
   /** Returns whether {@code status} shows a workload that runs past its planned end. */
   public boolean isOverdue(WorkerStatus status) {
     return status.phase() == WorkerStatus.Phase.RUNNING

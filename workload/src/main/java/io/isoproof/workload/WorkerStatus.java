@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordingStalled whether a batch has awaited a majority since before the previous line
  * @param appendOkCount the part of {@code okCount} that has an append
  * @param clockMillis the process's monotonic clock
+ * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
  */
 public record WorkerStatus(
     int streamId,
@@ -30,7 +31,8 @@ public record WorkerStatus(
     @Nullable String lastError,
     boolean recordingStalled,
     long appendOkCount,
-    long clockMillis) {
+    long clockMillis,
+    long workloadMillis) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }

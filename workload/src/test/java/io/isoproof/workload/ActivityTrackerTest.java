@@ -32,7 +32,8 @@ class ActivityTrackerTest {
             null,
             stalled,
             appendOkCount,
-            second * 1000L);
+            second * 1000L,
+            0);
     tracker
         .addStatus(status, okCount - appendOkCount)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));

@@ -1,9 +1,12 @@
 package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -12,10 +15,18 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
   /** Bounds a wait whose failure does not affect the verdict. */
   static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
 
-  /** Starts the workload's clock, or resumes that of a predecessor. */
+  /**
+   * Starts the workload's clock, or resumes that of a predecessor. The time between the two counts
+   * only if a worker process measured it, because no workload ran otherwise.
+   */
   void startClock(RunLog predecessorLog) {
+    List<MetricsSample> samples = predecessorLog.getSamples();
     supervisors.sampler.startSampling(
-        predecessorLog.estimateElapsedMillis(context.getWallTimeMillis()));
+        predecessorLog.getLastPhase() == RunPhase.STARTING
+            ? 0
+            : Math.max(
+                supervisors.workers.awaitWorkloadMillis(),
+                samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
   }
 
   /** Returns why the workload ended before its duration, if it did. */
@@ -43,6 +54,7 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
   /** Stops the workers, and heals all faults. */
   void endWorkload() {
     supervisors.workers.stopWorkload();
+    supervisors.recorders.announceWorkloadEnd();
     supervisors.faults.getFaultLog().healAllFaults();
     awaitHeals(agent -> !context.fleet().isAgentResponsive(agent));
     WorkloadOptions workload = context.getConfiguration().workload().options();

@@ -82,6 +82,11 @@ public final class RecorderSupervisor {
     replacer.startLogging(predecessorLog.getRecorderReplacements());
   }
 
+  /** Stops the workload also in processes that no agent reaches. */
+  public void announceWorkloadEnd() {
+    client.announceWorkloadEnd();
+  }
+
   private Placement.Location getLocation(int index) {
     return context.getPlacement().recorders().get(index);
   }

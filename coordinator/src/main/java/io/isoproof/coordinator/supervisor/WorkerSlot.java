@@ -275,6 +275,10 @@ public final class WorkerSlot {
             < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
   }
 
+  boolean knowsWorkloadTime() {
+    return status != null && status.workloadMillis() > 0 && isResponsive();
+  }
+
   boolean isIdle() {
     return status != null && status.phase() == WorkerStatus.Phase.IDLE;
   }

@@ -50,6 +50,9 @@ public final class WorkerSupervisor {
   private long workloadStartMillis;
   private long invocationTotal;
 
+  /** When the workload began on this coordinator's clock, by the least delayed status. */
+  private long reportedStartMillis = Long.MAX_VALUE;
+
   public WorkerSupervisor(
       RunContext context,
       ExitMonitor exitMonitor,
@@ -115,6 +118,23 @@ public final class WorkerSupervisor {
   /** Returns whether every available process has recorded all of its completions. */
   public boolean areAllIdle() {
     return processes.stream().filter(WorkerSlot::isAvailable).allMatch(WorkerSlot::isIdle);
+  }
+
+  /**
+   * Returns how long a predecessor's workload has run by the monotonic clocks of its workers, or 0
+   * if none of them reports soon.
+   */
+  public long awaitWorkloadMillis() {
+    context
+        .loop()
+        .runUntil(
+            () ->
+                mode == Mode.CLOSED
+                    || computeResponsiveFraction() == 1
+                    || processes.stream().anyMatch(WorkerSlot::knowsWorkloadTime),
+            Duration.ofMillis(
+                WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis()));
+    return context.getClockMillis() - Math.min(reportedStartMillis, context.getClockMillis());
   }
 
   /** Starts or continues a workload that has already run for {@code elapsedMillis}. */
@@ -282,6 +302,10 @@ public final class WorkerSupervisor {
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     for (WorkerStatus status : report.workerStatuses()) {
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
+      if (status.workloadMillis() > 0) {
+        reportedStartMillis =
+            Math.min(reportedStartMillis, context.getClockMillis() - status.workloadMillis());
+      }
       metrics.addStatus(status, context.getClockMillis());
       WorkerSlot process = processesByStream.get(status.streamId());
       if (process == null || !agent.isReady()) {

@@ -37,6 +37,7 @@ final class SimulatedControlClient implements ControlClient {
   private final Deque<PendingOperation<?>> operations = new ArrayDeque<>();
   private int epoch;
   private boolean closed;
+  private boolean workloadEnded;
 
   SimulatedControlClient(SimulatedProcess coordinator, SimulatedRun run) {
     this.coordinator = coordinator;
@@ -125,7 +126,16 @@ final class SimulatedControlClient implements ControlClient {
   }
 
   @Override
+  public void announceWorkloadEnd() {
+    workloadEnded = true;
+    recorders.markWorkloadEnded(coordinator);
+  }
+
+  @Override
   public CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout) {
+    if (workloadEnded) {
+      recorders.markWorkloadEnded(coordinator);
+    }
     List<RecorderStatus> statuses = recorders.listStatuses(coordinator);
     boolean allAnswer =
         statuses.stream().noneMatch(status -> status.state() == RecorderStatus.State.UNREACHABLE);

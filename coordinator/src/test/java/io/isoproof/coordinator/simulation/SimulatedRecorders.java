@@ -29,6 +29,7 @@ final class SimulatedRecorders {
     private boolean complete;
     private boolean active;
     private boolean hasSeal;
+    private boolean workloadEnded;
 
     private RecorderProcess(SimulatedMachine machine, AgentRequest.StartRecorder request) {
       super(machine, request.name());
@@ -118,6 +119,16 @@ final class SimulatedRecorders {
     return !workerStreamsClosed
         && isMajority(
             countReachable(worker, recorder -> recorder.active && !recorder.machine.diskFull));
+  }
+
+  void markWorkloadEnded(SimulatedProcess coordinator) {
+    Stream.of(processes)
+        .filter(coordinator::canReach)
+        .forEach(recorder -> recorder.workloadEnded = true);
+  }
+
+  boolean announcesWorkloadEnd(SimulatedProcess worker) {
+    return countReachable(worker, recorder -> recorder.active && recorder.workloadEnded) > 0;
   }
 
   void addBatch() {

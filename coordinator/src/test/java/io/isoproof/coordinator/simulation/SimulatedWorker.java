@@ -114,6 +114,7 @@ final class SimulatedWorker extends SimulatedProcess {
       recordingMillis = simulator.getNowMillis();
       if (task != null) {
         run.recorders.addBatch();
+        stopping |= task instanceof WorkerRequest.Start && run.recorders.announcesWorkloadEnd(this);
         run.history.activities.addAll(unrecordedActivities);
         unrecordedActivities.clear();
         continueTask();
@@ -211,7 +212,10 @@ final class SimulatedWorker extends SimulatedProcess {
             null,
             stalled,
             workloadOkCount,
-            simulator.getNowMillis());
+            simulator.getNowMillis(),
+            activityTracker == null
+                ? 0
+                : activityTracker.computeWorkloadMillis(simulator.getNowMillis()));
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker

@@ -33,7 +33,8 @@ class WorkloadMetricsTest {
             null,
             false,
             okCount,
-            nowMillis),
+            nowMillis,
+            0),
         nowMillis);
   }
 

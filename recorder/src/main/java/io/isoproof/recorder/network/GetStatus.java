@@ -4,8 +4,8 @@ import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.transport.Request;
 import java.util.List;
 
-/** Asks a recorder for its status. */
-record GetStatus() implements Request<GetStatus.Reply> {
+/** Asks a recorder for its status, and tells it whether the workload has ended. */
+record GetStatus(boolean workloadEnded) implements Request<GetStatus.Reply> {
   record Reply(RecorderStatus status, List<Long> incarnations) implements IncarnationReply {
     @Override
     public int recorder() {

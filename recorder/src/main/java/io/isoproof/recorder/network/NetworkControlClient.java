@@ -26,9 +26,12 @@ import java.util.function.Supplier;
 
 /** A {@link ControlSession} on an event loop of its own, with a timeout on each operation. */
 public final class NetworkControlClient implements ControlClient {
+  private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
+
   private final ProtocolLoop loop;
   private final ControlSession session;
   private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
+  private volatile boolean workloadEnded;
 
   public NetworkControlClient(RecorderGroup group) {
     loop = new ProtocolLoop(group);
@@ -68,11 +71,17 @@ public final class NetworkControlClient implements ControlClient {
         () -> {
           List<CompletableFuture<GetStatus.Reply>> requests =
               loop.getLinks().stream()
-                  .map(link -> link.sendRequest(new GetStatus(), timeout))
+                  .map(link -> link.sendRequest(new GetStatus(workloadEnded), timeout))
                   .toList();
           return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
               .handle((_, _) -> collectStatuses(requests));
         });
+  }
+
+  @Override
+  public void announceWorkloadEnd() {
+    workloadEnded = true;
+    var _ = getStatuses(ANNOUNCEMENT_TIMEOUT);
   }
 
   @Override

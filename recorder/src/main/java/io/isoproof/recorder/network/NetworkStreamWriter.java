@@ -169,6 +169,11 @@ public final class NetworkStreamWriter implements StreamWriter {
     }
 
     @Override
+    public void onWorkloadEnded() {
+      listener.onWorkloadEnded();
+    }
+
+    @Override
     public void onFailed(RecordingException exception) {
       loop.getFailure().complete(exception);
     }

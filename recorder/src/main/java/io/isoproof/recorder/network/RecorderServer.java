@@ -112,8 +112,13 @@ public final class RecorderServer implements AutoCloseable {
         location.address(),
         request ->
             switch (request) {
-              case GetStatus _ ->
-                  new GetStatus.Reply(replica.getStatus(), replica.getVector().listIncarnations());
+              case GetStatus(boolean workloadEnded) -> {
+                if (workloadEnded) {
+                  replica.markWorkloadEnded();
+                }
+                yield new GetStatus.Reply(
+                    replica.getStatus(), replica.getVector().listIncarnations());
+              }
               case GetWorkerStreamLengths _ ->
                   new GetWorkerStreamLengths.Reply(
                       index,

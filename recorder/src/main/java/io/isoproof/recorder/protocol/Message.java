@@ -32,6 +32,7 @@ public sealed interface Message {
    *
    * @param length the number of the stream's batches on the recorder's disk
    * @param writerCount the number of writers that the recorder currently serves
+   * @param workloadEnded whether a coordinator has announced the end of the workload
    */
   record Acknowledgement(
       int recorder,
@@ -43,7 +44,8 @@ public sealed interface Message {
       int writerCount,
       long sendStamp,
       long arrivalReading,
-      long replyReading)
+      long replyReading,
+      boolean workloadEnded)
       implements Message {}
 
   /**

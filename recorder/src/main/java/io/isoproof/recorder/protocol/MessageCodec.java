@@ -135,7 +135,8 @@ public final class MessageCodec {
         .writeInt(reply.writerCount())
         .writeLong(reply.sendStamp())
         .writeLong(reply.arrivalReading())
-        .writeLong(reply.replyReading());
+        .writeLong(reply.replyReading())
+        .writeBoolean(reply.workloadEnded());
   }
 
   private static Acknowledgement readAcknowledgement(WireReader reader) {
@@ -149,7 +150,8 @@ public final class MessageCodec {
         reader.readInt(),
         reader.readLong(),
         reader.readLong(),
-        reader.readLong());
+        reader.readLong(),
+        reader.readBoolean());
   }
 
   private static void writeRelayRequest(WireWriter writer, RelayRequest request) {

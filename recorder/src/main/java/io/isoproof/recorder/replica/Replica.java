@@ -62,6 +62,7 @@ public final class Replica implements StateMachine {
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
   private GroupState group;
   private boolean complete;
+  private boolean workloadEnded;
   private State progress = State.WAITING_FOR_PEERS;
   private long progressNanos;
   private int requestedSealEpoch;
@@ -134,6 +135,11 @@ public final class Replica implements StateMachine {
     Map<Integer, Long> lengths = storage.getLengths().toMap();
     lengths.keySet().removeIf(StreamIds::isControl);
     return lengths;
+  }
+
+  /** Makes each later acknowledgement tell its writer. It is not stored, but repeated. */
+  public void markWorkloadEnded() {
+    workloadEnded = true;
   }
 
   public CrashVector getVector() {
@@ -342,7 +348,8 @@ public final class Replica implements StateMachine {
         writers.getCount(),
         pending.sendStamp(),
         pending.arrivalReading(),
-        environment.readStamp());
+        environment.readStamp(),
+        workloadEnded);
   }
 
   private Summary createSummary() {

@@ -164,6 +164,9 @@ public final class QuorumWriter implements StateMachine {
             reply.arrivalReading(),
             reply.replyReading(),
             environment.readStamp()));
+    if (reply.workloadEnded()) {
+      listener.onWorkloadEnded();
+    }
     invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
     probeIntervalNanos =
         Math.max(MIN_PROBE_INTERVAL_NANOS, reply.writerCount() * probeNanosPerWriter);

@@ -35,7 +35,7 @@ final class MessageCodecTest {
         new GroupState(VECTOR, new Fence(3, 99, 2), new SealedLengths(2, counts), true);
     return Stream.of(
         new Append(VECTOR, 4, 5, List.of(new byte[] {1, 2}, new byte[0]), 6, 7, -8),
-        new Acknowledgement(2, VECTOR, Message.AppendResult.GAP, 3, 4, 5, 9, -6, 7, 8),
+        new Acknowledgement(2, VECTOR, Message.AppendResult.GAP, 3, 4, 5, 9, -6, 7, 8, true),
         new Summary(1, group, true, false, true, counts, StreamCounts.EMPTY),
         new ControlRequest(group),
         new Message.PlacementGossip(

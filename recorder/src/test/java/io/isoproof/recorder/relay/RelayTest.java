@@ -197,7 +197,7 @@ final class RelayTest {
       long length = lengths.merge(append.stream(), end, Math::max);
       AppendResult result = hasGap ? AppendResult.GAP : AppendResult.STORED;
       return new Acknowledgement(
-          index, append.vector(), result, length, append.attempt(), 0, 0, 0, 0, 0);
+          index, append.vector(), result, length, append.attempt(), 0, 0, 0, 0, 0, false);
     }
   }
 

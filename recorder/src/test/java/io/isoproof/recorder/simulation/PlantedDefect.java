@@ -153,7 +153,8 @@ enum PlantedDefect {
         reply.writerCount(),
         reply.sendStamp(),
         reply.arrivalReading(),
-        reply.replyReading());
+        reply.replyReading(),
+        reply.workloadEnded());
   }
 
   private static Storage replaceResult(

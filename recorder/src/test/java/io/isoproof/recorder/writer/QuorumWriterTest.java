@@ -155,7 +155,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
 
   private void receiveReply(int recorder, Message.AppendResult result, long length) {
     writer.onMessage(
-        new Acknowledgement(recorder, vector, result, length, 0, 0, writerCount, 0, 0, 0),
+        new Acknowledgement(recorder, vector, result, length, 0, 0, writerCount, 0, 0, 0, false),
         recorders.get(recorder));
     writer.flush();
   }

@@ -33,8 +33,6 @@ public final class RunLog {
   /** A workload ends at most this long after its last sample. */
   private static final long MAX_UNSAMPLED_MILLIS = 2_000;
 
-  private static final long MAX_TAKEOVER_MILLIS = 60_000;
-
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
   private final Map<String, String> directoriesByAgent = new HashMap<>();
@@ -258,17 +256,6 @@ public final class RunLog {
 
   public List<MetricsSample> getSamples() {
     return Collections.unmodifiableList(samples);
-  }
-
-  /**
-   * Returns how long the workload has run at {@code wallTimeMillis}. The time since the last sample
-   * is bounded, because it compares the wall clocks of two machines.
-   */
-  public long estimateElapsedMillis(long wallTimeMillis) {
-    return samples.isEmpty()
-        ? 0
-        : samples.getLast().elapsedMillis()
-            + Math.clamp(wallTimeMillis - samples.getLast().timeMillis(), 0, MAX_TAKEOVER_MILLIS);
   }
 
   /** Returns the result of each cluster's final sweep, or none if the test has no sweep. */

@@ -65,6 +65,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private long lastPolledSequence = -1;
   private volatile long recordedCompletionCount;
   private volatile long invocationTotal;
+  private volatile boolean workloadEnded;
   private volatile long recordingNanos;
 
   OperationLog(
@@ -215,6 +216,16 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   public synchronized void onStoredSamples(
       int recorderIndex, List<ClockSample> samples, long localReceiveNanos) {
     clockSampler.offerStoredSamples(recorderIndex, samples, toMicros(localReceiveNanos));
+  }
+
+  @Override
+  public void onWorkloadEnded() {
+    workloadEnded = true;
+  }
+
+  /** Returns whether a recorder has said so, which needs no agent to reach this process. */
+  boolean hasWorkloadEnded() {
+    return workloadEnded;
   }
 
   @Override

@@ -185,7 +185,7 @@ public final class WorkerProcess implements AutoCloseable {
       }
       case WorkerRequest.Start start -> {
         startTracking(start);
-        runWorkload(start, task::isCancelled);
+        runWorkload(start, () -> task.isCancelled() || context.log.hasWorkloadEnded());
         yield null;
       }
       default -> throw new IllegalArgumentException(task.getRequest() + " is not a task");
@@ -223,6 +223,7 @@ public final class WorkerProcess implements AutoCloseable {
 
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
+    long clockMillis = readClockMillis();
     WorkerStatus status =
         new WorkerStatus(
             context.parameters.streamId(),
@@ -239,7 +240,8 @@ public final class WorkerProcess implements AutoCloseable {
             metrics.takeLastError(),
             context.log.pollStall(),
             metrics.getAppendOkCount(),
-            readClockMillis());
+            clockMillis,
+            activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis));
     if (activityTracker != null) {
       activityTracker
           .addStatus(status, metrics.getReadOkCount())
