@@ -68,6 +68,12 @@ final class RunPhases {
     workload.awaitHeals(context::isMachineLost);
     supervisors.faults.getFaultLog().reportOpenFaultsAsStuck();
     supervisors.nodes.finishTimeline();
+    if (!context.getConfiguration().health().logPatterns().isEmpty()
+        && !context.getConfiguration().database().leaveRunning()
+        && !sweep.wasPrevented()) {
+      phases.awaitDurableLog(); // Otherwise a successor would need the nodes for the sweep.
+      supervisors.nodes.stopNodes(); // What they log in their shutdown counts too.
+    }
     supervisors.logs.finishReading(supervisors::isNodeExempt);
   }
 

@@ -52,6 +52,7 @@ public final class FaultScheduler {
   private static final long MAX_TOLERATED_LATENESS_MILLIS = 1_000;
 
   private final RunContext context;
+  private final NodeSupervisor nodes;
   private final RecorderSupervisor recorders;
   private final FleetFaultEffects effects;
   private final FaultLog faultLog;
@@ -78,6 +79,7 @@ public final class FaultScheduler {
     this.context = context;
     planningThrottle = context.createThrottle(PLANNING_INTERVAL);
     this.movableProcessAgents = movableProcessAgents;
+    this.nodes = nodes;
     this.recorders = recorders;
     List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
     effects = new FleetFaultEffects(context, nodes, predecessorLog);
@@ -249,16 +251,19 @@ public final class FaultScheduler {
             > minorityCount;
   }
 
-  /** Returns the processes of the role and cluster of {@code fault} that do not run. */
+  /** Returns the processes of the role and cluster of {@code fault} that are down. */
   private Set<String> listDownProcesses(FaultSpecification fault) {
     Set<String> names = new LinkedHashSet<>();
-    listLocations(fault).stream()
-        .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
-        .forEach(location -> names.add(location.name()));
     if (fault.role() == TargetRole.DATABASE) {
+      listCandidates(fault.role(), fault).stream()
+          .filter(name -> !nodes.getTimeline().isUp(name))
+          .forEach(names::add);
       // A report on a fault's effect can follow its confirmation.
       names.addAll(faultLog.listHeldNodes());
     } else {
+      listLocations(fault).stream()
+          .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
+          .forEach(location -> names.add(location.name()));
       recorders
           .listRecorders(status -> !RecorderSupervisor.isActive(status))
           .forEach(recorder -> names.add(recorder.name()));
@@ -400,6 +405,7 @@ public final class FaultScheduler {
     }
     listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
     agentByProcess.values().removeIf(isReachable.negate());
+    agentByProcess.keySet().removeIf(nodes.getTimeline()::hasLostData);
     return new FaultTranslator(
             listCandidates(TargetRole.DATABASE, fault),
             listCandidates(TargetRole.WORKER, fault),

@@ -16,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -106,7 +108,7 @@ public final class LogMonitor {
     int nodeCount = 0;
     long lineCount = 0;
     List<String> exemptNodes = new ArrayList<>();
-    List<String> problems = new ArrayList<>();
+    SortedMap<String, String> problems = new TreeMap<>();
     for (Placement.Location node : context.getPlacement().nodes()) {
       LogStatus status = statusesByNode.get(node.name());
       if (status != null && status.problem() == null) {
@@ -119,7 +121,7 @@ public final class LogMonitor {
             status == null
                 ? "agent " + node.agent() + " did not report on its logs"
                 : status.problem();
-        problems.add(context.database().redactSecrets(node.name() + ": " + problem));
+        problems.put(node.name(), context.database().redactSecrets(problem));
       }
     }
     return new LogsRead(

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -31,6 +32,7 @@ public final class NodeSupervisor {
   private final RunContext context;
   private final NodeObserver observer;
   private final Map<String, ManagedNode> nodesByName = new LinkedHashMap<>();
+  private boolean stopped;
 
   /** {@code elapsedMillis} returns the time since the workload started, and 0 before that. */
   public NodeSupervisor(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
@@ -54,6 +56,25 @@ public final class NodeSupervisor {
   /** Completes the timeline. Call it once, before the seal. */
   public void finishTimeline() {
     observer.finishTimeline();
+  }
+
+  /** Stops the nodes for good, and waits until each has exited or its agent is gone. */
+  public void stopNodes() {
+    stopped = true;
+    Duration timeout = context.database().getStopTimeout();
+    List<CompletableFuture<Void>> replies = new ArrayList<>();
+    for (ManagedNode node : nodesByName.values()) {
+      context
+          .fleet()
+          .findReadyAgent(node.agentName)
+          .map(agent -> agent.sendRequest(new AgentRequest.StopProcess(node.name, timeout)))
+          .ifPresent(replies::add);
+    }
+    context
+        .loop()
+        .runUntil(
+            () -> replies.stream().allMatch(CompletableFuture::isDone),
+            timeout.plus(context.getTimeouts().agent()));
   }
 
   /** Returns whether the node will not serve again: its machine or its directory is lost. */
@@ -139,6 +160,7 @@ public final class NodeSupervisor {
       // Without the log, a node that has lost its data cannot be told from a new one.
       // After the seal, a predecessor may have deleted the data.
       if (agent == null
+          || stopped
           || !context.log().canWorkersRecord()
           || context.clusters().hasFailed(clusterIndex)
           || getTimeline().hasLostData(name)) {

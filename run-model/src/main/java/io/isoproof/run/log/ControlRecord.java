@@ -16,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,7 +208,12 @@ public sealed interface ControlRecord
         String[] fields = failure.split(": ", 2);
         records.add(new LogMatched(timeMillis, fields[0], false, fields[1]));
       }
-      records.add(new LogsRead(timeMillis, false, nodeCount, null, List.of(), errors));
+      SortedMap<String, String> problemsByNode = new TreeMap<>();
+      for (String error : errors) {
+        String[] fields = error.split(": ", 2);
+        problemsByNode.put(fields[0], fields[1]);
+      }
+      records.add(new LogsRead(timeMillis, false, nodeCount, null, List.of(), problemsByNode));
       return records;
     }
   }

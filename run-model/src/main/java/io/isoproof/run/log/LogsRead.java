@@ -1,6 +1,7 @@
 package io.isoproof.run.log;
 
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCount the nodes whose logs were read completely
  * @param lineCount the lines of those logs, or null if the release did not count them
  * @param exemptNodes the lost or stuck nodes whose logs were not read completely
- * @param problems for each other node, its name and what was not read
+ * @param problemsByNode for each other node, what was not read
  */
 public record LogsRead(
     long timeMillis,
@@ -18,5 +19,5 @@ public record LogsRead(
     int nodeCount,
     @Nullable Long lineCount,
     List<String> exemptNodes,
-    List<String> problems)
+    SortedMap<String, String> problemsByNode)
     implements ControlRecord {}

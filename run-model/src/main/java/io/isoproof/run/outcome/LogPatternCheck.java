@@ -17,7 +17,7 @@ final class LogPatternCheck {
         NAME,
         listMatches(log, includedNodes, false),
         log.findLogsRead()
-            .map(LogsRead::problems)
+            .map(read -> listProblems(read, includedNodes))
             .orElse(List.of("the run ended before the logs were read to their end")),
         log.findLogsRead().map(LogPatternCheck::describePass).orElse(""));
   }
@@ -28,10 +28,10 @@ final class LogPatternCheck {
   }
 
   /** Returns the logs in which such a crash may have gone unnoticed. */
-  static List<String> listMissingCrashEvidence(RunLog log) {
+  static List<String> listMissingCrashEvidence(RunLog log, Predicate<String> includedNodes) {
     return log.findLogsRead()
         .filter(LogsRead::hasCrashPatterns)
-        .map(LogsRead::problems)
+        .map(read -> listProblems(read, includedNodes))
         .orElse(List.of());
   }
 
@@ -40,6 +40,13 @@ final class LogPatternCheck {
     return log.getLogMatches().stream()
         .filter(match -> match.crash() == crash && includedNodes.test(match.node()))
         .map(match -> match.node() + ": " + match.line())
+        .toList();
+  }
+
+  private static List<String> listProblems(LogsRead read, Predicate<String> includedNodes) {
+    return read.problemsByNode().entrySet().stream()
+        .filter(entry -> includedNodes.test(entry.getKey()))
+        .map(entry -> entry.getKey() + ": " + entry.getValue())
         .toList();
   }
 
