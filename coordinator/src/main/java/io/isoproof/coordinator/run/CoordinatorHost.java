@@ -55,6 +55,11 @@ public interface CoordinatorHost {
   /** Returns whether a run that started later may share this machine. */
   boolean hasLaterRun();
 
+  /** Returns about how many retired keys the final sweep reads on every node. */
+  default int getRecentKeyCount() {
+    return 10_000;
+  }
+
   void printMessage(String message);
 
   /** Passes {@code status} to the coordinator's supervisor, which stores it. */

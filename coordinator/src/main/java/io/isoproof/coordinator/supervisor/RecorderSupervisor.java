@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,17 @@ public final class RecorderSupervisor {
     return pollCount >= freshPollCount && hasMajority()
         ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
         : OptionalLong.empty();
+  }
+
+  /**
+   * Returns a supplier of the run's invocation total, once a majority has answered after this call.
+   */
+  public Supplier<OptionalLong> requestInvocationTotal() {
+    long freshPollCount = pollCount + (polling ? 2 : 1);
+    return () ->
+        pollCount >= freshPollCount && hasMajority()
+            ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
+            : OptionalLong.empty();
   }
 
   /** Passes lengths that cover every recorded batch to {@code consumer}, if a majority answers. */

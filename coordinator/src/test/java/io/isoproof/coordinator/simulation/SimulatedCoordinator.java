@@ -140,6 +140,11 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public int getRecentKeyCount() {
+    return run.recentKeyCount;
+  }
+
+  @Override
   public boolean hasLaterRun() {
     return false; // Only local runs call this, and simulated runs use a fleet.
   }
