@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.regex.PatternSyntaxException;
@@ -59,7 +60,7 @@ final class NodeLogs {
   private List<Path> logFiles = List.of();
   private long nextRefreshNanos = System.nanoTime();
   private @Nullable State storedState;
-  private volatile long lineCount;
+  private final AtomicLong lineCount = new AtomicLong();
   private boolean logFileFound;
   private @Nullable String gap;
   private boolean closed;
@@ -88,7 +89,7 @@ final class NodeLogs {
     state.cursors().forEach(cursor -> files.restoreCursor(cursor, sameBoot));
     initialCursors.addAll(state.initialCursors());
     matches.addAll(state.matches());
-    lineCount = state.lineCount();
+    lineCount.set(state.lineCount());
     logFileFound = state.logFileFound();
     gap = state.gap();
   }
@@ -154,7 +155,7 @@ final class NodeLogs {
   }
 
   private LogStatus createStatus(@Nullable String problem) {
-    return new LogStatus(node, lineCount, getMatches(), problem);
+    return new LogStatus(node, lineCount.get(), getMatches(), problem);
   }
 
   /** Returns why a line may not have been read, if one may. */
@@ -179,8 +180,8 @@ final class NodeLogs {
     }
     int previousMatchCount = matches.size();
     for (LogFile file : readableFiles) {
-      lineCount +=
-          file.readLines((name, segment) -> matchSegment(name, segment, isLogComplete), isExpired);
+      lineCount.addAndGet(
+          file.readLines((name, segment) -> matchSegment(name, segment, isLogComplete), isExpired));
     }
     if (refreshDue || filesChanged || matches.size() > previousMatchCount) {
       storeState();
@@ -223,7 +224,7 @@ final class NodeLogs {
             ProcessTree.CURRENT_BOOT_ID,
             initialCursors,
             files.listCursors(),
-            lineCount,
+            lineCount.get(),
             getMatches(),
             logFileFound,
             gap);
