@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** Whether a run that started its workload tested too little. */
 record ExpectedCoverage(RunTruth truth) {
   /** Workers count once a second, and a takeover or a killed worker hides some counts. */
-  private static final long TOLERANCE_MILLIS = 2_000;
+  static final long TOLERANCE_MILLIS = 2_000;
 
   /** A planned fault of the database, and whether it took effect while workers ran. */
   record PlannedFault(FaultKind kind, Certainty effective) {}

@@ -97,8 +97,7 @@ record ExpectedFindings(RunTruth truth) {
   Certainty exceedsMaxLost() {
     List<Certainty> losses =
         truth.nodes.stream().map(Node::machine).distinct().map(truth::isLost).toList();
-    Integer configured = truth.run.configuration.maxLostCount();
-    int limit = configured != null ? configured : Math.max(1, losses.size() / 5);
+    long limit = truth.computeMaxLostCount();
     return Certainty.of(
         losses.stream().filter(lost -> lost == Certainty.YES).count() > limit,
         losses.stream().filter(lost -> lost != NO).count() > limit);
@@ -117,7 +116,7 @@ record ExpectedFindings(RunTruth truth) {
     return matchAny(truth.nodes.stream(), this::lacksEvidence);
   }
 
-  private Certainty lacksEvidence(Node node) {
+  Certainty lacksEvidence(Node node) {
     SimulatedDatabase database = node.database();
     boolean hasUnreadLog =
         node.isDefective() && database.hasOccurred(DatabaseDefect.LOSES_LOG_LINES) && followsLogs();

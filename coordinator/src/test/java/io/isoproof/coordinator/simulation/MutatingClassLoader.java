@@ -1,30 +1,83 @@
 package io.isoproof.coordinator.simulation;
 
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
-import java.lang.constant.ConstantDescs;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
-/** Loads a private copy of the project's classes, in which one method only returns a constant. */
+/**
+ * Loads a private copy of the project's classes, with a {@link MutationSwitch} at each conditional
+ * jump, and at the start of each boolean or void method. Thread-safe.
+ */
 final class MutatingClassLoader extends ClassLoader {
-  private final String className;
-  private final String methodName;
-  private final boolean result;
+  private static final ClassDesc SWITCH = ClassDesc.of(MutationSwitch.class.getName());
 
-  /** {@code result} is ignored for a void method. */
-  MutatingClassLoader(String className, String methodName, boolean result) {
+  /** A conditional jump, or else the start of a method. */
+  record Site(String className, String methodName, int line, boolean isBranch) {}
+
+  /** {@code violation} is empty if the schedule kept every invariant. */
+  record ScheduleResult(String violation, BitSet infectedMutants) {}
+
+  /** Returns the violation that a seed finds, or an empty string. It runs in the private copy. */
+  public static final class ViolationFinder implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      try (RandomSchedule schedule = new RandomSchedule(seed)) {
+        schedule.runSchedule();
+        return "";
+      } catch (AssertionError | RuntimeException | StackOverflowError e) {
+        return e.toString();
+      }
+    }
+  }
+
+  /** The sites of the classes that are loaded so far. */
+  final List<Site> sites = new CopyOnWriteArrayList<>();
+
+  private final Predicate<String> isMutated;
+  private final LongFunction<String> finder;
+
+  @SuppressWarnings("unchecked") // It is this loader's ViolationFinder.
+  MutatingClassLoader(Predicate<String> isMutated) throws ReflectiveOperationException {
     super(MutatingClassLoader.class.getClassLoader());
-    this.className = className;
-    this.methodName = methodName;
-    this.result = result;
+    this.isMutated = isMutated;
+    finder =
+        (LongFunction<String>)
+            loadClass(ViolationFinder.class.getName()).getConstructor().newInstance();
+  }
+
+  ScheduleResult runSchedule(long seed, int mutant) {
+    MutationSwitch mutationSwitch = new MutationSwitch(mutant);
+    MutationSwitch.CURRENT.set(mutationSwitch);
+    try {
+      return new ScheduleResult(finder.apply(seed), mutationSwitch.infectedMutants);
+    } finally {
+      MutationSwitch.CURRENT.remove();
+    }
   }
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!name.startsWith("io.isoproof.")) {
+    if (!name.startsWith("io.isoproof.") || name.equals(MutationSwitch.class.getName())) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
@@ -40,43 +93,86 @@ final class MutatingClassLoader extends ClassLoader {
         throw new ClassNotFoundException(name);
       }
       byte[] bytes =
-          name.equals(className) ? mutateClass(input.readAllBytes()) : input.readAllBytes();
+          isMutated.test(name) ? instrumentClass(name, input.readAllBytes()) : input.readAllBytes();
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }
   }
 
-  private byte[] mutateClass(byte[] bytes) {
-    ClassModel model = ClassFile.of().parse(bytes);
-    if (model.methods().stream().noneMatch(this::isTarget)) {
-      throw new IllegalArgumentException(className + " has no method " + methodName);
-    }
+  private byte[] instrumentClass(String className, byte[] bytes) {
     return ClassFile.of()
         .transformClass(
-            model,
+            ClassFile.of().parse(bytes),
             (builder, element) -> {
-              if (element instanceof MethodModel method && isTarget(method)) {
-                builder.withMethodBody(
-                    method.methodName(),
-                    method.methodType(),
-                    method.flags().flagsMask(),
-                    code -> writeBody(method, code));
+              if (element instanceof MethodModel method
+                  && !method.methodName().stringValue().startsWith("<")) {
+                builder.transformMethod(
+                    method, MethodTransform.transformingCode(new Instrumenter(className, method)));
               } else {
                 builder.with(element);
               }
             });
   }
 
-  private boolean isTarget(MethodModel method) {
-    return method.methodName().equalsString(methodName);
-  }
+  private final class Instrumenter implements CodeTransform {
+    private final String className;
+    private final MethodModel method;
+    private int line;
 
-  private void writeBody(MethodModel method, CodeBuilder code) {
-    if (method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_void)) {
-      code.return_();
-    } else {
-      code.loadConstant(result ? 1 : 0).ireturn();
+    Instrumenter(String className, MethodModel method) {
+      this.className = className;
+      this.method = method;
+    }
+
+    @Override
+    public void atStart(CodeBuilder code) {
+      line =
+          method
+              .code()
+              .orElseThrow()
+              .elementStream()
+              .filter(LineNumber.class::isInstance)
+              .mapToInt(element -> ((LineNumber) element).line())
+              .findFirst()
+              .orElse(0);
+      ClassDesc returnType = method.methodTypeSymbol().returnType();
+      if (returnType.equals(CD_void)) {
+        callSkipsMethod(code, 2 * addSite(false)).ifThen(CodeBuilder::return_);
+      } else if (returnType.equals(CD_boolean)) {
+        int site = addSite(false);
+        callSkipsMethod(code, 2 * site).ifThen(block -> block.iconst_0().ireturn());
+        callSkipsMethod(code, 2 * site + 1).ifThen(block -> block.iconst_1().ireturn());
+      }
+    }
+
+    private static CodeBuilder callSkipsMethod(CodeBuilder code, int mutant) {
+      return code.loadConstant(mutant)
+          .invokestatic(SWITCH, "skipsMethod", MethodTypeDesc.of(CD_boolean, CD_int));
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+      if (element instanceof LineNumber number) {
+        line = number.line();
+      }
+      if (!(element instanceof BranchInstruction branch) || branch.opcode() == Opcode.GOTO) {
+        code.with(element);
+        return;
+      }
+      Label jumps = code.newLabel();
+      Label decides = code.newLabel();
+      code.branch(branch.opcode(), jumps).iconst_0().goto_(decides);
+      code.labelBinding(jumps).iconst_1().labelBinding(decides);
+      code.loadConstant(addSite(true))
+          .invokestatic(SWITCH, "decideBranch", MethodTypeDesc.of(CD_boolean, CD_boolean, CD_int))
+          .ifne(branch.target());
+    }
+
+    /** Classes are loaded one at a time, so the index is that of the new site. */
+    private int addSite(boolean isBranch) {
+      sites.add(new Site(className, method.methodName().stringValue(), line, isBranch));
+      return sites.size() - 1;
     }
   }
 }

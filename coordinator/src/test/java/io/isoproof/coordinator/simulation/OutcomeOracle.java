@@ -73,6 +73,11 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
         .isEqualTo(run.history.checkHistory().verdict() == Verdict.INVALID);
     checkHealth(stored.run().health(), expected.evaluateHealthChecks());
     new EvidenceOracle(run, truth).checkEvidence();
+    new CoverageOracle(run, truth, stored).checkCoverage();
+    for (SimulatedDatabase database : run.databases) {
+      new SweepOracle(truth, database, stored.run().clusters().get(database.clusterIndex))
+          .checkCluster();
+    }
     new TimingOracle(run, truth).checkDurations();
   }
 

@@ -2,7 +2,6 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -12,19 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Shows that each invariant of the simulation can fail, by mutating the real classes. */
 class PlantedDefectTest {
   private static final int MAX_SCHEDULE_COUNT = 20_000;
-
-  /** Returns the violation that a seed finds, or an empty string. It runs in a mutated copy. */
-  public static final class ViolationFinder implements LongFunction<String> {
-    @Override
-    public String apply(long seed) {
-      try (RandomSchedule schedule = new RandomSchedule(seed)) {
-        schedule.runSchedule();
-        return "";
-      } catch (AssertionError e) {
-        return e.getMessage();
-      }
-    }
-  }
 
   @ParameterizedTest
   @CsvSource({
@@ -37,19 +23,23 @@ class PlantedDefectTest {
   void mutantViolatesAnInvariant(
       String className, String methodName, boolean result, String expectedViolation)
       throws Exception {
-    ClassLoader loader = new MutatingClassLoader("io.isoproof." + className, methodName, result);
+    MutatingClassLoader loader = new MutatingClassLoader(("io.isoproof." + className)::equals);
     loader.loadClass("io.isoproof." + className);
-    @SuppressWarnings("unchecked") // It is another loader's ViolationFinder.
-    var finder =
-        (LongFunction<String>)
-            loader.loadClass(ViolationFinder.class.getName()).getConstructor().newInstance();
+    int site =
+        loader.sites.stream()
+            .map(each -> !each.isBranch() && each.methodName().equals(methodName))
+            .toList()
+            .indexOf(true);
+    assertThat(site).as("the index of %s", methodName).isNotNegative();
+    int mutant = 2 * site + (result ? 1 : 0);
 
     assertThat(
             LongStream.range(0, MAX_SCHEDULE_COUNT)
                 .boxed()
                 .gather(
                     Gatherers.mapConcurrent(
-                        2 * Runtime.getRuntime().availableProcessors(), finder::apply))
+                        2 * Runtime.getRuntime().availableProcessors(),
+                        seed -> loader.runSchedule(seed, mutant).violation()))
                 .filter(violation -> violation.contains(expectedViolation))
                 .findFirst())
         .isPresent();

@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunPhase;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,13 @@ final class RunObserver {
 
   /** When the run's log got its last record. */
   long logEndMillis;
+
+  long firstRecordMillis = -1;
+
+  /** When the last result of each cluster's sweep was logged. */
+  final Map<Integer, Long> sweptMillisByCluster = new HashMap<>();
+
+  private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
 
   private final SimulatedRun run;
   private final Map<SimulatedMachine, MachineSamples> samplesByMachine = new HashMap<>();
@@ -60,12 +69,21 @@ final class RunObserver {
   }
 
   void observeTransaction(SimulatedDatabase database, boolean committed) {
+    commitCountsByCluster.merge(database, committed ? 1L : 0L, Long::sum);
     getSamples(database).load().addSample(run.simulator.getNowMillis(), true);
     getSamples(database).commits().addSample(run.simulator.getNowMillis(), committed);
   }
 
-  void observeRecord() {
+  long countCommits(SimulatedDatabase database) {
+    return commitCountsByCluster.getOrDefault(database, 0L);
+  }
+
+  void observeRecord(ControlRecord record) {
     logEndMillis = run.simulator.getNowMillis();
+    firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
+    if (record instanceof ClusterSwept sweep) {
+      sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
+    }
     if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
@@ -87,6 +105,7 @@ final class RunObserver {
           .addSample(
               nowMillis,
               agent == null
+                  || !machine.isOnline()
                   || !agent.isRunning()
                   || run.fleet.listenersByMachine.values().stream().noneMatch(agent::canReach));
     }

@@ -111,6 +111,13 @@ final class RunTruth {
     return Certainty.of(certain && hasWitnesses(), possible);
   }
 
+  long computeMaxLostCount() {
+    Integer configured = run.configuration.maxLostCount();
+    return configured != null
+        ? configured
+        : Math.max(1, nodes.stream().map(Node::machine).distinct().count() / 5);
+  }
+
   /** Returns whether two machines with agents answered during the whole run. */
   private boolean hasWitnesses() {
     return run.fleet.machines.stream()

@@ -55,7 +55,9 @@ final class SimulatedChecker extends SimulatedProcess {
       nextProgressMillis = simulator.getNowMillis() + 1_000;
       output.accept(
           new CheckerMessage.Progress(
-              getCpuMillis(), !run.recorders.hasMajority(this), List.copyOf(provenTypes)));
+              (long) SimulatedWorker.TRANSACTIONS_PER_TICK * run.history.transactions.size(),
+              !run.recorders.hasMajority(this),
+              List.copyOf(provenTypes)));
     }
     searchAnomalies();
     if (request instanceof CheckerMessage.ListIncompleteKeys listing

@@ -33,6 +33,7 @@ final class SimulatedDatabase {
 
   final DatabaseDefect defect;
   final int clusterIndex;
+  final SweepReads reads = new SweepReads();
 
   /** Whether the plugin can read one node's own copy. */
   boolean pinsReads = true;
@@ -365,7 +366,26 @@ final class SimulatedDatabase {
     } else {
       commitEntries(nodes[primaryIndex], entries, isWorkload, isDefectDue);
     }
+    if (outcome == Outcome.OK) {
+      observeCommit(results, isWorkload, primaryIndex);
+    }
     return new Reply(outcome, outcome == Outcome.OK ? results : operations, primaryIndex);
+  }
+
+  private void observeCommit(List<MicroOperation> results, boolean isWorkload, int nodeIndex) {
+    boolean hasRead = results.stream().anyMatch(MicroOperation.Read.class::isInstance);
+    boolean hasAppend = results.stream().anyMatch(MicroOperation.Append.class::isInstance);
+    for (MicroOperation result : results) {
+      switch (result) {
+        case MicroOperation.Append(long key, long value) when isWorkload ->
+            reads.addAcknowledgedAppend(key, value);
+        case MicroOperation.Append append when !KeySpace.isMarkerKey(append.key()) ->
+            reads.addCommit(simulator.getNowMillis(), append.key(), hasRead);
+        case MicroOperation.Read(long key, List<Long> values) when !isWorkload && !hasAppend ->
+            reads.addRead(simulator.getNowMillis(), nodeIndex, key, values);
+        default -> {}
+      }
+    }
   }
 
   private boolean isDefectDue() {
@@ -453,8 +473,10 @@ final class SimulatedDatabase {
     if (publishMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
       publishMillis = simulator.getNowMillis() + publishDelayMillis;
     }
-    return Optional.of(
-        keys.stream().map(key -> createRead(key, readOwnList(nodeIndex, key))).toList());
+    List<MicroOperation> results =
+        keys.stream().map(key -> createRead(key, readOwnList(nodeIndex, key))).toList();
+    observeCommit(results, false, nodeIndex);
+    return Optional.of(results);
   }
 
   private List<Long> readOwnList(int nodeIndex, long key) {

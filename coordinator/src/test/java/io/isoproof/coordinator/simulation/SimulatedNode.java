@@ -61,12 +61,12 @@ final class SimulatedNode extends SimulatedProcess {
     }
     if (isRunning() && hasDefect(DatabaseDefect.HANGS_IN_SHUTDOWN)) {
       database.markDefect();
-    } else if (isRunning()) {
-      exitProcess(simulator.drawBoolean(0.5) ? 0 : TERMINATED_EXIT_CODE);
-      return true;
+      killProcess();
+      return false;
     }
-    killProcess();
-    return false;
+    // An injected hang of a node ends long before the timeout.
+    exitProcess(simulator.drawBoolean(0.5) ? 0 : TERMINATED_EXIT_CODE);
+    return true;
   }
 
   boolean hasDefect(DatabaseDefect defect) {

@@ -353,7 +353,7 @@ final class SimulatedRun {
           .as("P4: the faults in effect when one is logged as healed")
           .doesNotContain((long) fault.id());
     }
-    observer.observeRecord();
+    observer.observeRecord(record);
   }
 
   void observeEffect(long faultId, SimulatedMachine machine) {

@@ -1,0 +1,161 @@
+package io.isoproof.coordinator.simulation;
+
+import static io.isoproof.coordinator.simulation.Invariants.require;
+
+import io.isoproof.checker.Verdict;
+import io.isoproof.coordinator.simulation.ExpectedCoverage.PlannedFault;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.Coverage;
+import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.outcome.RunDuration;
+import io.isoproof.run.outcome.RunEvidence;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Checks a finished run's figures against the truth, within the error of their measurement, and its
+ * outcome against those figures exactly.
+ */
+record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
+  private static final int MIN_APPEND_COUNT = 10;
+
+  void checkCoverage() {
+    ExpectedCoverage expected = new ExpectedCoverage(truth);
+    run.databases.forEach(database -> checkCommits(database, expected));
+    checkFaults(outcome.run().coverage(), expected.listPlannedFaults());
+    checkDuration(outcome.run().duration());
+    RunOutcome.Kind kind = applyTable(outcome.run());
+    require(kind == outcome.kind(), "the run's own figures give %s, not %s", kind, outcome.kind());
+  }
+
+  private void checkCommits(SimulatedDatabase database, ExpectedCoverage expected) {
+    Coverage coverage = outcome.run().clusters().get(database.clusterIndex).coverage();
+    require(
+        expected.lacksCommits(database).permits(lacksWindows(coverage)) || run.isStoppedByUser(),
+        "the windows do not match the commits: %s",
+        coverage);
+    TickSet commits = truth.observer.getSamples(database).commits();
+    long commitCount =
+        truth.observer.countCommits(database) * SimulatedWorker.TRANSACTIONS_PER_TICK;
+    require(
+        coverage.appendOkCount() <= commitCount
+            && (!truth.failures.isEmpty()
+                || hasHarnessFault()
+                || coverage.appendOkCount() >= 0.7 * commitCount - 200),
+        "%d appends committed, unlike in %s",
+        commitCount,
+        coverage);
+    if (truth.schedule.isEmpty() && !run.isStoppedByUser()) {
+      long windowMillis = run.configuration.duration().toMillis() / coverage.windowCount();
+      require(windowMillis >= 4_000 && windowMillis < 8_000, "a window has %d ms", windowMillis);
+      require(
+          coverage.committingWindowCount()
+                  <= countWindows(commits, windowMillis, ExpectedCoverage.TOLERANCE_MILLIS)
+              && (!truth.failures.isEmpty()
+                  || coverage.committingWindowCount()
+                      >= countWindows(commits, windowMillis, -1_200)),
+          "other windows have commits than in %s",
+          coverage);
+    }
+  }
+
+  private boolean hasHarnessFault() {
+    return truth.schedule.stream()
+        .anyMatch(fault -> fault.specification().role() != TargetRole.DATABASE);
+  }
+
+  /** Counts the windows with a commit, if each is {@code marginMillis} longer at both ends. */
+  private long countWindows(TickSet commits, long windowMillis, long marginMillis) {
+    long startMillis = run.getStartMillis(RunPhase.RUNNING);
+    return LongStream.range(0, run.configuration.duration().toMillis() / windowMillis)
+        .map(index -> startMillis + index * windowMillis)
+        .filter(
+            millis ->
+                commits.containsAny(millis - marginMillis, millis + windowMillis + marginMillis))
+        .count();
+  }
+
+  private void checkFaults(Coverage coverage, List<PlannedFault> faults) {
+    require(
+        run.isStoppedByUser()
+            || (coverage.plannedFaultCount() == faults.size()
+                && coverage.effectiveFaultCount()
+                    >= ExpectedCoverage.countFaults(faults, Certainty.YES)
+                && coverage.effectiveFaultCount()
+                    <= ExpectedCoverage.countFaults(faults, Certainty.MAYBE)),
+        "the faults in %s are not %s",
+        coverage,
+        faults);
+    require(
+        coverage.skippedFaultCount() == truth.log.getSkippedFaults().size(),
+        "the skipped faults are miscounted in %s",
+        coverage);
+  }
+
+  private void checkDuration(RunDuration duration) {
+    long actualMillis =
+        Math.min(
+            run.configuration.duration().toMillis(),
+            truth.observer.workloadEndMillis - run.getStartMillis(RunPhase.RUNNING));
+    require(
+        duration.actualMillis() <= actualMillis + ExpectedCoverage.TOLERANCE_MILLIS
+            && (!truth.failures.isEmpty()
+                || duration.actualMillis() >= actualMillis - ExpectedCoverage.TOLERANCE_MILLIS)
+            && (run.isStoppedByUser() || !duration.stoppedByUser()),
+        "the workload ran for %d ms, unlike in %s",
+        actualMillis,
+        duration);
+  }
+
+  private static boolean lacksWindows(Coverage coverage) {
+    return 2 * coverage.committingWindowCount() <= coverage.windowCount();
+  }
+
+  private RunOutcome.Kind applyTable(RunEvidence evidence) {
+    Verdict verdict = run.history.checkHistory().verdict();
+    if (verdict == Verdict.INVALID) {
+      return RunOutcome.Kind.INVALID;
+    }
+    if (verdict == Verdict.UNKNOWN || hasTestedTooLittle(evidence) || hasUnfinishedStep(evidence)) {
+      return RunOutcome.Kind.UNKNOWN;
+    }
+    if (truth.log.getStuckFaults().stream()
+        .flatMap(fault -> fault.stuckParts().stream())
+        .anyMatch(part -> !part.lost())) {
+      return RunOutcome.Kind.STUCK_FAULT;
+    }
+    return evidence.health().stream().anyMatch(check -> check.status() == HealthCheck.Status.FAILED)
+        ? RunOutcome.Kind.UNHEALTHY
+        : RunOutcome.Kind.VALID;
+  }
+
+  private boolean hasTestedTooLittle(RunEvidence evidence) {
+    Coverage total = evidence.coverage();
+    RunDuration duration = evidence.duration();
+    return (!duration.stoppedByUser() && 2 * duration.actualMillis() <= duration.plannedMillis())
+        || evidence.clusters().stream()
+            .map(cluster -> cluster.coverage())
+            .anyMatch(
+                coverage -> lacksWindows(coverage) || coverage.appendOkCount() < MIN_APPEND_COUNT)
+        || (total.plannedFaultCount() > 0
+            && 2 * total.effectiveFaultCount() <= total.plannedFaultCount())
+        || total.effectiveFaultCountByKind().containsValue(0L)
+        || truth.log.getMachines().getLostMachines().stream()
+                .filter(machine -> !machine.nodes().isEmpty())
+                .count()
+            > truth.computeMaxLostCount();
+  }
+
+  private boolean hasUnfinishedStep(RunEvidence evidence) {
+    return run.databases.stream()
+            .anyMatch(database -> !truth.log.isClusterStarted(database.clusterIndex))
+        || (run.configuration.durability()
+            && truth.log.listSweeps().stream().filter(sweep -> sweep.failure() == null).count()
+                < run.databases.size())
+        || evidence.health().stream()
+            .anyMatch(check -> check.status() == HealthCheck.Status.NOT_CHECKED);
+  }
+}

@@ -1,0 +1,78 @@
+package io.isoproof.coordinator.simulation;
+
+import io.isoproof.workload.generator.KeySpace;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What one cluster acknowledged to the workload, and what it returned to the final sweep. */
+final class SweepReads {
+  /** Each time is -1 until then. */
+  long firstCommitMillis = -1;
+
+  long firstReadMillis = -1;
+  long firstConfirmationMillis = -1;
+
+  private final Map<Long, List<Long>> acknowledgedValuesByKey = new HashMap<>();
+  private long probedKey;
+  private final List<Map<Long, List<Long>>> lastListsByNode =
+      Stream.<Map<Long, List<Long>>>generate(HashMap::new)
+          .limit(SimulatedDatabase.NODE_COUNT)
+          .toList();
+
+  void addAcknowledgedAppend(long key, long value) {
+    acknowledgedValuesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(value);
+  }
+
+  void addRead(long timeMillis, int nodeIndex, long key, List<Long> values) {
+    if (!KeySpace.isMarkerKey(key)) {
+      firstReadMillis = firstReadMillis < 0 ? timeMillis : firstReadMillis;
+      lastListsByNode.get(nodeIndex).put(key, values);
+    }
+  }
+
+  /** Notes an append after the workload: a confirmation if it also reads, and else a probe. */
+  void addCommit(long timeMillis, long key, boolean alsoReads) {
+    if (firstReadMillis < 0) {
+      probedKey = key;
+    }
+    if (firstCommitMillis < 0) {
+      firstCommitMillis = timeMillis;
+    }
+    if (alsoReads && firstConfirmationMillis < 0) {
+      firstConfirmationMillis = timeMillis;
+    }
+  }
+
+  /** Includes the marker's key, which the sweep may count. */
+  long countKeys(int nodeIndex) {
+    int count = lastListsByNode.get(nodeIndex).size();
+    return count == 0 ? 0 : count + 1;
+  }
+
+  Set<Long> listUnreadKeys() {
+    return acknowledgedValuesByKey.keySet().stream()
+        .filter(key -> lastListsByNode.stream().noneMatch(lists -> lists.containsKey(key)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Unless {@code areAllRecent}, only the key of the last probe is certainly recent. */
+  boolean hasReadRecentKeys(int nodeIndex, boolean areAllRecent) {
+    Map<Long, List<Long>> lists = lastListsByNode.get(nodeIndex);
+    return lists.containsKey(probedKey)
+        && (!areAllRecent || lists.keySet().containsAll(acknowledgedValuesByKey.keySet()));
+  }
+
+  /** Returns whether the node's last read of some key lacked an acknowledged append. */
+  boolean lacksAppend(int nodeIndex) {
+    return lastListsByNode.get(nodeIndex).entrySet().stream()
+        .anyMatch(
+            read ->
+                !read.getValue()
+                    .containsAll(acknowledgedValuesByKey.getOrDefault(read.getKey(), List.of())));
+  }
+}
