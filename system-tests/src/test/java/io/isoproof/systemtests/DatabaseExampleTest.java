@@ -96,9 +96,7 @@ class DatabaseExampleTest {
     try (TestRun run = startExample(name, options)) {
       run.awaitExit(expectedAnomalies.isEmpty() ? 0 : 1);
       JsonNode results = run.readResults();
-      // A Galera node aborts by design if a fault interrupts its state transfer.
-      assertThat(results.get("process-exits"))
-          .allMatch(exit -> name.equals("galera") && exit.get("normal").asBoolean());
+      assertThat(results.get("process-exits")).isEmpty();
       assertThat(results.get("faults"))
           .allMatch(fault -> fault.get("state").asText().equals("healed"));
       for (String anomaly : expectedAnomalies) {

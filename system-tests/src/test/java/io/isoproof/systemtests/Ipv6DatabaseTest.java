@@ -23,7 +23,7 @@ class Ipv6DatabaseTest {
     try (var cluster =
             new LoopbackCluster(plugin, 2, directory, "::1")
                 .startAndSetUp(LoopbackCluster::startNodes);
-        TestRun run = cluster.startRun("--set=workload.live-keys=1000")) {
+        TestRun run = cluster.startRun("--set=workload.live-keys=8")) {
       run.stopAfterCoverage();
       run.awaitExit(0);
     }

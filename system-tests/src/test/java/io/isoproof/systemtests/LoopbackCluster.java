@@ -73,9 +73,14 @@ final class LoopbackCluster implements AutoCloseable {
 
   /** Starts each node with the plugin's launcher. */
   void startNodes() throws IOException {
+    startSelectedNodes(nodes);
+  }
+
+  /** Starts {@code selectedNodes}. They get the next indexes of {@link #killNode}. */
+  void startSelectedNodes(List<Node> selectedNodes) throws IOException {
     InstalledDatabases.assumeInstalled(plugin.getName() + "-" + options.get("version"));
     NodeLauncher launcher = plugin.createLauncher(createCluster("test")).orElseThrow();
-    for (Node node : nodes) {
+    for (Node node : selectedNodes) {
       startProcess(
           node, (NodeCommand.Foreground) launcher.prepareStart(node, createDirectory(node), true));
     }
@@ -113,6 +118,10 @@ final class LoopbackCluster implements AutoCloseable {
   /** Waits for the nodes, forms the cluster, and creates {@link #TABLE}. */
   void awaitSetUp() throws Exception {
     awaitReadiness();
+    setUpDatabase();
+  }
+
+  void setUpDatabase() throws Exception {
     IsoproofProcess.waitUntil("setUp succeeds", () -> catchException(getDatabase()::setUp) == null);
   }
 

@@ -135,6 +135,22 @@ class MariaDbTest {
     }
   }
 
+  @Test
+  @ExtendedTest
+  void singleWriterHasNoSubstituteWhileItIsDown() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 3, directory)) {
+      cluster.setOption("connect-to", "first");
+      cluster.startAndSetUp(LoopbackCluster::startNodes).killNode(0);
+
+      try (Database database = cluster.openDatabase("test")) {
+        assertThat(
+                catchException(
+                    () -> database.openClient(cluster.getNode(1), LoopbackCluster.TIMEOUT).close()))
+            .isInstanceOf(SQLException.class);
+      }
+    }
+  }
+
   private LoopbackCluster startGalera() throws Exception {
     var cluster = new LoopbackCluster("mariadb", 2, directory);
     cluster.setOption("isolation", "repeatable-read");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation.Append;
 import java.nio.file.Path;
+import java.util.List;
+import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +53,58 @@ class MongoDbTest {
                     .openPinnedClient(cluster.getNode(index), LoopbackCluster.TIMEOUT))
             .isEmpty();
       }
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void runWithADelayedMemberIsValid() throws Exception {
+    try (var cluster = startCluster(3, 0)) {
+      int primaryIndex = cluster.getDatabase().findPrimaries().getFirst().index();
+      int delayedIndex = (primaryIndex + 1) % 3;
+      assertThat(cluster.getDatabase().findUnreadableNodes()).isEmpty();
+      Document configuration =
+          cluster
+              .runMongoDbCommand(primaryIndex, "admin", "{replSetGetConfig: 1}")
+              .get("config", Document.class);
+      configuration
+          .getList("members", Document.class)
+          .get(delayedIndex)
+          .append("priority", 0)
+          .append("hidden", true)
+          .append("secondaryDelaySecs", 3600);
+      cluster.runMongoDbCommand(
+          primaryIndex,
+          "admin",
+          new Document("replSetReconfig", configuration).append("force", true).toJson());
+      IsoproofProcess.waitUntil(
+          "the member is delayed",
+          () ->
+              cluster
+                  .getDatabase()
+                  .findUnreadableNodes()
+                  .equals(List.of(cluster.getNode(delayedIndex))));
+
+      try (TestRun run = cluster.startRun()) {
+        run.stopAfterCoverage();
+        run.awaitExit(0);
+      }
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void replicaSetFormsWithoutItsFirstMemberWhichJoinsLater() throws Exception {
+    try (var cluster = new LoopbackCluster("mongodb", 3, directory)) {
+      cluster.startSelectedNodes(List.of(cluster.getNode(1), cluster.getNode(2)));
+      cluster.setUpDatabase();
+      cluster.commitTransaction(1, new Append(1, 7));
+
+      cluster.startSelectedNodes(List.of(cluster.getNode(0)));
+
+      cluster.awaitReadiness();
+      IsoproofProcess.waitUntil(
+          "n1 has the append", () -> cluster.readPinnedList(0, 1).length == 1);
     }
   }
 

@@ -111,6 +111,52 @@ class PostgreSqlTest {
     }
   }
 
+  @Test
+  void replicaIsReadyOnlyWhileItStreams() throws Exception {
+    try (var cluster = startServer(2)) {
+      cluster.killNode(0);
+
+      IsoproofProcess.waitUntil(
+          "n2 answers that it is not ready",
+          () -> !cluster.getDatabase().isReady(cluster.getNode(1)));
+    }
+  }
+
+  @Test
+  void setUpDoesNotWaitForAnUnreachableReplica() throws Exception {
+    try (var cluster = new LoopbackCluster("postgresql", 2, directory)) {
+      cluster.startSelectedNodes(List.of(cluster.getNode(0)));
+
+      cluster.setUpDatabase();
+
+      cluster.commitTransaction(1, new Append(1, 7));
+      assertThat(cluster.readPinnedList(0, 1)).containsExactly(7);
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void crashOfABackendAndAnErrorInTheLogFailTheirHealthChecks() throws Exception {
+    InstalledDatabases.assumeInstalled("postgresql-18");
+    try (TestRun run =
+        new TestRun(
+            directory.resolve("run"),
+            """
+            duration: 1h
+            database: {plugin: postgresql, nodes: 1}
+            workload: {workers: 4, live-keys: 4}
+            faults: none
+            health: {log-patterns: ['ERROR: +could not serialize']}
+            """)) {
+      run.awaitCommits();
+      TestRun.sendSignal("SEGV", run.findProcesses("postgres: isoproof isoproof"));
+      run.stopAfterCoverage();
+
+      assertThat(run.awaitExit(4).standardOutput())
+          .contains("node-exits", "signal 11", "log-patterns", "could not serialize");
+    }
+  }
+
   private LoopbackCluster startServer(int nodeCount) throws Exception {
     return new LoopbackCluster("postgresql", nodeCount, directory.resolve("server"))
         .startAndSetUp(LoopbackCluster::startNodes);

@@ -25,8 +25,10 @@ record PinnedReadCheck(
   String checkPinnedReads() throws Exception {
     long key = lists.appendToNewKey(ELEMENT);
     List<String> pinnedNodeNames = new ArrayList<>();
+    List<Node> unreadableNodes = calls.callWithRetries(database::findUnreadableNodes);
     for (Node node : cluster.nodes()) {
-      if (calls.callWithRetries(() -> verifyElementIfPinned(node, key))) {
+      if (!unreadableNodes.contains(node)
+          && calls.callWithRetries(() -> verifyElementIfPinned(node, key))) {
         requireNoRouting(node, key);
         pinnedNodeNames.add(node.name());
       }

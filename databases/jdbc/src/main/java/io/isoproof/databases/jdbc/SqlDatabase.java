@@ -85,7 +85,7 @@ public final class SqlDatabase implements Database {
     return connectToPrimary(
         switch (getRole(assignedNode)) {
           case PRIMARY -> List.of(assignedNode);
-          case UNKNOWN -> candidates;
+          case UNKNOWN -> routing == Routing.FIRST_NODE ? List.of(assignedNode) : candidates;
           case REPLICA -> candidates.stream().sorted(Comparator.comparing(this::getRole)).toList();
         },
         timeout);
@@ -119,16 +119,10 @@ public final class SqlDatabase implements Database {
     return session;
   }
 
-  private ServerProfile inspectServer(Node node) throws SQLException {
-    try (SqlSession session = openSession(node, NodeProbe.TIMEOUT)) {
-      return session.getServer();
-    }
-  }
-
   @Override
   public boolean isReady(Node node) throws SQLException {
-    try {
-      return inspectServer(node).ready();
+    try (SqlSession session = openSession(node, NodeProbe.TIMEOUT)) {
+      return session.isServerRecovered(dialect);
     } catch (SQLException e) {
       if (dialect.isLoginRejection(e)) {
         throw CommonOptions.createLoginError(node, e);
@@ -140,7 +134,7 @@ public final class SqlDatabase implements Database {
   @Override
   public void setUp() throws SQLException {
     executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
-    for (Node node : nodes) {
+    for (Node node : findReachableNodes()) {
       // Fails, so that setUp is repeated, until replication has delivered the table.
       executeStatement(node, "SELECT COUNT(*) FROM " + tableName);
     }
@@ -155,14 +149,21 @@ public final class SqlDatabase implements Database {
   public List<Node> findPrimaries() {
     return NodeProbe.selectNodes(
         routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes,
+        node -> isReady(node) && getRole(node) == Role.PRIMARY);
+  }
+
+  /** Leaves out the nodes of lost machines, so that nothing waits for them. */
+  private List<Node> findReachableNodes() {
+    return NodeProbe.selectNodes(
+        nodes,
         node -> {
-          ServerProfile server = inspectServer(node);
-          return server.ready() && !server.replica();
+          dialect.openConnection(node, NodeProbe.TIMEOUT).close();
+          return true;
         });
   }
 
   private Node findFirstPrimary() throws SQLException {
-    try (SqlSession session = connectToPrimary(nodes, DDL_TIMEOUT)) {
+    try (SqlSession session = connectToPrimary(findReachableNodes(), DDL_TIMEOUT)) {
       return session.getNode();
     }
   }

@@ -22,6 +22,9 @@ public interface SqlDialect {
    */
   ServerProfile inspectServer(Statement statement, Duration timeout) throws SQLException;
 
+  /** Returns whether the server takes part in replication as its role requires. */
+  boolean isRecovered(Statement statement) throws SQLException;
+
   /** Returns an idempotent statement that creates the table. */
   String formatCreateTable(String tableName);
 

@@ -49,6 +49,14 @@ final class SqlSession implements AutoCloseable {
     return server;
   }
 
+  boolean isServerRecovered(SqlDialect dialect) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return dialect.isRecovered(statement);
+    } finally {
+      rollBackOrClose();
+    }
+  }
+
   void executeTransaction(Transaction transaction) throws SQLException {
     transaction.setNode(node);
     try {

@@ -29,6 +29,9 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   /** The bits of {@code wsrep_sync_wait} for reads and BEGIN (1), updates (2) and inserts (4). */
   private static final int SYNC_WAIT_MASK = 1 | 2 | 4;
 
+  /** The {@code wsrep_local_state} of a node that neither receives nor donates a state transfer. */
+  private static final String SYNCED_STATE = "4";
+
   private static final Map<Integer, String> ERROR_NAMES =
       Map.of(
           1020,
@@ -66,13 +69,9 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
         queryValues(
             statement,
             """
-            SHOW VARIABLES WHERE variable_name IN ('read_only', 'wsrep_on', 'wsrep_sync_wait',
+            SHOW VARIABLES WHERE variable_name IN ('read_only', 'wsrep_sync_wait',
               'innodb_snapshot_isolation', 'innodb_lock_wait_timeout', 'idle_transaction_timeout')
             """);
-    // A Galera node accepts connections while it joins, and outside the primary component.
-    boolean ready =
-        !"ON".equals(variables.get("wsrep_on"))
-            || queryValues(statement, "SHOW STATUS LIKE 'wsrep_ready'").containsValue("ON");
     // These servers have no variables of transaction scope. Their proxies track session variables.
     List<String> beginStatements = new ArrayList<>();
     List<String> assignments = listAssignments(variables.keySet(), timeout);
@@ -85,10 +84,24 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     // No reply to COMMIT proves an abort. InnoDB alone reports conflicts before the commit, and
     // Galera can answer ER_LOCK_DEADLOCK for a transaction that it has replicated.
     return new ServerProfile(
-        ready,
-        !variables.getOrDefault("read_only", "OFF").matches("OFF|0"),
-        beginStatements,
-        Set.of());
+        !variables.getOrDefault("read_only", "OFF").matches("OFF|0"), beginStatements, Set.of());
+  }
+
+  /** A Galera node accepts connections while it joins, and outside the primary component. */
+  @Override
+  public boolean isRecovered(Statement statement) throws SQLException {
+    Map<String, String> variables =
+        queryValues(
+            statement, "SHOW VARIABLES WHERE variable_name IN ('wsrep_on', 'wsrep_desync')");
+    if (!"ON".equals(variables.get("wsrep_on"))) {
+      return true;
+    }
+    Map<String, String> status =
+        queryValues(
+            statement, "SHOW STATUS WHERE variable_name IN ('wsrep_ready', 'wsrep_local_state')");
+    return "ON".equals(status.get("wsrep_ready"))
+        && (SYNCED_STATE.equals(status.get("wsrep_local_state"))
+            || "ON".equals(variables.get("wsrep_desync")));
   }
 
   private List<String> listAssignments(Set<String> serverVariables, Duration timeout) {

@@ -72,6 +72,9 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
         "--wsrep-node-address=" + formatAddress(node, GROUP_PORT_OFFSET),
         "--wsrep-sst-method=rsync",
         "--wsrep-sst-receive-address=" + formatAddress(node, SNAPSHOT_TRANSFER_PORT_OFFSET),
+        // The applier can miss a local transaction that it must abort, and then blocks every commit
+        // for this time. Clients set their own timeout (journal/galera-stall.md).
+        "--innodb-lock-wait-timeout=1",
         "--binlog-format=ROW",
         "--innodb-autoinc-lock-mode=2");
   }

@@ -9,6 +9,7 @@ import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
 import io.isoproof.databases.jdbc.SqlOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,10 +27,11 @@ public final class MariaDbPlugin implements DatabasePlugin {
   /**
    * Galera's messages for a node that found no primary component or lost its state transfer. Only
    * the log distinguishes these exits: their codes are those of any error and any failed assertion.
+   * The last line, "Terminated.", follows every abort, so it proves nothing.
    */
   private static final Pattern JOIN_FAILURE =
       Pattern.compile(
-          "WSREP: (wsrep::connect\\(\\S*\\) failed|SST failed|.*Will never receive state|\\S+: Terminated\\.)");
+          "WSREP: (wsrep::connect\\(\\S*\\) failed|SST failed|.*Will never receive state|.*Donor \\S+ is no longer in the group)");
 
   @Override
   public String getName() {
@@ -73,6 +75,12 @@ public final class MariaDbPlugin implements DatabasePlugin {
   @Override
   public boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
     return JOIN_FAILURE.matcher(description).find();
+  }
+
+  /** InnoDB writes its modified pages before it exits. */
+  @Override
+  public Duration getStopTimeout(Map<String, String> options) {
+    return Duration.ofMinutes(1);
   }
 
   @Override

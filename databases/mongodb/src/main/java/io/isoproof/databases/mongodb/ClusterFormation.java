@@ -5,6 +5,7 @@ import com.mongodb.TagSet;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
+import io.isoproof.databases.common.NodeProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.bson.Document;
 /** Initiates the replica sets and adds the shards of a cluster that the run started. Immutable. */
 final class ClusterFormation {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_VOTER_COUNT = 7;
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
   private static final String NODE_TAG = "node";
   private static final String SET_TAG = "replicaSet";
@@ -30,11 +30,12 @@ final class ClusterFormation {
 
   /** Idempotent. Changes no attached cluster, because its replica set names lack the run's ID. */
   void formCluster() {
-    topology.replicaSets().stream().filter(this::needsInitiation).forEach(this::initiateReplicaSet);
+    topology.replicaSets().forEach(this::formReplicaSet);
     for (Topology.ReplicaSet replicaSet : topology.replicaSets()) {
-      if (replicaSet.role() == Topology.Role.SHARD && isStartedByRun(replicaSet)) {
+      if (replicaSet.role() == Topology.Role.SHARD
+          && isStartedByRun(replicaSet, requireReachableNodes(replicaSet.members()).getFirst())) {
         connections.runAdminCommand(
-            topology.routers().getFirst(),
+            requireReachableNodes(topology.routers()).getFirst(),
             new Document("addShard", replicaSet.formatSeedList()),
             TIMEOUT);
       }
@@ -56,28 +57,77 @@ final class ClusterFormation {
         .toList();
   }
 
-  boolean needsInitiation(Topology.ReplicaSet replicaSet) {
-    // A member reports isreplicaset only while it has no configuration.
-    return connections
-            .describeNode(replicaSet.members().getFirst())
-            .getBoolean("isreplicaset", false)
-        && isStartedByRun(replicaSet);
+  /** Returns those of {@code nodes} that answer, so that nothing waits for a lost machine. */
+  List<Node> requireReachableNodes(List<Node> nodes) {
+    List<Node> reachableNodes =
+        NodeProbe.selectNodes(nodes, node -> !connections.describeNode(node).isEmpty());
+    if (reachableNodes.isEmpty()) {
+      throw new IllegalStateException("none of " + Connections.formatAddresses(nodes) + " answers");
+    }
+    return reachableNodes;
   }
 
-  private boolean isStartedByRun(Topology.ReplicaSet replicaSet) {
+  boolean needsInitiation(Topology.ReplicaSet replicaSet) {
+    return needsInitiation(replicaSet, requireReachableNodes(replicaSet.members()));
+  }
+
+  private boolean needsInitiation(Topology.ReplicaSet replicaSet, List<Node> reachableMembers) {
+    // A member reports isreplicaset only while it has no configuration.
+    return reachableMembers.stream()
+            .allMatch(member -> connections.describeNode(member).getBoolean("isreplicaset", false))
+        && isStartedByRun(replicaSet, reachableMembers.getFirst());
+  }
+
+  private boolean isStartedByRun(Topology.ReplicaSet replicaSet, Node member) {
     return connections
-        .runAdminCommand(
-            replicaSet.members().getFirst(), new Document("getCmdLineOpts", 1), TIMEOUT)
+        .runAdminCommand(member, new Document("getCmdLineOpts", 1), TIMEOUT)
         .getList("argv", String.class)
         .contains("--replSet=" + replicaSet.name());
   }
 
-  private void initiateReplicaSet(Topology.ReplicaSet replicaSet) {
+  /** An initiation needs an answer from each member, so the others are added afterwards. */
+  private void formReplicaSet(Topology.ReplicaSet replicaSet) {
+    List<Node> reachableMembers = requireReachableNodes(replicaSet.members());
+    if (needsInitiation(replicaSet, reachableMembers)) {
+      // Two minorities could initiate two sets.
+      List<Node> voters = replicaSet.getVoters();
+      if (2 * voters.stream().filter(reachableMembers::contains).count() <= voters.size()) {
+        throw new IllegalStateException(
+            "no majority of the voters of " + replicaSet.name() + " answers");
+      }
+      connections.runAdminCommand(
+          reachableMembers.getFirst(),
+          new Document("replSetInitiate", createConfiguration(replicaSet, reachableMembers)),
+          TIMEOUT);
+    }
+    Node member =
+        reachableMembers.stream()
+            .filter(node -> replicaSet.name().equals(connections.describeNode(node).get("setName")))
+            .findFirst()
+            .orElse(null);
+    if (member != null && countConfiguredMembers(member) < replicaSet.members().size()) {
+      connections.runAdminCommand(
+          member,
+          new Document("replSetReconfig", createConfiguration(replicaSet, replicaSet.members()))
+              .append("force", true),
+          TIMEOUT);
+    }
+  }
+
+  private int countConfiguredMembers(Node member) {
+    return connections
+        .runAdminCommand(member, new Document("replSetGetConfig", 1), TIMEOUT)
+        .get("config", Document.class)
+        .getList("members", Document.class)
+        .size();
+  }
+
+  private Document createConfiguration(Topology.ReplicaSet replicaSet, List<Node> nodes) {
     List<Document> members = new ArrayList<>();
-    for (Node node : replicaSet.members()) {
-      int voteCount = members.size() < MAX_VOTER_COUNT ? 1 : 0;
+    for (Node node : nodes) {
+      int voteCount = replicaSet.getVoters().contains(node) ? 1 : 0;
       members.add(
-          new Document("_id", members.size())
+          new Document("_id", replicaSet.members().indexOf(node))
               .append("host", node.formatAddress())
               .append(
                   "tags", new Document(NODE_TAG, node.name()).append(SET_TAG, replicaSet.name()))
@@ -89,12 +139,10 @@ final class ClusterFormation {
             .append(
                 "heartbeatIntervalMillis", electionTimeoutMillis / HEARTBEATS_PER_ELECTION_TIMEOUT)
             .append("heartbeatTimeoutSecs", Math.ceilDiv(electionTimeoutMillis, 1000));
-    Document configuration =
-        new Document("_id", replicaSet.name())
-            .append("configsvr", replicaSet.role() == Topology.Role.CONFIG_SERVER)
-            .append("members", members)
-            .append("settings", settings);
-    connections.runAdminCommand(
-        replicaSet.members().getFirst(), new Document("replSetInitiate", configuration), TIMEOUT);
+    return new Document("_id", replicaSet.name())
+        .append("version", 1)
+        .append("configsvr", replicaSet.role() == Topology.Role.CONFIG_SERVER)
+        .append("members", members)
+        .append("settings", settings);
   }
 }

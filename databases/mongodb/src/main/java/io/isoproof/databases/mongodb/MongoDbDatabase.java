@@ -17,7 +17,9 @@ import io.isoproof.databases.common.NodeProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.Document;
@@ -32,9 +34,15 @@ final class MongoDbDatabase implements Database {
   private final ClientOptions clientOptions;
   private final String databaseName;
   private final String collectionName;
+  private final List<Node> nodes;
+
+  /** Each node's latest answer, which stands for it while it is unreachable. */
+  private final Map<Node, Document> descriptions = new ConcurrentHashMap<>();
+
   private volatile boolean formed;
 
   MongoDbDatabase(Cluster cluster) {
+    nodes = cluster.nodes();
     topology = Topology.planTopology(cluster);
     connections = new Connections(cluster);
     formation = new ClusterFormation(cluster, topology, connections);
@@ -70,9 +78,7 @@ final class MongoDbDatabase implements Database {
   @Override
   public Optional<Client> openPinnedClient(Node node, Duration timeout) {
     Document description = connections.describeNode(node);
-    if (!isReplicaSetMember(description)
-        || description.containsKey("configsvr")
-        || description.getBoolean("arbiterOnly", false)) {
+    if (!isReplicaSetMember(description) || !storesLists(description)) {
       return Optional.empty(); // Routers, config servers and arbiters have no copy of the data.
     }
     // A shard's member has only some keys, and may have orphaned documents, so a router must ask
@@ -92,6 +98,32 @@ final class MongoDbDatabase implements Database {
     return Optional.of(new PinnedClient(client, new ListCollection(collection)));
   }
 
+  private static boolean storesLists(Document description) {
+    return !description.containsKey("configsvr") && !description.getBoolean("arbiterOnly", false);
+  }
+
+  @Override
+  public List<Node> findUnreadableNodes() {
+    NodeProbe.selectNodes(nodes, node -> !describeNode(node).isEmpty());
+    return nodes.stream()
+        .filter(node -> isUnreadable(descriptions.getOrDefault(node, new Document())))
+        .toList();
+  }
+
+  /** A delayed member reports its delay, under another name before version 5.0. */
+  private static boolean isUnreadable(Document description) {
+    return !storesLists(description)
+        || Stream.of("secondaryDelaySecs", "slaveDelay")
+            .anyMatch(
+                name -> description.get(name) instanceof Number delay && delay.longValue() > 0);
+  }
+
+  private Document describeNode(Node node) {
+    Document description = connections.describeNode(node);
+    descriptions.put(node, description);
+    return description;
+  }
+
   /**
    * A member reports {@code isreplicaset} instead of its set's name until it has a configuration.
    */
@@ -108,7 +140,7 @@ final class MongoDbDatabase implements Database {
           && formation.needsInitiation(topology.getConfigServers())) {
         return true;
       }
-      Document description = connections.describeNode(node);
+      Document description = describeNode(node);
       // Before setUp, a member has no configuration. Later, a restarted one has yet to load it.
       return hasSteadyState(description)
           || (!formed
@@ -143,7 +175,13 @@ final class MongoDbDatabase implements Database {
     } else {
       createCollection();
     }
-    topology.replicaSets().forEach(set -> set.members().forEach(this::requireInitialSyncFinished));
+    topology
+        .replicaSets()
+        .forEach(
+            set ->
+                formation
+                    .requireReachableNodes(set.members())
+                    .forEach(this::requireInitialSyncFinished));
     formed = true;
   }
 

@@ -3,10 +3,13 @@ package io.isoproof.databases.mongodb;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.databases.common.CommonOptions;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -52,6 +55,19 @@ public final class MongoDbPlugin implements DatabasePlugin {
   @Override
   public Set<String> getLauncherOptionNames() {
     return CommonOptions.LAUNCHER_OPTION_NAMES;
+  }
+
+  /** A member steps down, and WiredTiger writes a checkpoint, before it exits. */
+  @Override
+  public Duration getStopTimeout(Map<String, String> options) {
+    return Duration.ofMinutes(1);
+  }
+
+  @Override
+  public List<List<Node>> getVoterGroups(Cluster cluster) {
+    return Topology.planTopology(cluster).replicaSets().stream()
+        .map(Topology.ReplicaSet::getVoters)
+        .toList();
   }
 
   @Override

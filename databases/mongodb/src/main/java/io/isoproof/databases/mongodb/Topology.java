@@ -21,6 +21,12 @@ record Topology(List<Node> routers, List<ReplicaSet> replicaSets) {
   }
 
   record ReplicaSet(String name, Role role, List<Node> members) {
+    private static final int MAX_VOTER_COUNT = 7;
+
+    List<Node> getVoters() {
+      return members.subList(0, Math.min(members.size(), MAX_VOTER_COUNT));
+    }
+
     /** Returns the form that {@code --configdb} and {@code addShard} take. */
     String formatSeedList() {
       return name + "/" + Connections.formatAddresses(members);

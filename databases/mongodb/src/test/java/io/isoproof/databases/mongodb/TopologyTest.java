@@ -44,6 +44,16 @@ class TopologyTest {
             "run_config/host:2", "run_shard1/host:3,host:4", "run_shard2/host:5,host:6");
   }
 
+  @Test
+  void atMostSevenMembersOfEachReplicaSetVote() {
+    assertThat(planTopology(9, "0").replicaSets().getFirst().getVoters())
+        .map(Node::index)
+        .containsExactly(0, 1, 2, 3, 4, 5, 6);
+    assertThat(planTopology(9, "2").replicaSets())
+        .map(set -> set.getVoters().size())
+        .containsExactly(1, 3, 3);
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 2", "6, 2", "7, two", "7, -1"})
   void rejectsAShardCountThatDoesNotDivideTheNodes(int nodeCount, String shardCount) {

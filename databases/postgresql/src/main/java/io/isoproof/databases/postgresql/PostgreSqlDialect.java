@@ -78,10 +78,9 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
             + (replica && level.equals("SERIALIZABLE") ? "REPEATABLE READ" : level);
     if (!POSTGRESQL_VERSION.matcher(version).matches()) {
       // Another server may lack PostgreSQL's settings, and may commit despite any error.
-      return new ServerProfile(true, replica, List.of(setIsolation), Set.of());
+      return new ServerProfile(replica, List.of(setIsolation), Set.of());
     }
     return new ServerProfile(
-        true,
         replica,
         List.of(
             setIsolation,
@@ -91,6 +90,32 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
             // A scan of the small table would take a predicate lock on all of it.
             "SET LOCAL enable_seqscan = off"),
         Set.of(SERIALIZATION_FAILURE, DEADLOCK_DETECTED));
+  }
+
+  /**
+   * Only a user with the role {@code pg_read_all_settings} can see that a replica should stream.
+   */
+  @Override
+  public boolean isRecovered(Statement statement) throws SQLException {
+    return !POSTGRESQL_VERSION.matcher(queryText(statement, "SELECT version()")).matches()
+        || queryText(
+                statement,
+                """
+                SELECT CASE
+                  WHEN pg_is_in_recovery() AND EXISTS (
+                    SELECT FROM pg_settings WHERE name = 'primary_conninfo' AND setting <> '')
+                  THEN EXISTS (
+                    SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming' OR status IS NULL)
+                  ELSE true END::text
+                """)
+            .equals("true");
+  }
+
+  private static String queryText(Statement statement, String sql) throws SQLException {
+    try (ResultSet row = statement.executeQuery(sql)) {
+      row.next();
+      return row.getString(1);
+    }
   }
 
   @Override

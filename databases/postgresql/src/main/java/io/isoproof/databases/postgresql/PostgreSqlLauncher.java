@@ -32,8 +32,9 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
                 "--max_connections=1000",
                 // The workload deadlocks often, and the default would detect that only after 1 s.
                 "--deadlock_timeout=10ms",
-                // Each aborted transaction would otherwise be logged. The history has its error.
-                "--log_min_messages=log",
+                // Each aborted transaction logs an error, which these two keep to one line.
+                "--log_min_error_statement=log",
+                "--log_error_verbosity=terse",
                 "--hot_standby_feedback=on",
                 "--wal_retrieve_retry_interval=200ms"));
     command.addAll(CommonOptions.getServerArguments(cluster));

@@ -9,6 +9,7 @@ import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
 import io.isoproof.databases.jdbc.SqlOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,23 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
       case "repeatable-read" -> "snapshot-isolation";
       default -> "read-committed";
     };
+  }
+
+  /**
+   * After the crash of a child process, the postmaster runs crash recovery and goes on. The first
+   * pattern names the process, and the second covers every other cause, such as the OOM killer.
+   */
+  @Override
+  public List<String> getCrashLogPatterns(Map<String, String> options) {
+    return List.of(
+        "\\(PID [0-9]+\\) was terminated by signal (4|6|7|8|11)\\b",
+        "all server processes terminated; reinitializing");
+  }
+
+  /** A primary waits for an unreachable replica for {@code wal_sender_timeout}, which is 60 s. */
+  @Override
+  public Duration getStopTimeout(Map<String, String> options) {
+    return Duration.ofSeconds(90);
   }
 
   @Override
