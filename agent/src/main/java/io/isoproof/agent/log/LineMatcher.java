@@ -34,6 +34,7 @@ final class LineMatcher {
    *
    * @param isLogComplete whether nothing more will be read
    */
+  @SuppressWarnings("JdkObsolete") // This is the streaming use that hitEnd and requireEnd are for.
   Optional<String> findExcerpt(Segment segment, boolean isLogComplete) {
     for (Matcher matcher : matchers) {
       matcher.reset(segment.text()).region(segment.startsLine() ? 0 : 1, segment.text().length());
