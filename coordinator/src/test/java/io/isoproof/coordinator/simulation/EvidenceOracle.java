@@ -73,8 +73,6 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private void checkTimeline(Node node) {
     List<NodeInterval> intervals = truth.log.getNodeTimeline().listIntervals(node.name());
-    // A takeover moves the time axis, because it cannot compare two machines' clocks.
-    boolean hasExactTimes = truth.log.getCoordinatorStarts().size() == 1;
     for (NodeInterval interval : intervals) {
       require(
           isExplained(node, interval.state())
@@ -87,7 +85,6 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               : Math.min(truth.observer.workloadEndMillis, toVirtualMillis(interval.endMillis()));
       require(
           interval.state() != NodeState.UP
-              || !hasExactTimes
               || truth
                       .getSamples(node)
                       .running()

@@ -65,7 +65,7 @@ final class SimulatedControlClient implements ControlClient {
     return addOperation(
         json,
         () -> {
-          run.observeRecord(recorders.addRecord(json), coordinator.machine);
+          run.observeRecord(recorders.addRecord(json));
           return null;
         });
   }

@@ -9,6 +9,7 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.transport.Json;
+import io.isoproof.workload.WorkerRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -117,6 +118,9 @@ final class SimulatedProcessControl implements ProcessControl {
   public void writeMessage(Object message) throws IOException {
     if (!isChild || !isAlive()) {
       throw new IOException("Broken pipe");
+    }
+    if (message instanceof WorkerRequest.Start start) {
+      run.observeWorkerStart(start.originClockMillis());
     }
     process.receiveMessage(message);
   }

@@ -9,7 +9,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
-import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
@@ -97,6 +96,7 @@ final class SimulatedRun {
   private final Set<Integer> streamIds = new HashSet<>();
   private final Map<RunPhase, Long> startMillisByPhase = new EnumMap<>(RunPhase.class);
   private RunPhase phase = RunPhase.STARTING;
+  private boolean hasStartedWorker;
 
   /** Starts a run in which only the last cluster has {@code defect}. */
   SimulatedRun(SimulatedFleet fleet, TestConfiguration configuration, DatabaseDefect defect) {
@@ -338,22 +338,23 @@ final class SimulatedRun {
   }
 
   /** Receives each control record when a majority has it. */
-  void observeRecord(ControlRecord record, SimulatedMachine writer) {
+  void observeRecord(ControlRecord record) {
     if (record instanceof ControlRecord.PhaseStarted start) {
       observePhase(start.phase());
-    } else if (record instanceof MetricsSample sample) {
-      // A coordinator that fails before its first sample delays the whole plan.
-      startMillisByPhase.put(
-          RunPhase.RUNNING,
-          sample.timeMillis()
-              - sample.elapsedMillis()
-              - (writer.getWallTimeMillis() - simulator.getNowMillis()));
     } else if (record instanceof FaultRecord fault && fault.state() == FaultState.HEALED) {
       assertThat(listEffectiveFaultIds())
           .as("P4: the faults in effect when one is logged as healed")
           .doesNotContain((long) fault.id());
     }
     observer.observeRecord(record);
+  }
+
+  /** A coordinator that fails before it starts a worker delays the whole plan. */
+  void observeWorkerStart(long originMillis) {
+    if (!hasStartedWorker) {
+      startMillisByPhase.put(RunPhase.RUNNING, originMillis);
+    }
+    hasStartedWorker = true;
   }
 
   void observeEffect(long faultId, SimulatedMachine machine) {

@@ -14,7 +14,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   /** From the end of the workload to a cluster's result, with a short lag and a confirmation. */
   private static final long SWEEP_MILLIS = 12_000;
 
-  private static final long VERDICT_MILLIS = 5_000;
+  private static final long VERDICT_MILLIS = 7_000;
 
   void checkDurations() {
     if (truth.healed || !truth.failures.stream().allMatch(this::isLossOrCrash)) {
