@@ -31,3 +31,9 @@ With the default 800 live keys, MariaDB showed `G-single-item` but no `lost-upda
 - **Dropping the MongoDB collection timed out** in one conformance run. A transaction outlives its connection, and holds a lock on the collection until it expires. Lowering the server's limit would not help an attached cluster, so tear-down kills the sessions that carry the run's application name.
 - **mongos does not listen until its config servers are initiated**, while set-up waits for all nodes. A router therefore counts as ready until then.
 - **Galera stayed down** in two runs. In one, all nodes stopped cleanly in the same second and none was marked `safe_to_bootstrap`; their positions were 13,532, 13,532 and 13,531. In the other, two nodes crashed just after the third had been cut off. On restart they refused the third's older history (4,210 against 6,011) and aborted. Always bootstrapping the first node would have restored service, but in the second run it would have discarded 1,801 write sets and blamed the database. The plugin leaves the cluster down.
+
+## Crashes that looked normal
+
+- **Galera's `Terminated.`** ends every abort. It was accepted because the cause of a failed state transfer, `Will never receive state`, came about 850 characters before the end of the output, and the plugin saw only 600. A partition of 90 s at 2,000 transactions a second reproduces that exit, because the donor's cache no longer has the missed write sets. The plugin now sees more output and accepts only the causes.
+- **A PostgreSQL backend's crash** leaves the postmaster running. `restart_after_crash=off` would turn it into an exit, but users can override that, and it would take the server's own recovery out of the test. The plugin declares the log lines instead.
+- **`wsrep_ready` is not recovery.** A restarted node stayed in the state Joined for 30 s while it applied 65,468 queued write sets under load. Readiness now means Synced.

@@ -42,6 +42,32 @@ The reachable nodes hold exactly what they would hold if that commit had never h
 them elect a leader in one case and not in the other. A lower threshold would have to promise less about
 old disks.
 
+## Bounds in shared memory
+
+The argument above made two ordinary situations fatal. A cluster whose third machine was lost at start-up never formed, and a
+planned crash beside a lost machine ended the cluster: in a run on 1,000 machines, two clusters never committed again. The
+argument holds only while a node knows nothing that its disk does not say.
+
+| Option | Result |
+|---|---|
+| Trust the disk once a peer has been silent for some time | Rejected: an old disk beside a long partition loses acknowledged writes |
+| Bootstrap when a majority is empty | Rejected: a wiped node and one that starts late are such a majority (`nodeThatLostItsDiskElectsNoNodeThatStartsForTheFirstTime`) |
+| Peers remember a count of each node's starts | Rejected: a backup from the node's latest start has the right count |
+| Store the boot ID, and the inode and ctime of a file, in the data directory | Rejected by reasoning: it detects `cp`, but not `rsync`, which skips that unchanged file, nor a file system snapshot |
+| The agent holds an unlinked file for the node | Rejected: it needs the agent's `/proc/PID/fd`, and an agent's crash loses it |
+| The node writes its own bounds to `/dev/shm` before each vote and acknowledgement | **Chosen.** No restored disk brings back an old version, so the file is absent or current |
+
+The launcher's first-start flag, rejected above, is now usable, because a replaced machine's node stays down instead of starting for
+the first time. The launcher turns the flag into a file with zero bounds, so repeating a node's command line claims nothing.
+
+- A leader records the entry at its commit index, before it applies an entry or sends that index. Its last entry would be too high: a
+  crash can lose an unsynced entry, and with two nodes of three left nobody could reach that bound.
+- A recorded term can be one in which nobody was elected. The node would then reject the real leader, so it polls its peers until it has one.
+- The cost is one 32-byte write to memory for each append request or commit. It was not measured.
+- A reboot beside a lost machine of three still stops the cluster until that machine returns. The argument above applies to it unchanged.
+
+With the write of the acknowledged entry removed, the four cases of `FaultToleranceTest` that keep shared memory across an old or empty disk fail.
+
 ## A full disk
 
 Three nodes shared a tmpfs that another process filled. A failed write of the log or of a checkpoint stopped
