@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -31,9 +32,9 @@ final class HealProgress {
   private final Map<String, String> agentByNode;
 
   /** The agents on which the fault may exist, each with its latest reply to a heal request. */
-  private final SortedMap<String, Reply> unhealedAgents = new TreeMap<>();
+  private final NavigableMap<String, Reply> unhealedAgents = new TreeMap<>();
 
-  private final SortedMap<String, String> problemByUnreadyNode = new TreeMap<>();
+  private final NavigableMap<String, String> problemByUnreadyNode = new TreeMap<>();
   private final Set<String> overdueAgents = new HashSet<>();
 
   /** The overdue agents that reported a failure. A later loss does not excuse them. */
