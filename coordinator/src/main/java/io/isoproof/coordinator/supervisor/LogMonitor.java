@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.LogMatch;
 import io.isoproof.agent.protocol.LogStatus;
@@ -120,7 +122,7 @@ public final class LogMonitor {
         String problem =
             status == null
                 ? "agent " + node.agent() + " did not report on its logs"
-                : status.problem();
+                : requireNonNull(status.problem());
         problems.put(node.name(), context.database().redactSecrets(problem));
       }
     }
