@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.ReadinessMonitor;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.placement.Placement.Location;
 import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start-up of one cluster. It never blocks, and it skips the nodes of lost machines. Each step
- * has {@code timeouts.startup}. Owned by the event loop.
+ * The start-up of one cluster. It never blocks. Each step has {@code timeouts.startup}. Owned by
+ * the event loop.
  */
 final class ClusterStart {
   private static final long SET_UP_RETRY_MILLIS = 250;
@@ -78,7 +79,9 @@ final class ClusterStart {
     } else if (context.machines().hasLostMajority(clusterIndex)) {
       failStart(
           "%d of its %d nodes are on lost machines"
-              .formatted(nodeNames.size() - listRequiredNodes().size(), nodeNames.size()));
+              .formatted(
+                  nodeNames.stream().filter(context.machines()::isNodeLost).count(),
+                  nodeNames.size()));
     } else if (pollStep()) {
       step = Step.values()[step.ordinal() + 1];
       stepStartMillis = context.getClockMillis();
@@ -114,8 +117,25 @@ final class ClusterStart {
     };
   }
 
+  /** Leaves out a minority that no agent can start: its agents are away, or its data is lost. */
   private List<String> listRequiredNodes() {
-    return nodeNames.stream().filter(name -> !supervisors.nodes.isNodeLost(name)).toList();
+    List<String> absentNames =
+        listLocations().stream()
+            .filter(
+                node ->
+                    context.isAgentAway(node.agent()) || supervisors.nodes.isNodeLost(node.name()))
+            .map(Location::name)
+            .toList();
+    return 2 * absentNames.size() > nodeNames.size()
+        ? nodeNames
+        : nodeNames.stream().filter(name -> !absentNames.contains(name)).toList();
+  }
+
+  private List<Location> listLocations() {
+    return context
+        .getConfiguration()
+        .database()
+        .selectClusterPart(context.getPlacement().nodes(), clusterIndex);
   }
 
   private List<String> pollUnreadyNodes() {
@@ -192,11 +212,7 @@ final class ClusterStart {
   }
 
   private Optional<String> findRepeatedNodeFailure() {
-    return context
-        .getConfiguration()
-        .database()
-        .selectClusterPart(context.getPlacement().nodes(), clusterIndex)
-        .stream()
+    return listLocations().stream()
         .flatMap(
             node ->
                 context

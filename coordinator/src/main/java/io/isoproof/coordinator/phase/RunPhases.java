@@ -24,7 +24,7 @@ final class RunPhases {
     this.predecessorLog = predecessorLog;
     this.supervisors = supervisors;
     phases = new PhaseLog(context, predecessorLog.getLastPhase());
-    timer = new VerdictTimer(context, predecessorLog);
+    timer = new VerdictTimer(context);
     sweep = new SweepPhase(context, predecessorLog, supervisors, phases, timer);
   }
 
@@ -58,7 +58,10 @@ final class RunPhases {
       earlyEnd = workload.runWorkload();
     }
     startup.cancelStarts();
-    timer.restartTimer();
+    timer.startTimer(
+        predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
+            ? supervisors.sampler.getElapsedMillis() - predecessorLog.getWorkloadMillis()
+            : 0);
     phases.enterPhase(RunPhase.HEALING, earlyEnd.orElse(null));
     workload.endWorkload();
     timer.endPhase("heal");

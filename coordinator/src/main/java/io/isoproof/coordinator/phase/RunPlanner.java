@@ -46,7 +46,10 @@ record RunPlanner(
                     "warning: agent %s has version %s, and this coordinator has %s"
                         .formatted(agent.name(), agent.version(), Machine.VERSION)));
     Placement placement =
-        new PlacementPlanner(manifest.configuration(), agents)
+        new PlacementPlanner(
+                manifest.configuration(),
+                agents,
+                Math.max(0, countExpectedAgents() - agents.size()))
             .planPlacement(manifest.usesFleet(), portsPerNode);
     return new RunDescription(
         manifest.runId(),
@@ -54,9 +57,14 @@ record RunPlanner(
         placement);
   }
 
+  private int countExpectedAgents() {
+    LocalSettings.FleetSection section = manifest.localSettings().fleet();
+    return section == null ? 1 : section.agentCount();
+  }
+
   private List<AgentDescription> awaitAgents() {
     LocalSettings.FleetSection section = manifest.localSettings().fleet();
-    int expectedCount = section == null ? 1 : section.agentCount();
+    int expectedCount = countExpectedAgents();
     Duration timeout =
         section == null ? manifest.configuration().timeouts().startup() : section.joinTimeout();
     if (section != null) {

@@ -2,8 +2,6 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.log.RunLog;
-import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,22 +15,17 @@ final class VerdictTimer {
   private final Map<String, Long> millisByPhase = new LinkedHashMap<>();
   private long phaseStartMillis;
 
-  /** Starts now, or when a predecessor ended the workload, by the two machines' wall clocks. */
-  VerdictTimer(RunContext context, RunLog predecessorLog) {
+  VerdictTimer(RunContext context) {
     this.context = context;
     phaseStartMillis = context.getClockMillis();
-    predecessorLog.getPhases().stream()
-        .filter(start -> start.phase() == RunPhase.HEALING)
-        .findFirst()
-        .ifPresent(
-            start ->
-                millisByPhase.put(
-                    "takeover", Math.max(0, context.getWallTimeMillis() - start.timeMillis())));
   }
 
-  /** Excludes the time up to now. */
-  void restartTimer() {
+  /** Starts now. {@code takeoverMillis} have passed since a predecessor ended the workload. */
+  void startTimer(long takeoverMillis) {
     phaseStartMillis = context.getClockMillis();
+    if (takeoverMillis > 0) {
+      millisByPhase.put("takeover", takeoverMillis);
+    }
   }
 
   /** Attributes the time since the previous phase's end to {@code phaseName}. */

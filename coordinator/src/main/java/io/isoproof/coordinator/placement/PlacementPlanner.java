@@ -36,10 +36,21 @@ public final class PlacementPlanner {
 
   private final TestConfiguration configuration;
   private final List<AgentDescription> agents;
+  private final int missingAgentCount;
   private final Map<String, Integer> loadByAgent = new HashMap<>();
 
   public PlacementPlanner(TestConfiguration configuration, List<AgentDescription> agents) {
+    this(configuration, agents, 0);
+  }
+
+  /**
+   * Plans for a fleet in which {@code missingAgentCount} agents did not join. They may have been
+   * meant for a minority of the recorders or for the checker, whose work other agents then do.
+   */
+  public PlacementPlanner(
+      TestConfiguration configuration, List<AgentDescription> agents, int missingAgentCount) {
     this.configuration = configuration;
+    this.missingAgentCount = missingAgentCount;
     this.agents = agents.stream().sorted(Comparator.comparing(AgentDescription::name)).toList();
   }
 
@@ -128,9 +139,24 @@ public final class PlacementPlanner {
   private List<Location> placeRecorders(boolean separate) {
     List<String> names = configuration.listProcessNames(TargetRole.RECORDER);
     List<AgentDescription> candidates =
-        listRecorderCandidates(separate ? names.size() : 1, separate ? 1 : names.size());
+        separate
+            ? listRecorderCandidates(
+                names.size() - Math.min(missingAgentCount, (names.size() - 1) / 2), 1)
+            : listRecorderCandidates(1, names.size());
+    AgentDescription guestAgent = candidates.getFirst();
     List<Location> recorders = new ArrayList<>();
     for (String name : names) {
+      if (candidates.isEmpty()) {
+        // A later placement epoch makes it a guest, which moves when a spare joins.
+        recorders.add(
+            new Location(
+                name,
+                guestAgent.name(),
+                guestAgent.host(),
+                guestAgent.firstPort() + recorders.size(),
+                1));
+        continue;
+      }
       // Agents can share a machine, so an unused host takes precedence over the candidates' order.
       AgentDescription agent =
           Collections.min(
@@ -180,7 +206,8 @@ public final class PlacementPlanner {
   }
 
   private void requireCheckerAgent(List<Location> recorders) {
-    if (agents.stream().noneMatch(agent -> agent.roles().contains(Role.CHECKER))) {
+    if (missingAgentCount == 0
+        && agents.stream().noneMatch(agent -> agent.roles().contains(Role.CHECKER))) {
       throw new ConfigurationException("no connected agent allows the role 'checker'.");
     }
     if (agents.stream().noneMatch(agent -> hasSpaceForChecker(configuration, recorders, agent))) {

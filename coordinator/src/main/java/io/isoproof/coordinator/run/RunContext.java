@@ -113,10 +113,6 @@ public final class RunContext {
         && fleet.measureAbsenceMillis(name) > getTimeouts().agent().toMillis();
   }
 
-  public boolean isAgentLost(String name) {
-    return isAgentAway(name);
-  }
-
   public boolean isMachineLost(String agentName) {
     return machines.isLost(agentName);
   }

@@ -58,6 +58,9 @@ public final class RunLog {
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
 
+  /** The time of the current coordinator's last sample or phase, on its own wall clock. */
+  private @Nullable Long progressTimeMillis;
+
   /** Replays {@code records}, which are ordered by epoch and then by position in their stream. */
   public RunLog(List<? extends ControlRecord> records) {
     records.forEach(this::applyRecord);
@@ -107,6 +110,7 @@ public final class RunLog {
     switch (record) {
       case CoordinatorStarted start -> {
         coordinatorStarts.add(start);
+        progressTimeMillis = null;
         faultsById.clear();
         start.faults().forEach(this::applyRecord);
       }
@@ -117,11 +121,11 @@ public final class RunLog {
       }
       case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
       case PhaseStarted phase -> {
-        if (getLastPhase() == RunPhase.RUNNING) {
-          long sampledMillis =
-              samples.isEmpty() ? phases.getLast().timeMillis() : samples.getLast().timeMillis();
-          workloadMillis += Math.clamp(phase.timeMillis() - sampledMillis, 0, MAX_UNSAMPLED_MILLIS);
+        if (getLastPhase() == RunPhase.RUNNING && progressTimeMillis != null) {
+          workloadMillis +=
+              Math.clamp(phase.timeMillis() - progressTimeMillis, 0, MAX_UNSAMPLED_MILLIS);
         }
+        progressTimeMillis = phase.timeMillis();
         phases.add(phase);
       }
       case ControlRecord.AgentLocated location ->
@@ -147,6 +151,7 @@ public final class RunLog {
       }
       case MetricsSample sample -> {
         samples.add(sample);
+        progressTimeMillis = sample.timeMillis();
         if (getLastPhase() == RunPhase.RUNNING) {
           workloadMillis = sample.elapsedMillis();
         }
