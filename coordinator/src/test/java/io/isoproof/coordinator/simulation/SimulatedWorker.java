@@ -125,6 +125,10 @@ final class SimulatedWorker extends SimulatedProcess {
     }
   }
 
+  boolean isRunningWorkload() {
+    return task instanceof WorkerRequest.Start;
+  }
+
   private void continueTask() {
     TaskResult result = stopping ? null : attemptTask();
     if (result != null) {
