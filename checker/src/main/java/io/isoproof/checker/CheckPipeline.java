@@ -5,7 +5,6 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyPage;
-import io.isoproof.checker.inference.KeySelection;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.rules.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
@@ -15,8 +14,8 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
-import io.isoproof.history.digest.KeyRanges;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.DigestRead;
+import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -50,7 +50,7 @@ final class CheckPipeline implements AutoCloseable {
   private final ProofCollector collector;
   private int reportedEvidence;
 
-  CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning) {
+  CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning, boolean isLive) {
     this.history = history;
     this.options = options;
     policy = AnomalyPolicy.fromOptions(options);
@@ -68,7 +68,7 @@ final class CheckPipeline implements AutoCloseable {
             storage.pageLimiter()::limitMappedPages);
     graph = new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
     Timeline timeline = new Timeline(graph);
-    boolean expectsDigests = !history.isComplete() || !RangeDigest.selectRecords(history).isEmpty();
+    boolean expectsDigests = isLive || DigestRead.hasDigests(history);
     InferenceSettings settings =
         new InferenceSettings(
             policy.findWidestScope(),
@@ -98,9 +98,7 @@ final class CheckPipeline implements AutoCloseable {
   /** Analyzes the remaining blocks and returns the result. */
   CheckResult finishCheck() {
     inference.consumeBlocks();
-    Map<Integer, RangeDigest> digests = readDigests();
-    List<RangeDigest> mismatches = listMismatches(digests);
-    inference.finishHistory(!digests.isEmpty());
+    Optional<String> digestMismatch = inference.finishHistory();
     searchGraph();
     List<Gap> gaps = history.getGaps();
     List<Proof> proofs = collectFinalProofs(!gaps.isEmpty());
@@ -114,7 +112,7 @@ final class CheckPipeline implements AutoCloseable {
             inference
                 .getLostWriteDetector()
                 .explainUnprovenLoss(AnomalyPolicy.permitsDirtyReads(types))
-                .or(() -> mismatches.stream().findFirst().map(CheckPipeline::explainMismatch))
+                .or(() -> digestMismatch)
                 .or(() -> explainUndecidedType(types, proofs)));
   }
 
@@ -174,35 +172,12 @@ final class CheckPipeline implements AutoCloseable {
     return inference.hasSweepBegun();
   }
 
-  KeyPage listIncompleteKeys(int cursor, int pageSize) {
-    return inference.listKeys(
-        RangeDigest.selectRecords(history).isEmpty()
-            ? KeySelection.INCOMPLETE
-            : KeySelection.INCOMPLETE_WITH_DIGESTS,
-        cursor,
-        pageSize);
+  Map<Integer, KeyPage> listIncompleteKeys(Map<Integer, Long> firstKeyByCluster, int pageSize) {
+    return inference.listIncompleteKeys(firstKeyByCluster, pageSize);
   }
 
-  KeyPage listUndigestibleKeys(int cursor, int pageSize) {
-    return inference.listKeys(KeySelection.UNDIGESTIBLE, cursor, pageSize);
-  }
-
-  List<RangeDigest> listMismatchedDigests() {
-    return listMismatches(readDigests());
-  }
-
-  private Map<Integer, RangeDigest> readDigests() {
-    return inference.hasSweepBegun() ? RangeDigest.readDigests(history) : Map.of();
-  }
-
-  private List<RangeDigest> listMismatches(Map<Integer, RangeDigest> digests) {
-    return digests.isEmpty() ? List.of() : inference.sumUnsweptKeys().listMismatches(digests);
-  }
-
-  private static String explainMismatch(RangeDigest digest) {
-    return ("The final sweep's digest of the keys %d to %d differs from their recorded reads, and their lists were not read again."
-            + " A lost write would go unnoticed; inspect the database or repeat the run.")
-        .formatted(KeyRanges.getFirstKey(digest.range()), KeyRanges.getLastKey(digest.range()));
+  List<ListDigest> computeDigests(LongStream recentKeys) {
+    return inference.computeDigests(recentKeys);
   }
 
   /** Searches what was analyzed so far. Returns no proofs unless the evidence has changed. */

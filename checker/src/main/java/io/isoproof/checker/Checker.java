@@ -22,7 +22,8 @@ public final class Checker {
     if (!history.isComplete()) {
       throw new IllegalArgumentException("history is still growing; use Checker.follow");
     }
-    try (CheckPipeline pipeline = new CheckPipeline(history, options, Tuning.DEFAULT)) {
+    try (CheckPipeline pipeline =
+        new CheckPipeline(history, options, Tuning.DEFAULT, /* isLive= */ false)) {
       return pipeline.finishCheck();
     }
   }

@@ -2,15 +2,17 @@ package io.isoproof.checker;
 
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.Proof;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * A check of a growing history, for a caller that refreshes the history and has other work between
@@ -39,7 +41,7 @@ public final class LiveCheck implements AutoCloseable {
     this.history = history;
     this.options = options;
     pollInterval = tuning.pollInterval();
-    pipeline = new CheckPipeline(history, options, tuning);
+    pipeline = new CheckPipeline(history, options, tuning, /* isLive= */ true);
   }
 
   /**
@@ -63,27 +65,26 @@ public final class LiveCheck implements AutoCloseable {
    * Lists the keys to reread, or returns empty if the history has gaps: the reads that a key seems
    * to lack may be in one. This records no anomaly.
    *
-   * @param cursor 0, or the {@link KeyPage#nextCursor} of the previous page
-   * @param pageSize the number of keys after which the page ends at the next possible cursor
+   * @param firstKeyByCluster the clusters to list, each with the lowest key of its page
+   * @param pageSize the greatest number of keys for each cluster
    */
-  public Optional<KeyPage> listIncompleteKeys(int cursor, int pageSize) {
-    return listUnlessGaps(() -> pipeline.listIncompleteKeys(cursor, pageSize));
+  public Optional<Map<Integer, KeyPage>> listIncompleteKeys(
+      Map<Integer, Long> firstKeyByCluster, int pageSize) {
+    return queryUnlessGaps(() -> pipeline.listIncompleteKeys(firstKeyByCluster, pageSize));
   }
 
-  /** As {@link #listIncompleteKeys}, for the keys whose lists a sweep with digests must record. */
-  public Optional<KeyPage> listUndigestibleKeys(int cursor, int pageSize) {
-    return listUnlessGaps(() -> pipeline.listUndigestibleKeys(cursor, pageSize));
+  /**
+   * Returns the digests of the longest reads in all blocks, or empty if the history has gaps.
+   *
+   * @param recentKeys keys to leave out, beside those whose lists could reveal something new
+   */
+  public Optional<List<ListDigest>> computeDigests(LongStream recentKeys) {
+    return queryUnlessGaps(() -> pipeline.computeDigests(recentKeys));
   }
 
-  /** Returns the digests that differ from the recorded reads that they should stand for. */
-  public List<RangeDigest> listMismatchedDigests() {
+  private <T> Optional<T> queryUnlessGaps(Supplier<T> query) {
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
-    return pipeline.listMismatchedDigests();
-  }
-
-  private Optional<KeyPage> listUnlessGaps(Supplier<KeyPage> listing) {
-    hasUnsearchedBlocks |= pipeline.consumeBlocks();
-    return history.getGaps().isEmpty() ? Optional.of(listing.get()) : Optional.empty();
+    return history.getGaps().isEmpty() ? Optional.of(query.get()) : Optional.empty();
   }
 
   public boolean hasSweepBegun() {

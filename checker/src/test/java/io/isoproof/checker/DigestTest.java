@@ -1,151 +1,170 @@
 package io.isoproof.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.history.ControlRecord;
+import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
 import io.isoproof.history.digest.KeyRanges;
-import io.isoproof.history.digest.RangeDigest;
-import io.isoproof.history.digest.RangeSums;
+import io.isoproof.history.digest.ListDigest;
+import io.isoproof.history.digest.ListSum;
 import io.isoproof.proof.AnomalyType;
-import java.lang.reflect.Proxy;
+import io.isoproof.proof.InvalidProofException;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.verify.HistoryVerifier;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
 
 class DigestTest {
-  private static final String SWEEP = "@2-3 sweep-pinned rz";
+  @TempDir Path directory;
+
+  private final BatchRecording recording = new BatchRecording();
 
   @Test
-  void digestStandsForListsThatEqualARecordedRead() {
-    assertThat(checkHistory("rx1 ry1", "@0-1 ax1 ay1", "rx1 ry1", SWEEP).verdict())
-        .isEqualTo(Verdict.VALID);
-  }
+  void digestStandsForTheLongestReads() {
+    recordLines("ax1 ay1", "rx1 ry1");
+    recordDigest(computeDigest());
 
-  @ParameterizedTest
-  @ValueSource(strings = {"rx1", "rx21", "rx123", "ry12", "rx", "rx12 ry1"})
-  void digestOfAnyOtherListIsUnknown(String digestedReads) {
-    CheckResult result = checkHistory(digestedReads, "@0-1 ax1 ax2", "rx12", SWEEP);
-
-    assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
-    assertThat(result.reason()).contains("digest of the keys 0 to 1023 differs");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"rx1", "rx12"})
-  void digestStandsNeitherForAPredictedListNorForAnIncompleteOne(String digestedReads) {
-    assertThat(
-            checkHistory(digestedReads, "@0-1 ax1", "rx1", "@0-1 ax2", "rw", "rw", "rw", SWEEP)
-                .verdict())
-        .isEqualTo(Verdict.UNKNOWN);
+    assertThat(checkRecording().verdict()).isEqualTo(Verdict.VALID);
   }
 
   @Test
-  void keysWithoutACompleteReadAndSweptKeysAreUndigestible() {
-    HistorySource history =
-        new InMemoryHistory(
-            Histories.parseTransactions(
-                "aw1 ax1 ay1 az1", "ax2 ay2", "rw1 rz1", "sweep-pinned rz1"),
-            1,
-            List.of());
-    try (LiveCheck check = new LiveCheck(history, Histories.ALL_MODELS, Histories.MINIMAL_TUNING)) {
-      assertThat(check.listUndigestibleKeys(0, 10).orElseThrow().listKeys())
-          .containsExactly((long) 'x', (long) 'y', (long) 'z');
+  void digestOfOtherListsDenotesNoRead() {
+    recordLines("ax1 ay1", "rx1 ry1");
+    ListSum sum = new ListSum();
+    sum.addList('x', new long[] {1});
+    recordDigest(sum.createDigest(0, List.of()));
+
+    assertThat(checkRecording().reason()).contains("did not read every written key");
+  }
+
+  @Test
+  void digestLeavesOutRecentKeysAndListsThatCouldRevealSomething() {
+    recordLines("au1 av1 aw1", "aw2", "info ax1", "fail ay1", "az1 az2", "ru1 rv1 rw1 rx1 ry1 rz1");
+
+    assertThat(computeDigest('v').excludedKeys())
+        .containsExactly((long) 'v', (long) 'w', (long) 'x', (long) 'y', (long) 'z');
+  }
+
+  @Test
+  void digestLacksAnAppendThatIsRecordedAndReadLater() {
+    recordLines("ax1", "rx1");
+    ListDigest digest = computeDigest();
+    Map<Integer, Long> batchCounts = BatchRecording.countBatches(recording.getBatches());
+    recordLines("ax2", "rx12");
+    recording.addDigest(0, batchCounts, digest);
+
+    assertThat(checkRecording().reason()).startsWith("A write is lost or delayed");
+    try (HistorySource history = openHistory();
+        LiveCheck check = new LiveCheck(history, Histories.ALL_MODELS, Histories.MINIMAL_TUNING)) {
+      assertThat(check.listIncompleteKeys(Map.of(0, 0L), 10).orElseThrow().get(0).entries())
+          .containsExactly(new KeyPage.Entry('x', 2));
     }
   }
 
   @Test
-  void recordedListsBesideDigestsRevealACycle() {
-    assertThat(
-            checkHistory("rw1", "aw1 ax1 ay1", "ax2 ay2", "rw1", "sweep-pinned rx12 ry21").proofs())
-        .containsKey(AnomalyType.G0);
+  void listsBesideADigestRevealACycle() {
+    recordLines("aw1 ax1 ay1", "ax2 ay2", "rw1");
+    recordDigest(computeDigest());
+    recordLines("sweep-pinned rx12 ry21");
+
+    assertThat(checkRecording().proofs()).containsKey(AnomalyType.G0);
   }
 
   @Test
-  void runningSumsEqualTheLongestReadsOfUnsweptKeysUnderAnyTuning() {
-    for (long seed = 0; seed < 300; seed++) {
-      Random random = new Random(seed);
-      String[] lists = {"", "", "", "", "", ""};
-      String[] digested = lists.clone();
-      boolean[] swept = new boolean[lists.length];
-      List<String> lines = new ArrayList<>();
-      for (int index = 0; index < 50; index++) {
-        int key = random.nextInt(lists.length);
-        char name = (char) ('a' + key);
-        if (random.nextBoolean() && lists[key].length() < 9) {
-          lists[key] += lists[key].length() + 1;
-          lines.add("a" + name + lists[key].length());
-        } else {
-          swept[key] |= index > 45;
-          digested[key] = swept[key] ? "" : " r" + name + lists[key];
-          lines.add((index > 45 ? "sweep-pinned r" : "r") + name + lists[key]);
-        }
-      }
-      lines.add(SWEEP);
-      HistorySource history =
-          createHistory(
-              "rz" + String.join("", digested),
-              1 + random.nextInt(3),
-              lines.toArray(String[]::new));
-      try (LiveCheck check =
-          new LiveCheck(history, Histories.ALL_MODELS, RandomlyTunedChecker.createTuning(seed))) {
-        assertThat(check.listMismatchedDigests()).as("seed %d", seed).isEmpty();
-      }
+  void digestThatHasAnAppendContradictsItsLoss() {
+    recordLines("ax1", "rx1");
+    ListDigest digest = computeDigest();
+    Map<Integer, Long> batchCounts = BatchRecording.countBatches(recording.getBatches());
+    recordLines("sweep rx");
+    Proof proof = checkRecording().proofs().get(AnomalyType.LOST_WRITE).getFirst();
+    recording.addDigest(0, batchCounts, digest);
+
+    assertThat(checkRecording().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
+    try (HistorySource history = openHistory()) {
+      assertThatThrownBy(() -> new HistoryVerifier(history).confirmProof(proof))
+          .isInstanceOf(InvalidProofException.class)
+          .hasMessageContaining("reads element 1 of key 120 in the final sweep");
     }
   }
 
   @Test
-  void rangesPartitionAllKeys() {
+  void pagesListEachIncompleteKeyOfTheRequestedClustersOnce() {
+    List<Long> keys =
+        LongStream.range(0, 300).map(key -> key + KeyRanges.KEYS_PER_CLUSTER).boxed().toList();
+    List<RecordedTransaction> transactions =
+        new ArrayList<>(Histories.parseTransactions("ax1", "sweep-pinned rx"));
+    transactions.addFirst(
+        RecordedTransaction.of(
+            "appends",
+            9,
+            Outcome.OK,
+            keys.stream().<MicroOperation>map(key -> new MicroOperation.Append(key, 1)).toList(),
+            Timing.of(0, 0)));
+    List<Long> listedKeys = new ArrayList<>();
+    try (LiveCheck check =
+        new LiveCheck(
+            new InMemoryHistory(transactions, 1, List.of()),
+            Histories.ALL_MODELS,
+            Histories.MINIMAL_TUNING)) {
+      for (Long firstKey = 0L; firstKey != null; ) {
+        Map<Integer, KeyPage> pages =
+            check.listIncompleteKeys(Map.of(1, firstKey), 7).orElseThrow();
+        assertThat(pages).containsOnlyKeys(1);
+        assertThat(pages.get(1).entries()).hasSizeBetween(1, 7);
+        listedKeys.addAll(pages.get(1).listKeys());
+        firstKey = pages.get(1).nextKey();
+      }
+    }
+    assertThat(listedKeys).isEqualTo(keys);
+  }
+
+  @Test
+  void rangesPartitionTheKeysOfEachCluster() {
+    long clusterKey = 3 * KeyRanges.KEYS_PER_CLUSTER;
     for (int range = 0; range < KeyRanges.RANGE_COUNT; range++) {
-      assertThat(KeyRanges.findRange(KeyRanges.getFirstKey(range))).isEqualTo(range);
-      assertThat(KeyRanges.findRange(KeyRanges.getLastKey(range))).isEqualTo(range);
+      long firstKey = clusterKey + KeyRanges.getFirstKey(range);
+      assertThat(KeyRanges.findRange(firstKey)).isEqualTo(range);
+      assertThat(KeyRanges.findFirstKey(clusterKey + KeyRanges.getLastKey(range)))
+          .isEqualTo(firstKey);
     }
   }
 
-  /** Returns the result, whose reason must be the same if every key is archived. */
-  private static CheckResult checkHistory(String digestedReads, String... lines) {
-    CheckResult result =
-        Checker.check(createHistory(digestedReads, 100, lines), Histories.ALL_MODELS);
-    assertThat(
-            Histories.checkWithTuning(
-                    createHistory(digestedReads, 1, lines),
-                    Histories.ALL_MODELS,
-                    Histories.MINIMAL_TUNING)
-                .reason())
-        .isEqualTo(result.reason());
-    return result;
+  private void recordLines(String... lines) {
+    for (RecordedTransaction parsed : Histories.parseTransactions(lines)) {
+      recording.addTransaction(0, parsed.sweepKind(), parsed.outcome(), parsed.microOperations());
+    }
   }
 
-  private static HistorySource createHistory(String digestedReads, int blockSize, String... lines) {
-    RangeSums sums = new RangeSums();
-    for (MicroOperation read :
-        Histories.parseTransactions(digestedReads).getFirst().microOperations()) {
-      long[] values =
-          ((MicroOperation.Read) read).values().stream().mapToLong(Long::longValue).toArray();
-      sums.addList(read.key(), values, values.length, 1);
+  private void recordDigest(ListDigest digest) {
+    recording.addDigest(0, BatchRecording.countBatches(recording.getBatches()), digest);
+  }
+
+  private ListDigest computeDigest(long... recentKeys) {
+    try (HistorySource history = openHistory();
+        LiveCheck check = new LiveCheck(history, Histories.ALL_MODELS, Histories.MINIMAL_TUNING)) {
+      return check.computeDigests(LongStream.of(recentKeys)).orElseThrow().getFirst();
     }
-    RangeDigest digest = sums.createDigest(0, 0);
-    List<ControlRecord> records =
-        List.of(
-            new ControlRecord(
-                -1,
-                0,
-                "{\"type\":\"RangesDigested\",\"digests\":[[0,0,%d,%d]]}"
-                    .formatted(digest.high(), digest.low())));
-    HistorySource transactions =
-        new InMemoryHistory(Histories.parseTransactions(lines), blockSize, List.of());
-    return (HistorySource)
-        Proxy.newProxyInstance(
-            HistorySource.class.getClassLoader(),
-            new Class<?>[] {HistorySource.class},
-            (_, method, arguments) ->
-                method.getName().equals("getControlRecords")
-                    ? records
-                    : method.invoke(transactions, arguments));
+  }
+
+  private CheckResult checkRecording() {
+    try (HistorySource history = openHistory()) {
+      return Checker.check(history, Histories.ALL_MODELS);
+    }
+  }
+
+  private HistorySource openHistory() {
+    return recording.openHistory(directory, new Random(1));
   }
 }

@@ -112,10 +112,10 @@ class LiveCheckTest {
 
   private static List<Long> listAllPages(LiveCheck check) {
     List<Long> keys = new ArrayList<>();
-    for (Integer cursor = 0; cursor != null; ) {
-      KeyPage page = check.listIncompleteKeys(cursor, 2).orElseThrow();
+    for (Long firstKey = 0L; firstKey != null; ) {
+      KeyPage page = check.listIncompleteKeys(Map.of(0, firstKey), 2).orElseThrow().get(0);
       keys.addAll(page.listKeys());
-      cursor = page.nextCursor();
+      firstKey = page.nextKey();
     }
     return keys;
   }

@@ -20,6 +20,7 @@ import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -133,7 +134,7 @@ class SweepTest {
         Histories.parseHistory(
             "ax1 ay1 az1", "ax2", "sweep-pinned rx12 ry1", "sweep-pinned rx1 ry1");
     try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
-      assertThat(check.listIncompleteKeys(0, 10).orElseThrow().entries())
+      assertThat(check.listIncompleteKeys(Map.of(0, 0L), 10).orElseThrow().get(0).entries())
           .containsExactly(new KeyPage.Entry('x', 2), new KeyPage.Entry('z', 1));
     }
   }
@@ -146,7 +147,7 @@ class SweepTest {
             1,
             List.of(new Gap("process 1", 2, 2, "The completion on line 2 has no invocation.")));
     try (LiveCheck check = new LiveCheck(history, ALL_MODELS)) {
-      assertThat(check.listIncompleteKeys(0, 10)).isEmpty();
+      assertThat(check.listIncompleteKeys(Map.of(0, 0L), 10)).isEmpty();
     }
   }
 

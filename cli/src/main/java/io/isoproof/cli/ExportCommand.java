@@ -2,7 +2,7 @@ package io.isoproof.cli;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.ReleasedDigests;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.JepsenExporter;
 import io.isoproof.history.jepsen.JepsenFormat;
@@ -97,7 +97,7 @@ final class ExportCommand implements Runnable {
         .map(ControlRecord::encodeJson)
         .ifPresent(records::add);
     if (filter.equals(ExportFilter.ALL)) {
-      records.addAll(RangeDigest.selectRecords(history));
+      records.addAll(ReleasedDigests.selectRecords(history));
     }
     return records;
   }

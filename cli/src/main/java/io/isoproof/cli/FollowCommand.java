@@ -36,9 +36,9 @@ final class FollowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    CheckOptions defaults =
-        HistoryCheck.createOptions(
-            Json.MAPPER.readValue(input.readLine(), TestConfiguration.class));
+    TestConfiguration configuration =
+        Json.MAPPER.readValue(input.readLine(), TestConfiguration.class);
+    CheckOptions defaults = HistoryCheck.createOptions(configuration);
     // An agent and other roles share the machine, so the limit is below a standalone check's.
     CheckOptions options =
         defaults
@@ -46,7 +46,11 @@ final class FollowCommand implements Callable<Integer> {
             .withScratchDirectory(scratchDirectory);
     RunFollower follower =
         new RunFollower(
-            directory, groupOptions.createGroup(), options, FollowCommand::printMessage);
+            directory,
+            configuration,
+            groupOptions.createGroup(),
+            options,
+            FollowCommand::printMessage);
     Thread.ofPlatform().daemon().name("follower").start(() -> runFollower(follower));
     Thread.ofPlatform().daemon().name("progress").start(() -> printProgress(follower));
     for (String line = input.readLine(); line != null; line = input.readLine()) {

@@ -4,12 +4,10 @@ import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.LiveCheck;
-import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.CheckFinished;
 import io.isoproof.coordinator.supervisor.CheckerMessage.FinishCheck;
-import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
-import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
+import io.isoproof.coordinator.supervisor.CheckerQueries;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.HistoryChunk;
 import io.isoproof.history.run.RunHistory;
@@ -21,6 +19,7 @@ import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.output.ReportWarmUp;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.RunLog;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -28,7 +27,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
@@ -43,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * the check. Any thread may submit requests; the one in {@link #serveRequests} owns the rest.
  */
 final class RunFollower {
-  private static final int KEYS_PER_PAGE = 100_000;
-
   /** How long no recorder may deliver a sealed batch before it counts as missing. */
   private static final Duration SEALED_READ_TIMEOUT = Duration.ofSeconds(45);
 
@@ -55,6 +51,7 @@ final class RunFollower {
   private static final Duration WARM_UP_PAUSE_STEP = Duration.ofSeconds(30);
 
   private final Path directory;
+  private final TestConfiguration configuration;
   private final CheckOptions options;
   private final Consumer<CheckerMessage> output;
   private final RecorderGroup recorders;
@@ -64,7 +61,8 @@ final class RunFollower {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicReference<@Nullable CheckerMessage> pendingRequest = new AtomicReference<>();
   private final Set<AnomalyType> provenTypes = new CopyOnWriteArraySet<>();
-  private @Nullable IncompleteKeys lastKeys;
+  private @Nullable CheckerMessage lastAnswer;
+  private long lastQueryId;
   private volatile long analyzedCount;
   private volatile long readProgressNanos;
   private volatile @Nullable FinishCheck lastFinishRequest;
@@ -73,10 +71,12 @@ final class RunFollower {
 
   RunFollower(
       Path directory,
+      TestConfiguration configuration,
       RecorderGroup recorders,
       CheckOptions options,
       Consumer<CheckerMessage> output) {
     this.directory = directory;
+    this.configuration = configuration;
     this.recorders = recorders;
     this.options = options.withAnomalyListener(this::announceAnomaly);
     this.output = output;
@@ -99,8 +99,8 @@ final class RunFollower {
 
   /** Replaces any unanswered request. Its batches are read while the current step still runs. */
   void submitRequest(CheckerMessage request) {
-    if (request instanceof ListIncompleteKeys list) {
-      reader.requireLengths(list.batchCounts());
+    if (request instanceof CheckerMessage.Query query) {
+      reader.requireLengths(query.batchCounts());
     } else if (request instanceof FinishCheck finish && !finish.equals(lastFinishRequest)) {
       lastFinishRequest = finish;
       readProgressNanos = System.nanoTime();
@@ -132,7 +132,7 @@ final class RunFollower {
       if (request instanceof FinishCheck finish && hasFinishedReading(finish)) {
         return finish;
       }
-      if (request instanceof ListIncompleteKeys list && tryListKeys(list)) {
+      if (request instanceof CheckerMessage.Query query && tryAnswerQuery(query)) {
         pendingRequest.compareAndSet(request, null);
       }
       if (check.hasSweepBegun()) {
@@ -219,30 +219,18 @@ final class RunFollower {
     nextWarmUpNanos = System.nanoTime() + WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos();
   }
 
-  /** Returns false if the history does not yet have the batches that {@code request} names. */
-  private boolean tryListKeys(ListIncompleteKeys request) {
-    if (lastKeys == null || lastKeys.requestId() != request.requestId()) {
-      if (!history.coversBatches(request.batchCounts())) {
+  /** Returns false if the history does not yet have the batches that {@code query} names. */
+  private boolean tryAnswerQuery(CheckerMessage.Query query) {
+    if (lastAnswer == null || lastQueryId != query.requestId()) {
+      if (!history.coversBatches(query.batchCounts())) {
         return false;
       }
       history.publishUnsettledBlocks();
-      Optional<KeyPage> listed =
-          request.beforeSweep()
-              ? check.listUndigestibleKeys(request.cursor(), KEYS_PER_PAGE)
-              : check.listIncompleteKeys(request.cursor(), KEYS_PER_PAGE);
-      KeyPage page = listed.orElse(new KeyPage(List.of(), null));
-      lastKeys =
-          new IncompleteKeys(
-              request.requestId(),
-              page.listKeys(),
-              page.listExpectedLengths(),
-              page.nextCursor(),
-              listed.isEmpty(),
-              listed.isPresent() && page.nextCursor() == null && !request.beforeSweep()
-                  ? check.listMismatchedDigests()
-                  : List.of());
+      lastAnswer =
+          CheckerQueries.answerQuery(query, check, history.getWorkerBatchCounts(), configuration);
+      lastQueryId = query.requestId();
     }
-    output.accept(lastKeys);
+    output.accept(lastAnswer);
     return true;
   }
 

@@ -57,7 +57,6 @@ final class RunFixture {
             List.of(MODEL),
             true,
             false,
-            0,
             false,
             new TestConfiguration.DatabaseSection(
                 "reference", 3, List.of(), 0, Map.of(), false, List.of(Map.of())),

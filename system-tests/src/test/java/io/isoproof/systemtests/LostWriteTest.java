@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.RunLog;
@@ -163,10 +163,7 @@ class LostWriteTest {
   void digestsGiveOneVerdictLiveColdAndInAnExport(int expectedExitCode) throws Exception {
     try (TestRun run =
         startRun(
-            "reread: 1s",
-            List.of(),
-            "appends-per-key: 1, min-operations: 4, read-fraction: 0.1",
-            0)) {
+            "reread: 1s", List.of(), "appends-per-key: 1, min-operations: 4, read-fraction: 0.1")) {
       run.awaitStatus(
           "the oldest keys are no longer recent",
           status -> status.sample() != null && status.sample().recordedTotal() > 5_000);
@@ -177,12 +174,11 @@ class LostWriteTest {
 
       run.awaitExit(expectedExitCode);
       try (HistorySource history = RunHistory.open(run.getDirectory())) {
-        assertThat(RangeDigest.readDigests(history).values()).anyMatch(digest -> digest.low() != 0);
+        assertThat(DigestRead.findReads(history, 0)).isNotEmpty();
       }
       if (expectedExitCode == 1) {
-        assertThat(run.readResults().get("anomaly-types"))
-            .map(JsonNode::asText)
-            .contains("lost-write");
+        // The confirmation also contradicts the earlier read of the lost element.
+        verifyLostWrite(run, "lost-write", "incompatible-order");
       }
       assertThat(run.runCommand("check").exitCode()).isEqualTo(expectedExitCode);
       assertThat(checkExport(run)).isEqualTo(expectedExitCode);
@@ -194,11 +190,10 @@ class LostWriteTest {
   }
 
   private TestRun startRun(String timeouts, List<String> lagFiles) throws Exception {
-    return startRun(timeouts, lagFiles, "rate: 1000, appends-per-key: 8", 250_000);
+    return startRun(timeouts, lagFiles, "rate: 1000, appends-per-key: 8");
   }
 
-  private TestRun startRun(
-      String timeouts, List<String> lagFiles, String workload, int sweepListLimit)
+  private TestRun startRun(String timeouts, List<String> lagFiles, String workload)
       throws Exception {
     Files.createDirectory(getLagDirectory());
     for (String file : lagFiles) {
@@ -210,7 +205,6 @@ class LostWriteTest {
         consistency-models: read-committed
         database: {plugin: %s, plugin-jars: %s, nodes: 3, options: {%s: "%s"}}
         workload: {workers: 4, processes: 2, live-keys: 32, key-distribution: uniform, %s}
-        sweep-list-limit: %d
         faults: none
         timeouts: {settle: 100ms, %s}
         """
@@ -220,7 +214,6 @@ class LostWriteTest {
                 LaggingPlugin.DIRECTORY_OPTION,
                 getLagDirectory(),
                 workload,
-                sweepListLimit,
                 timeouts);
     return new TestRun(directory.resolve("run"), testFile);
   }
@@ -259,9 +252,15 @@ class LostWriteTest {
   }
 
   private void verifyLostWrite(TestRun run) throws Exception {
+    verifyLostWrite(run, "lost-write");
+  }
+
+  private void verifyLostWrite(TestRun run, String... anomalyTypes) throws Exception {
     JsonNode results = run.readResults();
     assertThat(results.get("valid?").asText()).as("%s", results.get("reason")).isEqualTo("false");
-    assertThat(results.get("anomaly-types")).map(JsonNode::asText).containsExactly("lost-write");
+    assertThat(results.get("anomaly-types"))
+        .map(JsonNode::asText)
+        .containsExactlyInAnyOrder(anomalyTypes);
     Path proof = run.getDirectory().resolve("proofs/lost-write-1.json");
     IsoproofProcess.Result verification =
         IsoproofProcess.runCommand(directory, "verify", proof, "--history", run.getDirectory());

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,7 @@ public final class LiveBenchmark implements Callable<Integer> {
                 configuration)) {
       RunReplay replay = new RunReplay(run, recorder::addSegment);
       ListIncompleteKeys listRequest =
-          new ListIncompleteKeys(1, replay.readBatchCounts(), 0, false);
+          new ListIncompleteKeys(1, replay.readBatchCounts(), Map.of(0, 0L));
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
       follower.awaitIdleness();
       Duration workloadCpuTime = follower.getCpuTime();

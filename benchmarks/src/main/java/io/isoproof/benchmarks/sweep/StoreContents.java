@@ -4,7 +4,11 @@ import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.storage.Checkpoint;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.storage.LogPosition;
+import io.isoproof.history.digest.ExpectedDigests;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.ListSum;
 import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.RangeKeys;
 import io.isoproof.workload.generator.SweepShare;
 import io.isoproof.workload.generator.UniqueNumbers;
 import io.netty.buffer.ByteBuf;
@@ -47,6 +51,26 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
       values[index] = UniqueNumbers.encodeNumber(streamId, ++appendCounts[streamId]);
     }
     return values;
+  }
+
+  RangeKeys listOlderKeys() {
+    return new RangeKeys(keySpace, transactionCount, false);
+  }
+
+  /** Returns what a checker that has a read of every list would expect. */
+  ExpectedDigests computeDigests() {
+    RangeKeys keys = listOlderKeys();
+    return new ExpectedDigests(
+        Map.of(),
+        IntStream.range(0, keys.countRanges())
+            .parallel()
+            .mapToObj(
+                range -> {
+                  ListSum sum = new ListSum();
+                  keys.listKeys(range).forEach(key -> sum.addList(key, generateList(key)));
+                  return sum.createDigest(KeyRanges.getFirstKey(range), List.of());
+                })
+            .toList());
   }
 
   /** Writes the same checkpoint for each node. Table files are immutable, so nodes share them. */

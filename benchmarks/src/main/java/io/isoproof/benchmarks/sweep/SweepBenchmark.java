@@ -1,7 +1,5 @@
 package io.isoproof.benchmarks.sweep;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.Cluster;
@@ -10,12 +8,14 @@ import io.isoproof.benchmarks.check.CountConverter;
 import io.isoproof.benchmarks.overhead.ReferenceNodes;
 import io.isoproof.benchmarks.recording.LaunchOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -27,16 +27,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,6 +55,7 @@ public final class SweepBenchmark implements Callable<Integer> {
   private static final int WORKER_COUNT = PROCESS_COUNT * WORKERS_PER_PROCESS;
   private static final WorkloadOptions WORKLOAD = WorkloadOptions.createStandard(WORKER_COUNT);
   private static final long PROBE_TASK_ID = 1;
+  private static final long PROBE_KEY = KeySpace.computeMarkerKey(0, "benchmark");
   private static final long SWEEP_TASK_ID = 2;
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
@@ -78,7 +77,6 @@ public final class SweepBenchmark implements Callable<Integer> {
   @Option(names = "--lists", description = "Records every list instead of digests.")
   private boolean recordsLists;
 
-  private final Map<Integer, RangeDigest> digestsByRange = new HashMap<>();
   private final List<SweepingProcess> workers = new ArrayList<>();
 
   @Override
@@ -89,11 +87,7 @@ public final class SweepBenchmark implements Callable<Integer> {
     try {
       recordSweep(directory, contents);
       try (RunHistory history = RunHistory.open(directory)) {
-        if (recordsLists) {
-          SweepVerifier.verifyHistory(history, contents);
-        } else {
-          SweepVerifier.verifyDigests(history, digestsByRange, contents);
-        }
+        SweepVerifier.verifyHistory(history, contents);
       }
       System.out.println("the sweep returned the stored list of every key");
       return 0;
@@ -116,16 +110,26 @@ public final class SweepBenchmark implements Callable<Integer> {
       startNodes(nodes, contents);
       control.acquireEpoch(TIMEOUT).get();
       startWorkers(nodes.getCluster(), recorders.getGroup());
-      runTask(PROBE_TASK_ID, _ -> new WorkerRequest.Probe(PROBE_TASK_ID));
-      measureSweep(nodes, recorders, control, contents.countKeys());
+      runTask(
+          PROBE_TASK_ID, _ -> new WorkerRequest.AppendAndRead(PROBE_TASK_ID, List.of(PROBE_KEY)));
+      measureSweep(nodes, recorders, control, contents);
     } finally {
       killWorkers();
     }
   }
 
   private void measureSweep(
-      ReferenceNodes nodes, RecorderProcesses recorders, ControlClient control, long keyCount)
+      ReferenceNodes nodes,
+      RecorderProcesses recorders,
+      ControlClient control,
+      StoreContents contents)
       throws Exception {
+    ExpectedDigests digests = recordsLists ? null : contents.computeDigests();
+    int rangeCount = contents.listOlderKeys().countRanges();
+    List<WorkerRequest> requests =
+        IntStream.range(0, PROCESS_COUNT)
+            .mapToObj(index -> createRead(index, rangeCount, digests))
+            .toList();
     CpuMeter nodeMeter = new CpuMeter("nodes", nodes.getProcesses());
     CpuMeter workerMeter =
         new CpuMeter("workers", workers.stream().map(SweepingProcess::process).toList());
@@ -134,22 +138,11 @@ public final class SweepBenchmark implements Callable<Integer> {
             "recorders",
             IntStream.range(0, RECORDER_COUNT).mapToObj(recorders::getProcess).toList());
     long startNanos = System.nanoTime();
-    runTask(
-        SWEEP_TASK_ID,
-        share ->
-            new WorkerRequest.Sweep(
-                SWEEP_TASK_ID,
-                share,
-                PROCESS_COUNT,
-                transactionCount,
-                transactionCount,
-                IntStream.range(0, NODE_COUNT).boxed().toList(),
-                false,
-                recordsLists ? null : listProbedKeys(share)));
+    runTask(SWEEP_TASK_ID, requests::get);
     System.out.printf(
         Locale.ROOT,
         "swept %,d keys in %.1f s%n%s%n%s%n",
-        keyCount,
+        contents.countKeys(),
         (System.nanoTime() - startNanos) / 1e9,
         nodeMeter.formatUsage(),
         workerMeter.formatUsage());
@@ -163,12 +156,32 @@ public final class SweepBenchmark implements Callable<Integer> {
         recorderMeter.formatUsage());
   }
 
-  /** The probes append to keys of the first generation, so those are recorded as lists. */
-  private static List<Long> listProbedKeys(int share) {
-    return LongStream.range(0, WORKLOAD.liveKeyCount())
-        .filter(key -> WorkerRequest.Sweep.findShare(key, PROCESS_COUNT) == share)
-        .boxed()
-        .toList();
+  /** Returns one process's part of the sweep: its recent keys on each node, and its ranges. */
+  private WorkerRequest createRead(
+      int processIndex, int rangeCount, @Nullable ExpectedDigests digests) {
+    List<NodeRead> reads = new ArrayList<>();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      List<Integer> ranges =
+          IntStream.iterate(
+                  processIndex * NODE_COUNT + node,
+                  range -> range < rangeCount,
+                  range -> range + PROCESS_COUNT * NODE_COUNT)
+              .boxed()
+              .toList();
+      reads.add(
+          new NodeRead(
+              node,
+              new KeySelection.Recent(
+                  transactionCount, transactionCount, processIndex, PROCESS_COUNT)));
+      reads.add(
+          new NodeRead(
+              node,
+              new KeySelection.Older(
+                  transactionCount,
+                  ranges,
+                  digests == null ? null : digests.selectRanges(Set.copyOf(ranges)))));
+    }
+    return new WorkerRequest.Read(SWEEP_TASK_ID, reads);
   }
 
   private void killWorkers() {
@@ -222,9 +235,7 @@ public final class SweepBenchmark implements Callable<Integer> {
       Thread.ofPlatform().daemon().start(completions.getLast());
     }
     for (FutureTask<WorkerStatus> completion : completions) {
-      requireNonNull(completion.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).lastResult())
-          .digests()
-          .forEach(digest -> digestsByRange.put(digest.range(), digest));
+      completion.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
   }
 }

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,7 +51,11 @@ class LiveReplayTest {
       history.publishUnsettledBlocks();
       assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
       List<Long> incompleteKeys =
-          check.listIncompleteKeys(0, Integer.MAX_VALUE).orElseThrow().listKeys();
+          check
+              .listIncompleteKeys(Map.of(0, 0L), Integer.MAX_VALUE)
+              .orElseThrow()
+              .get(0)
+              .listKeys();
       history.finishHistory(replay.readBatchCounts());
 
       CheckResult result = check.awaitResult();

@@ -5,7 +5,6 @@ import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.PageBuilder;
-import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.archive.ArchiveAllocators;
 import io.isoproof.checker.inference.finding.Finding;
@@ -13,10 +12,8 @@ import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.finishing.BlockEndRanges;
 import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
 import io.isoproof.checker.inference.finishing.LostWriteDetector;
-import io.isoproof.checker.inference.grouping.BlockGrouper;
 import io.isoproof.checker.inference.grouping.BlockSummary;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
-import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.retraction.EdgeRetractor;
 import io.isoproof.checker.inference.retraction.RetractionQueue;
 import io.isoproof.checker.inference.rules.InferenceContext;
@@ -27,10 +24,9 @@ import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.storage.HeapLimiter;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.MicroOperation;
-import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
-import io.isoproof.history.digest.RangeSums;
+import io.isoproof.history.digest.ListDigest;
+import io.isoproof.history.digest.ReleasedDigests;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
@@ -40,12 +36,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /**
  * Streams a history's blocks into the dependency graph. Each phase decodes one batch of blocks,
@@ -68,6 +63,9 @@ public final class Inference {
   private final InferenceContext context;
   private final WorkerLocal<InferenceWorker> workers;
   private final List<KeyPartition> partitions;
+  private final KeyPartitions keys;
+  private final DigestResolver digestResolver;
+  private final SweepPlanner sweepPlanner;
   private final List<ProcessOrder> processShards;
   private final List<BlockSummary> summaries = new ArrayList<>();
   private final BlockEndRanges endRanges;
@@ -110,9 +108,12 @@ public final class Inference {
             pool,
             () -> new InferenceWorker(context, allocators, storage.bulkPool(), lostWriteDetector));
     partitions =
-        Stream.generate(() -> new KeyPartition(context, storage))
-            .limit(settings.partitionCount())
+        IntStream.range(0, settings.partitionCount())
+            .mapToObj(partition -> new KeyPartition(partition, context, storage))
             .toList();
+    keys = new KeyPartitions(partitions, pool, workers);
+    digestResolver = new DigestResolver(history, keys);
+    sweepPlanner = new SweepPlanner(context, keys);
     int shardCount =
         settings.orderScope().includes(OrderScope.PROCESS) ? ProcessOrder.SHARD_COUNT : 0;
     processShards =
@@ -163,15 +164,27 @@ public final class Inference {
     return hasNewBlocks;
   }
 
-  /** Draws the conclusions that need the whole history. No block may follow. */
-  public void finishHistory(boolean hasDigests) {
+  /**
+   * Draws the conclusions that need the whole history. No block may follow.
+   *
+   * @return why a stored history's {@link ReleasedDigests} rule out the verdict valid
+   */
+  public Optional<String> finishHistory() {
     if (settings.permitsDirtyReads()) {
       markSweptWriters();
     }
     spareBlocks.clear();
-    visitPartitions(
-        (worker, partition) -> partition.finishKeys(worker.finisher, worker.archive, hasDigests));
+    boolean hasReleasedDigests =
+        hasSweepBegun() && !ReleasedDigests.selectRecords(history).isEmpty();
+    Optional<String> mismatch =
+        hasReleasedDigests ? digestResolver.explainReleasedMismatch() : Optional.empty();
+    UnfinishedKeys unfinished =
+        UnfinishedKeys.select(context, keys, digestResolver.resolveDigests(), _ -> true);
+    keys.visitPartitions(
+        (worker, partition) ->
+            partition.finishKeys(unfinished, worker.finisher, worker.archive, hasReleasedDigests));
     addAuxiliaryVertices();
+    return mismatch;
   }
 
   /**
@@ -183,7 +196,7 @@ public final class Inference {
   public List<Finding> linkCommittedWriters() {
     markSweptWriters();
     FindingSampler conflicts = new FindingSampler();
-    visitAllKeys(
+    keys.visitAllKeys(
         (worker, state) -> {
           CommittedWriteOrder order = new CommittedWriteOrder(state, graph);
           Optional<CommittedWriteOrder.Conflict> conflict = order.findConflict();
@@ -196,15 +209,11 @@ public final class Inference {
     return conflicts.listFindings(AnomalyType.INCOMPATIBLE_ORDER);
   }
 
-  private RankSet getCommittedRanks() {
-    return settings.permitsDirtyReads() ? graph.getSweptRanks() : graph.getObservedRanks();
-  }
-
   private void markSweptWriters() {
     if (markedCount < getAnalyzedCount()
         && hasSweepBegun()
         && graph.getObservedRanks().countRanks() > 0) {
-      visitAllKeys(
+      keys.visitAllKeys(
           (_, state) -> CommittedWriteOrder.markSweptWriters(state, graph.getSweptRanks()));
       markedCount = getAnalyzedCount();
     }
@@ -212,49 +221,30 @@ public final class Inference {
 
   /** Numbers the vertices by key, so that the graph does not depend on the threads. */
   private void addAuxiliaryVertices() {
-    long[] keys =
+    long[] auxiliaryKeys =
         workers.listValues().stream()
             .flatMapToLong(worker -> worker.finisher.getAuxiliaryKeys().longStream())
             .sorted()
             .toArray();
     long firstVertex = getAnalyzedCount();
-    graph.growTo(firstVertex, keys.length);
+    graph.growTo(firstVertex, auxiliaryKeys.length);
     List<WorkerPool.Task> tasks = new ArrayList<>();
-    for (int start = 0; start < keys.length; start += AUXILIARY_VERTICES_PER_TASK) {
+    for (int start = 0; start < auxiliaryKeys.length; start += AUXILIARY_VERTICES_PER_TASK) {
       int from = start;
       tasks.add(
           worker -> {
             for (int index = from;
-                index < Math.min(keys.length, from + AUXILIARY_VERTICES_PER_TASK);
+                index < Math.min(auxiliaryKeys.length, from + AUXILIARY_VERTICES_PER_TASK);
                 index++) {
               workers
                   .get(worker)
                   .finisher
-                  .linkAuxiliaryVertex(loadState(worker, keys[index]), firstVertex + index);
+                  .linkAuxiliaryVertex(
+                      keys.loadState(worker, auxiliaryKeys[index]), firstVertex + index);
             }
           });
     }
     pool.runTasks(tasks);
-  }
-
-  private KeyState loadState(int workerIndex, long key) {
-    return partitions
-        .get(BlockGrouper.findPartition(key, partitions.size()))
-        .loadKey(key, workers.get(workerIndex).archive);
-  }
-
-  private void visitAllKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
-    visitPartitions(
-        (worker, partition) ->
-            partition.visitAllKeys(worker.archive, state -> visitor.accept(worker, state)));
-  }
-
-  private void visitPartitions(BiConsumer<InferenceWorker, KeyPartition> visitor) {
-    pool.runTasks(
-        partitions.stream()
-            .<WorkerPool.Task>map(
-                partition -> worker -> visitor.accept(workers.get(worker), partition))
-            .toList());
   }
 
   /** Makes everything that was inferred visible in the graph and the timeline. */
@@ -279,85 +269,19 @@ public final class Inference {
     return context.firstSweepRank().get() < getAnalyzedCount();
   }
 
-  /** Returns the sums over the longest read of each key that has no read in the final sweep. */
-  public RangeSums sumUnsweptKeys() {
-    WorkerLocal<RangeSums> remainders = new WorkerLocal<>(pool, RangeSums::new);
-    pool.runTasks(
-        partitions.stream()
-            .<WorkerPool.Task>map(
-                partition ->
-                    worker ->
-                        partition.sumRemainingKeys(
-                            workers.get(worker).archive, remainders.get(worker)))
-            .toList());
-    RangeSums sums = new RangeSums();
-    remainders.listValues().forEach(sums::addSums);
-    workers.listValues().forEach(worker -> sums.addSums(worker.archive.getUnsweptSums()));
-    return sums;
+  /** See {@link SweepPlanner#computeDigests}. */
+  public List<ListDigest> computeDigests(LongStream recentKeys) {
+    return sweepPlanner.computeDigests(recentKeys);
   }
 
-  /** Lists whole partitions from {@code cursor} on, until it has {@code pageSize} keys. */
-  public KeyPage listKeys(KeySelection selection, int cursor, int pageSize) {
-    if (settings.permitsDirtyReads() && cursor == 0) {
+  /** See {@link SweepPlanner#listIncompleteKeys}. */
+  public Map<Integer, KeyPage> listIncompleteKeys(
+      Map<Integer, Long> firstKeyByCluster, int pageSize) {
+    if (settings.permitsDirtyReads()) {
       markSweptWriters();
     }
-    Map<Long, Integer> keys = new TreeMap<>();
-    int from =
-        hasSweepBegun() || selection == KeySelection.UNDIGESTIBLE ? cursor : partitions.size();
-    while (from < partitions.size() && keys.size() < pageSize) {
-      int to = Math.min(partitions.size(), from + pool.getWorkerCount());
-      pool.mapInputs(
-              partitions.subList(from, to),
-              (worker, partition) ->
-                  partition.listIncompleteKeys(
-                      getCommittedRanks(),
-                      workers.get(worker).archive,
-                      selection != KeySelection.INCOMPLETE))
-          .forEach(
-              entries -> entries.forEach(entry -> keys.put(entry.key(), entry.expectedLength())));
-      if (selection == KeySelection.UNDIGESTIBLE && hasSweepBegun()) {
-        partitions
-            .subList(from, to)
-            .forEach(partition -> partition.visitSweptKeys(key -> keys.putIfAbsent(key, 0)));
-      }
-      from = to;
-    }
-    for (RecordedTransaction open : history.listOpenInvocations()) {
-      for (long key : listKeysMissingAppendsOf(open)) {
-        int partition = BlockGrouper.findPartition(key, partitions.size());
-        if (partition >= cursor && partition < from) {
-          keys.computeIfAbsent(
-              key, _ -> loadKey(0, key).computeExpectedLength(getCommittedRanks()));
-          keys.merge(key, 1, Integer::sum);
-        }
-      }
-    }
-    return new KeyPage(
-        keys.entrySet().stream()
-            .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
-            .toList(),
-        from < partitions.size() ? from : null);
-  }
-
-  /**
-   * A dead worker's open invocation is in no block yet. It committed if a read returned an append.
-   */
-  private List<Long> listKeysMissingAppendsOf(RecordedTransaction invocation) {
-    boolean observed = false;
-    List<Long> keys = new ArrayList<>();
-    for (MicroOperation operation : invocation.microOperations()) {
-      if (operation instanceof MicroOperation.Append(long key, long value)) {
-        KeyView view = loadKey(0, key);
-        observed |=
-            settings.permitsDirtyReads()
-                ? !view.isMissingFromSweep(value)
-                : view.findReader(value).isPresent();
-        if (view.isMissingFromSweep(value)) {
-          keys.add(key);
-        }
-      }
-    }
-    return observed ? keys : List.of();
+    return sweepPlanner.listIncompleteKeys(
+        firstKeyByCluster, pageSize, digestResolver.resolveDigests());
   }
 
   public FindingSampler getFindings() {
@@ -370,7 +294,7 @@ public final class Inference {
 
   /** Returns what is known about {@code key}. Workers may call this in phases of other stages. */
   public KeyView loadKey(int workerIndex, long key) {
-    return new KeyView(loadState(workerIndex, key), graph);
+    return new KeyView(keys.loadState(workerIndex, key), graph);
   }
 
   /** Returns buffers that other stages may overwrite until inference continues. */
@@ -491,7 +415,7 @@ public final class Inference {
     for (GroupedBlock block : batch) {
       partitions
           .get(partition)
-          .analyzeBlock(block, partition, worker.analyzer, worker.archive, worker.prefetcher);
+          .analyzeBlock(block, worker.analyzer, worker.archive, worker.prefetcher);
     }
   }
 

@@ -4,11 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the keys of a {@link KeySelection}.
+ * One page of a cluster's keys with a committed append that some read of the sweep lacks, or that
+ * the sweep has not read. The keys ascend.
  *
- * @param nextCursor the key partition at which the next page begins, or null after the last one
+ * @param nextKey the key at which the next page begins, or null after the last one
  */
-public record KeyPage(List<Entry> entries, @Nullable Integer nextCursor) {
+public record KeyPage(List<Entry> entries, @Nullable Long nextKey) {
   /** A key, and the length of its list on a node that lacks nothing. */
   public record Entry(long key, int expectedLength) {}
 

@@ -4,6 +4,7 @@ import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.inference.archive.ArchiveHandle;
 import io.isoproof.checker.inference.archive.ArchiveIndex;
 import io.isoproof.checker.inference.archive.KeyArchive;
+import io.isoproof.checker.inference.archive.RangeTotals;
 import io.isoproof.checker.inference.finishing.KeyFinisher;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
 import io.isoproof.checker.inference.key.ActiveKeys;
@@ -12,14 +13,16 @@ import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.rules.GroupAnalyzer;
 import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.checker.storage.NativeMemory;
+import io.isoproof.checker.storage.OffHeapLongMap;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.checker.storage.Storage;
-import io.isoproof.history.digest.RangeSums;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import io.isoproof.history.digest.ListSum;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,33 +33,31 @@ final class KeyPartition {
   /** How many groups are prefetched together. Their data must fit in the second-level cache. */
   private static final int PREFETCHED_GROUP_COUNT = 128;
 
+  private final int partition;
   private final InferenceContext context;
   private final ActiveKeys activeKeys;
   private final ArchiveIndex index;
   private final @Nullable KeyState[] prefetchedStates = new KeyState[PREFETCHED_GROUP_COUNT];
   private long keyCount;
 
-  KeyPartition(InferenceContext context, Storage storage) {
+  KeyPartition(int partition, InferenceContext context, Storage storage) {
+    this.partition = partition;
     this.context = context;
     activeKeys =
         new ActiveKeys(
             context.settings().getPartitionBudgetBytes(),
             context.settings().maxIdleRanks(),
             storage);
-    index = new ArchiveIndex(storage);
+    index = new ArchiveIndex(storage, context.settings().expectsDigests());
   }
 
   long getKeyCount() {
     return keyCount;
   }
 
-  /** Applies the groups of this {@code partition}. Blocks must be passed in order. */
+  /** Applies the groups of this partition. Blocks must be passed in order. */
   void analyzeBlock(
-      GroupedBlock block,
-      int partition,
-      GroupAnalyzer analyzer,
-      KeyArchive archive,
-      Prefetcher prefetcher) {
+      GroupedBlock block, GroupAnalyzer analyzer, KeyArchive archive, Prefetcher prefetcher) {
     int endGroup = block.partitionOffsets[partition + 1];
     for (int from = block.partitionOffsets[partition];
         from < endGroup;
@@ -75,70 +76,83 @@ final class KeyPartition {
   }
 
   /** Passes every key that may need finishing to {@code finisher}, at the end of the history. */
-  void finishKeys(KeyFinisher finisher, KeyArchive archive, boolean hasDigests) {
-    activeKeys.getStates().forEach(state -> finisher.finishKey(state, hasDigests));
+  void finishKeys(
+      UnfinishedKeys unfinished,
+      KeyFinisher finisher,
+      KeyArchive archive,
+      boolean hasReleasedDigests) {
+    Predicate<KeyState> finishKey =
+        state -> {
+          unfinished.digests().applyReads(state, context.graph().getSweepKinds());
+          return finisher.finishKey(state, hasReleasedDigests);
+        };
+    activeKeys.getStates().forEach(finishKey::test);
     visitArchivedKeys(
-        listUnfinishedKeys(hasDigests),
+        index.sortByAddress(unfinished.listKeys(partition, index).toLongArray()),
         archive,
         state -> {
           long handle = index.getEntry(state.key);
           boolean wasResolved = state.isResolved();
           archive.revertFinalization(handle, state);
-          if (finisher.finishKey(state, hasDigests) && !wasResolved) {
+          if (finishKey.test(state) && !wasResolved) {
             // The auxiliary vertex needs the readers that finishing has resolved.
             index.replaceEntry(state.key, handle, archive.archiveKey(state, true));
           }
         });
   }
 
-  /** Returns this partition's part of a {@link KeyPage}. */
-  List<KeyPage.Entry> listIncompleteKeys(
-      RankSet observedRanks, KeyArchive archive, boolean hasDigests) {
-    List<KeyPage.Entry> keys = new ArrayList<>();
+  /** Visits the active and the unfinished keys that {@code filter} accepts, in ascending order. */
+  void visitUnfinishedKeys(
+      UnfinishedKeys unfinished,
+      KeyArchive archive,
+      LongPredicate filter,
+      Consumer<KeyState> visitor) {
+    LongSet keys = unfinished.listKeys(partition, index);
+    activeKeys.getStates().forEach(state -> keys.add(state.key));
+    for (long key : keys.longStream().sorted().toArray()) {
+      if (filter.test(key)) {
+        visitor.accept(loadKey(key, archive));
+      }
+    }
+  }
+
+  /** Returns the keys for which no digest may stand. */
+  LongList listKeysRequiringLists(RankSet observedRanks, KeyArchive archive) {
+    LongList keys = new LongArrayList();
     Consumer<KeyState> collector =
         state -> {
-          int expectedLength = state.computeExpectedLength(observedRanks);
-          boolean needsDigest = hasDigests && state.sweepReader == KeyState.NONE;
-          if (needsDigest
-              ? !state.hasCompleteRead(observedRanks)
-              : state.shortestSweptLength < expectedLength) {
-            keys.add(new KeyPage.Entry(state.key, expectedLength));
+          if (!state.hasCompleteRead(observedRanks) || !state.hasOnlyOkVersions()) {
+            keys.add(state.key);
           }
         };
     activeKeys.getStates().forEach(collector);
-    visitArchivedKeys(listUnfinishedKeys(hasDigests), archive, collector);
+    LongSet candidates = index.listUnfinishedKeys(observedRanks, null);
+    index.collectIrregularKeys(candidates);
+    visitArchivedKeys(index.sortByAddress(candidates.toLongArray()), archive, collector);
     return keys;
   }
 
-  void visitSweptKeys(LongConsumer visitor) {
-    activeKeys
-        .getStates()
-        .forEach(
-            state -> {
-              if (state.sweepReader != KeyState.NONE) {
-                visitor.accept(state.key);
-              }
-            });
-    index.visitSweptKeys(visitor);
+  /** Sums the longest read of each key that {@link KeyArchive#getTotals} omits. */
+  RangeTotals sumRemainingKeys(KeyArchive archive) {
+    RangeTotals totals = new RangeTotals();
+    Consumer<KeyState> adder =
+        state -> totals.getSum(state.key).addList(state.key, state.copyOrder());
+    activeKeys.getStates().forEach(adder);
+    LongSet keys = index.listUnfinishedKeys(context.graph().getObservedRanks(), null);
+    keys.removeIf(key -> ArchiveHandle.isSummed(index.getEntry(key)));
+    visitArchivedKeys(index.sortByAddress(keys.toLongArray()), archive, adder);
+    return totals;
   }
 
-  /** Adds the longest read of each unswept key that {@link KeyArchive#getUnsweptSums} omits. */
-  void sumRemainingKeys(KeyArchive archive, RangeSums sums) {
-    Consumer<KeyState> adder =
-        state -> {
-          if (state.sweepReader == KeyState.NONE) {
-            long[] values = new long[state.length];
-            Arrays.setAll(values, state.elements::getValue);
-            sums.addList(state.key, values, values.length, 1);
-          }
-        };
-    activeKeys.getStates().forEach(adder);
-    visitArchivedKeys(
-        Arrays.stream(listUnfinishedKeys(true))
-            .filter(key -> !ArchiveHandle.isSummed(index.getEntry(key)))
-            .toArray(),
-        archive,
-        adder);
+  /** Removes the longest read of {@code key} from {@code sum}, if the history has that key. */
+  void subtractLongestRead(long key, KeyArchive archive, ListSum sum) {
+    long entry = index.getEntry(key);
+    if (ArchiveHandle.isSummed(entry)) {
+      archive.addSummary(key, entry, sum, -1);
+    } else if (ArchiveHandle.isArchived(entry) || activeKeys.findState(key) != null) {
+      long[] values = loadKey(key, archive).copyOrder();
+      sum.addList(key, values, values.length, -1);
+    }
   }
 
   /** Passes the state of every key to {@code visitor}, which must not modify or keep it. */
@@ -155,12 +169,6 @@ final class KeyPartition {
       loadInactiveKey(key, archive, state);
     }
     return state;
-  }
-
-  /** Digests cover the unswept keys without a visit to each. */
-  private long[] listUnfinishedKeys(boolean hasDigests) {
-    return index.listUnfinishedKeys(
-        context.graph().getObservedRanks(), context.hasSweep() && !hasDigests);
   }
 
   /** Passes a temporary copy of each of {@code keys} to {@code visitor}. */
@@ -246,14 +254,14 @@ final class KeyPartition {
       keyCount++;
       return activeKeys.addState(key, block.baseRank);
     }
-    archive.updateUnsweptSums(key, handle, -1);
     long newHandle = archive.tryRecordReads(handle, block, group);
     if (newHandle != KeyArchive.NOT_RECORDED) {
       index.replaceEntry(key, handle, newHandle);
-      archive.updateUnsweptSums(key, newHandle, 1);
+      archive.updateTotals(key, handle, newHandle);
       return null;
     }
     KeyState state = activeKeys.addState(key, block.baseRank);
+    archive.updateTotals(key, handle, OffHeapLongMap.ABSENT);
     archive.restoreKey(handle, state);
     index.removeKey(state, handle);
     return state;
@@ -262,7 +270,7 @@ final class KeyPartition {
   private void archiveKey(KeyState state, boolean isTemporary, KeyArchive archive) {
     long handle = archive.archiveKey(state, isTemporary);
     index.addKey(state, handle);
-    archive.updateUnsweptSums(state.key, handle, 1);
+    archive.updateTotals(state.key, OffHeapLongMap.ABSENT, handle);
     activeKeys.removeState(state);
   }
 }

@@ -1,7 +1,6 @@
 package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
 import io.isoproof.checker.inference.key.KeyState;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -105,15 +104,5 @@ public final class KeyView {
     return element < 0 || state.getReader(element) == KeyState.UNREAD
         ? OptionalLong.empty()
         : OptionalLong.of(state.getReader(element));
-  }
-
-  /** Returns whether no read of the final sweep returned {@code value}. */
-  boolean isMissingFromSweep(long value) {
-    int element = state.elements.findElement(value);
-    return element < 0 || !state.isSwept(element);
-  }
-
-  int computeExpectedLength(RankSet observedRanks) {
-    return state.computeExpectedLength(observedRanks);
   }
 }

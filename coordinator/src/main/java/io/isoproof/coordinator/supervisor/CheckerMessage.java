@@ -2,7 +2,7 @@ package io.isoproof.coordinator.supervisor;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.isoproof.history.digest.RangeDigest;
+import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.outcome.RunOutcome;
@@ -20,40 +20,67 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(CheckerMessage.ListIncompleteKeys.class),
   @JsonSubTypes.Type(CheckerMessage.IncompleteKeys.class),
+  @JsonSubTypes.Type(CheckerMessage.ListDigests.class),
+  @JsonSubTypes.Type(CheckerMessage.DigestsListed.class),
   @JsonSubTypes.Type(CheckerMessage.FinishCheck.class),
   @JsonSubTypes.Type(CheckerMessage.Progress.class),
   @JsonSubTypes.Type(CheckerMessage.AnomalyProven.class),
   @JsonSubTypes.Type(CheckerMessage.CheckFinished.class)
 })
 public sealed interface CheckerMessage {
+  /** Input: a question. It is repeated until answered, and any later input replaces it. */
+  sealed interface Query extends CheckerMessage {
+    long requestId();
+
+    /**
+     * Returns, by stream, the batches that the checker must analyze first. They may decrease in a
+     * repetition.
+     */
+    Map<Integer, Long> batchCounts();
+  }
+
   /**
-   * Input: requests one page of the keys with a committed append that some read of the sweep lacks,
-   * or that the sweep has not read. It is repeated until answered, and any later input replaces it.
+   * Requests the keys with a committed append that some read of the sweep lacks, or that the sweep
+   * has not read.
    *
-   * @param batchCounts by worker stream, the batches that the checker must analyze first. They may
-   *     decrease in a repetition
-   * @param cursor 0 for the first page, and then {@link IncompleteKeys#nextCursor}
-   * @param beforeSweep true to list instead the keys for which no digest can stand
+   * @param firstKeyByCluster the clusters to list, each with the lowest key of its page: 0, and
+   *     then {@link IncompleteKeys.Page#nextKey}
    */
   record ListIncompleteKeys(
-      long requestId, Map<Integer, Long> batchCounts, int cursor, boolean beforeSweep)
-      implements CheckerMessage {}
+      long requestId, Map<Integer, Long> batchCounts, Map<Integer, Long> firstKeyByCluster)
+      implements Query {}
 
   /**
    * Output: the answer to {@link ListIncompleteKeys}.
    *
-   * @param expectedLengths for each key, the length of its list on a node that lacks nothing
-   * @param nextCursor null on the last page
-   * @param hasGaps whether the checker's history has gaps, in which case it lists no keys
-   * @param mismatchedDigests on the last page, the digests that differ from the recorded reads
+   * @param hasGaps whether the checker's history has gaps, in which case it has no page
    */
-  record IncompleteKeys(
-      long requestId,
-      List<Long> keys,
-      List<Integer> expectedLengths,
-      @Nullable Integer nextCursor,
-      boolean hasGaps,
-      List<RangeDigest> mismatchedDigests)
+  record IncompleteKeys(long requestId, Map<Integer, Page> pageByCluster, boolean hasGaps)
+      implements CheckerMessage {
+    /**
+     * Some of a cluster's keys, in ascending order.
+     *
+     * @param expectedLengths for each key, the length of its list on a node that lacks nothing
+     * @param nextKey null on the last page
+     */
+    public record Page(List<Long> keys, List<Integer> expectedLengths, @Nullable Long nextKey) {}
+  }
+
+  /**
+   * Requests the digests of all clusters' keys that had retired at {@code retiredTotal}.
+   *
+   * @param invocationTotal the total up to which the other keys have been live
+   */
+  record ListDigests(
+      long requestId, Map<Integer, Long> batchCounts, long retiredTotal, long invocationTotal)
+      implements Query {}
+
+  /**
+   * Output: the answer to {@link ListDigests}.
+   *
+   * @param digests null if the checker's history has gaps
+   */
+  record DigestsListed(long requestId, @Nullable ExpectedDigests digests)
       implements CheckerMessage {}
 
   /**

@@ -115,7 +115,7 @@ public final class CheckerSupervisor {
    * has.
    */
   public Optional<CheckerMessage.IncompleteKeys> listIncompleteKeys(
-      int cursor, boolean beforeSweep) {
+      Map<Integer, Long> firstKeyByCluster) {
     long requestId = context.log().allocateRequestId();
     keyRequestId = requestId;
     incompleteKeys = null;
@@ -127,8 +127,7 @@ public final class CheckerSupervisor {
                 new CheckerMessage.ListIncompleteKeys(
                     requestId,
                     context.log().addOwnLength(prefix.addReading(lengths)),
-                    cursor,
-                    beforeSweep));
+                    firstKeyByCluster));
           }
         };
     pool.startRequest();

@@ -1,7 +1,6 @@
 package io.isoproof.coordinator.sweep;
 
 import io.isoproof.coordinator.run.RunContext;
-import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.WorkerSupervisor;
@@ -11,7 +10,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -20,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Reads every key after the last heal, once the database commits again. Owned by the event loop.
@@ -111,54 +108,6 @@ public final class FinalSweep {
   /** Asks the recorders and the checker what to read, while the database settles. */
   private void planSweep() {
     invocationTotal = recorders.awaitInvocationTotal();
-    // If dirty reads are permitted, only a recorded list of the sweep proves a commit.
-    Optional<LongList> undigestibleKeys =
-        invocationTotal.isPresent()
-                && keySpace.countKeys(invocationTotal.getAsLong())
-                    > context.getConfiguration().sweepListLimit()
-                && !context.getConfiguration().sweepAllNodes()
-                && !permitsDirtyReads()
-                && clusterCount == 1
-            ? listUndigestibleKeys(computeRecentTotal())
-            : Optional.empty();
-
-    undigestibleKeys.ifPresent(
-        keys -> {
-          int parallelism = tasks.getParallelism(0);
-          int shareCount =
-              parallelism
-                  * Math.max(
-                      1, Math.ceilDiv(keys.size(), parallelism * MAX_UNDIGESTIBLE_KEYS_PER_SHARE));
-          undigestibleKeysByShare =
-              Stream.<LongList>generate(LongArrayList::new).limit(shareCount).toList();
-          keys.longStream()
-              .sorted()
-              .forEach(
-                  key ->
-                      undigestibleKeysByShare
-                          .get(WorkerRequest.Sweep.findShare(key, shareCount))
-                          .add(key));
-          context.printMessage(
-              "%d older keys have no complete read; digests may stand for the others"
-                  .formatted(keys.size()));
-        });
-  }
-
-  /** Returns those that had retired at {@code recentTotal}, or empty if digests cannot be used. */
-  private Optional<LongList> listUndigestibleKeys(long recentTotal) {
-    LongList keys = new LongArrayList();
-    for (Integer cursor = 0; cursor != null; ) {
-      CheckerMessage.IncompleteKeys page = checker.listIncompleteKeys(cursor, true).orElse(null);
-      if (page == null || page.hasGaps() || keys.size() > MAX_UNDIGESTIBLE_KEY_COUNT) {
-        return Optional.empty();
-      }
-      page.keys().stream()
-          .mapToLong(Long::longValue)
-          .filter(key -> keySpace.hasRetired(key, recentTotal))
-          .forEach(keys::add);
-      cursor = page.nextCursor();
-    }
-    return Optional.of(keys);
   }
 
   private long computeRecentTotal() {

@@ -6,7 +6,6 @@ import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
-import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerRequest;
@@ -42,12 +41,10 @@ public final class Rereads {
   private final RunContext context;
   private final WorkerTasks tasks;
   private final RecorderSupervisor recorders;
-  private final RangeRereads rangeRereads;
   private final CheckerSupervisor checker;
   private final SweptClusters clusters;
   private final Throttle messageThrottle;
   private final Set<Long> resolvedPageHashes = new HashSet<>();
-  private List<RangeDigest> mismatchedDigests = List.of();
   private boolean appendsAllowed;
   private OptionalLong firstPassMillis = OptionalLong.empty();
 
@@ -69,7 +66,6 @@ public final class Rereads {
     this.checker = checker;
     this.clusters = clusters;
     this.recorders = recorders;
-    rangeRereads = new RangeRereads(context, tasks, clusters.getSample(0));
     messageThrottle = context.createThrottle(Duration.ofSeconds(10));
   }
 
@@ -84,10 +80,6 @@ public final class Rereads {
       int remainingCount = MAX_LISTING_COUNT;
       while (remainingCount > 0) {
         remainingCount = resolveNewPages() ? remainingCount - 1 : 0;
-        if (!mismatchedDigests.isEmpty() && rangeRereads.hasRoundLeft()) {
-          rereadRanges();
-          remainingCount = MAX_LISTING_COUNT;
-        }
       }
       return Optional.empty();
     } catch (RereadException e) {
@@ -95,27 +87,25 @@ public final class Rereads {
     }
   }
 
-  private void rereadRanges() throws RereadException {
-    rangeRereads.addTasks(
-        mismatchedDigests,
-        recorders
-            .awaitInvocationTotal()
-            .orElseThrow(() -> new RereadException("no majority of the recorders answered")));
-    runTasks(context.getTimeouts().sweep(), "the ranges whose digests differ were not reread");
-  }
-
   /** Returns whether another listing could change the outcome. */
   private boolean resolveNewPages() throws RereadException {
     boolean hasReread = false;
-    mismatchedDigests = List.of();
-    for (Integer cursor = 0; cursor != null; ) {
-      CheckerMessage.IncompleteKeys page =
+    Map<Integer, Long> firstKeys = new java.util.TreeMap<>();
+    clusters.listIncludedIndexes().forEach(index -> firstKeys.put(index, 0L));
+    while (!firstKeys.isEmpty()) {
+      CheckerMessage.IncompleteKeys answer =
           checker
-              .listIncompleteKeys(cursor, false)
+              .listIncompleteKeys(Map.copyOf(firstKeys))
               .orElseThrow(() -> new RereadException("no checker listed the keys to reread"));
-      if (page.hasGaps()) {
+      if (answer.hasGaps()) {
         throw new RereadException("the checker's copy of the history has gaps");
       }
+      var pages = answer.pageByCluster().values();
+      CheckerMessage.IncompleteKeys.Page page =
+          new CheckerMessage.IncompleteKeys.Page(
+              pages.stream().flatMap(part -> part.keys().stream()).toList(),
+              pages.stream().flatMap(part -> part.expectedLengths().stream()).toList(),
+              null);
       if (!page.keys().isEmpty()
           && resolvedPageHashes.add(
               page.keys().stream().mapToLong(key -> HashCommon.murmurHash3(~key)).sum())) {
@@ -124,14 +114,15 @@ public final class Rereads {
         }
         hasReread = true;
       }
-      cursor = page.nextCursor();
-      mismatchedDigests = page.mismatchedDigests();
+      answer
+          .pageByCluster()
+          .forEach((index, part) -> firstKeys.compute(index, (_, _) -> part.nextKey()));
     }
     return hasReread;
   }
 
   /** Returns false if some append is still on no node, in which case the run cannot pass. */
-  private boolean resolvePage(CheckerMessage.IncompleteKeys page) throws RereadException {
+  private boolean resolvePage(CheckerMessage.IncompleteKeys.Page page) throws RereadException {
     TestConfiguration.Timeouts timeouts = context.getTimeouts();
     firstPassMillis = OptionalLong.of(firstPassMillis.orElse(context.getClockMillis()));
     long recoveryDeadlineMillis = firstPassMillis.getAsLong() + timeouts.recovery().toMillis();
@@ -193,7 +184,7 @@ public final class Rereads {
    * Returns the state of the page's keys by the index of their cluster, unless that is excluded.
    */
   private Map<Integer, Convergence> splitPage(
-      CheckerMessage.IncompleteKeys page, long recoveryDeadlineMillis) {
+      CheckerMessage.IncompleteKeys.Page page, long recoveryDeadlineMillis) {
     Map<Integer, Convergence> convergenceByCluster = new TreeMap<>();
     IntStream.range(0, page.keys().size())
         .boxed()

@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.checker.LiveCheck;
-import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerQueries;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -12,6 +12,7 @@ import io.isoproof.transport.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -60,13 +61,13 @@ final class SimulatedChecker extends SimulatedProcess {
               List.copyOf(provenTypes)));
     }
     searchAnomalies();
-    if (request instanceof CheckerMessage.ListIncompleteKeys listing
+    if (request instanceof CheckerMessage.Query query
         && run.recorders.hasMajority(this)
         && (machine.checkerHasGaps
             || !run.delaysGaplessListings
             || simulator.getNowMillis() - requestMillis > 500)) {
       request = null;
-      listKeys(listing);
+      answerQuery(query);
     } else if (request instanceof CheckerMessage.FinishCheck finish
         && run.recorders.canReachAny(this)
         && simulator.drawBoolean(0.5)) {
@@ -93,18 +94,15 @@ final class SimulatedChecker extends SimulatedProcess {
     }
   }
 
-  private void listKeys(CheckerMessage.ListIncompleteKeys listing) {
-    try (LiveCheck check = run.history.openCheck()) {
-      KeyPage page =
-          check.listIncompleteKeys(listing.cursor(), SimulatedWorker.MAX_KEY_COUNT).orElseThrow();
-      output.accept(
-          new CheckerMessage.IncompleteKeys(
-              listing.requestId(),
-              page.listKeys(),
-              page.listExpectedLengths(),
-              page.nextCursor(),
-              machine.checkerHasGaps,
-              List.of()));
+  private void answerQuery(CheckerMessage.Query query) {
+    if (query instanceof CheckerMessage.ListDigests) {
+      output.accept(new CheckerMessage.DigestsListed(query.requestId(), null));
+    } else if (machine.checkerHasGaps) {
+      output.accept(new CheckerMessage.IncompleteKeys(query.requestId(), Map.of(), true));
+    } else {
+      try (LiveCheck check = run.history.openCheck()) {
+        output.accept(CheckerQueries.answerQuery(query, check, Map.of(), run.configuration));
+      }
     }
   }
 

@@ -186,7 +186,6 @@ final class SimulatedRun {
         List.of(ConsistencyModel.SNAPSHOT_ISOLATION),
         options.durability(),
         false,
-        /* sweepListLimit= */ Integer.MAX_VALUE,
         options.failFast(),
         new TestConfiguration.DatabaseSection(
             "simulated",

@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 public record ExpectedDigests(Map<Integer, Long> batchCounts, List<ListDigest> digests) {
   /** Returns the digests of one cluster. */
   public ExpectedDigests selectCluster(int clusterIndex) {
-    return selectDigests(firstKey -> firstKey / KeyRanges.KEYS_PER_CLUSTER == clusterIndex);
+    return selectDigests(firstKey -> KeyRanges.findCluster(firstKey) == clusterIndex);
   }
 
   /** Returns the part of one cluster's digests that a worker needs to read {@code ranges}. */

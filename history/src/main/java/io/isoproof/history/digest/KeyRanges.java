@@ -15,6 +15,10 @@ public final class KeyRanges {
 
   private KeyRanges() {}
 
+  public static int findCluster(long key) {
+    return (int) (key / KEYS_PER_CLUSTER);
+  }
+
   /** Returns the index of the range of {@code key} within its cluster. */
   public static int findRange(long key) {
     long scaled = (key & (KEYS_PER_CLUSTER - 1)) >>> MIN_WIDTH_BITS;

@@ -3,8 +3,12 @@ package io.isoproof.proof.verify;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.DigestRead;
+import io.isoproof.history.digest.LongestReads;
 import io.isoproof.proof.ProofTransaction;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -62,6 +66,30 @@ final class HistorySearch {
             index -> findInBlock(index, buffer -> selectRowsByKey(index, buffer, key), matches))
         .flatMap(Optional::stream)
         .findFirst();
+  }
+
+  /** Returns the rank of a digest that denotes a list of {@code key} with {@code element}. */
+  Optional<Long> findDigestWithElement(String key, String element) {
+    for (List<DigestRead> reads :
+        DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0)).values()) {
+      LongestReads longestReads =
+          new LongestReads(
+              history,
+              reads.getFirst().batchCounts(),
+              candidate -> history.formatKey(candidate).equals(key));
+      IntStream.range(0, history.getBlockCount()).forEach(longestReads::addBlock);
+      for (Map.Entry<Long, long[]> list : longestReads.takeLists().entrySet()) {
+        Optional<DigestRead> found =
+            reads.stream().filter(read -> read.digest().includesKey(list.getKey())).findFirst();
+        if (found.isPresent()
+            && Arrays.stream(list.getValue())
+                .mapToObj(history::formatElement)
+                .anyMatch(element::equals)) {
+          return Optional.of(found.get().rank());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<ProofTransaction> findOriginalInBlock(int blockIndex, ProofTransaction quoted) {

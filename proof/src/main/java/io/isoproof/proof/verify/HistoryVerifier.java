@@ -114,15 +114,26 @@ public final class HistoryVerifier {
   }
 
   private void confirmAbsentFromSweep(String key, String element) {
+    String description = "reads element " + element + " of key " + key + " in the final sweep";
+    search
+        .findDigestWithElement(key, element)
+        .ifPresent(
+            rank -> {
+              throw describeContradiction(history.getTransaction(rank).id(), description);
+            });
     confirmAbsence(
         key,
-        "reads element " + element + " of key " + key + " in the final sweep",
+        description,
         (transaction, operation) ->
             transaction.sweep()
                 && transaction.outcome() == Outcome.OK
                 && operation instanceof MicroOperation.Read(_, List<Long> values)
                 && values != null
                 && values.stream().map(history::formatElement).anyMatch(element::equals));
+  }
+
+  private static InvalidProofException describeContradiction(String id, String description) {
+    return new InvalidProofException("the history's transaction with ID " + id + " " + description);
   }
 
   private void confirmAbsence(
@@ -139,8 +150,7 @@ public final class HistoryVerifier {
                             history.formatKey(operation.key()).equals(key)
                                 && contradictsClaim.test(transaction, operation)));
     if (contradiction.isPresent()) {
-      throw new InvalidProofException(
-          "the history's transaction with ID " + contradiction.get().id() + " " + description);
+      throw describeContradiction(contradiction.get().id(), description);
     }
     requireThat(
         history.getGaps().isEmpty(),

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param durability whether the run ends with the final sweep, which detects lost writes
  * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
- * @param sweepListLimit the number of keys up to which the sweep records every list, and no digest
  * @param failFast whether the first proven anomaly ends the workload
  * @param maxLostCount {@code fleet.max-lost}, or null for its default
  */
@@ -35,7 +34,6 @@ public record TestConfiguration(
     List<ConsistencyModel> consistencyModels,
     boolean durability,
     boolean sweepAllNodes,
-    int sweepListLimit,
     boolean failFast,
     DatabaseSection database,
     WorkloadSection workload,
@@ -168,7 +166,6 @@ public record TestConfiguration(
         consistencyModels,
         durability,
         sweepAllNodes,
-        sweepListLimit,
         failFast,
         database,
         workload,

@@ -41,7 +41,7 @@ public final class TestFileParser {
           "consistency-models",
           "durability",
           "sweep-all-nodes",
-          "sweep-list-limit",
+          "sweep-list-limit", // Ignored. Test files of an earlier release may have it.
           "fail-fast",
           "database",
           "workload",
@@ -209,7 +209,6 @@ public final class TestFileParser {
         // clears a mismatch,
         // which can hide one replica's wrong read. Turn them on once that is solved
         // (journal/sweep-digests.md).
-        root.getInteger("sweep-list-limit", 0, Integer.MAX_VALUE, Integer.MAX_VALUE),
         root.getBoolean("fail-fast", false),
         database,
         workload,

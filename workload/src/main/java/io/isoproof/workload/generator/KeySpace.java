@@ -2,10 +2,12 @@ package io.isoproof.workload.generator;
 
 import static io.isoproof.history.digest.KeyRanges.KEYS_PER_CLUSTER;
 
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.WorkloadOptions;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Maps the run's total of recorded invocations to the live key of each slot, so that processes
@@ -76,6 +78,17 @@ public final class KeySpace {
         .sum();
   }
 
+  /** Returns the keys that are live at any total from {@code firstTotal} to {@code lastTotal}. */
+  public LongStream streamLiveKeys(long firstTotal, long lastTotal) {
+    return IntStream.range(0, getSlotCount())
+        .boxed()
+        .flatMapToLong(
+            slot ->
+                LongStream.rangeClosed(
+                        getGeneration(slot, firstTotal), getGeneration(slot, lastTotal))
+                    .map(generation -> getKey(slot, generation)));
+  }
+
   public int chooseSlot(RandomGenerator random) {
     int index =
         Arrays.binarySearch(
@@ -110,7 +123,7 @@ public final class KeySpace {
   }
 
   public static int computeClusterIndex(long key) {
-    return (int) (key / KEYS_PER_CLUSTER);
+    return KeyRanges.findCluster(key);
   }
 
   /**

@@ -68,9 +68,14 @@ public final class ArchiveHandle {
     return handle >>> SWEEP_SHIFT != 0;
   }
 
-  /** Returns whether the key is unswept, and its summary is a recorded read with all ok appends. */
-  public static boolean isSummed(long handle) {
-    return getFinalization(handle) == Finalization.COMPLETE && !isSwept(handle);
+  /** Returns whether an index entry is that of an archived key that the sweep has not read. */
+  public static boolean isUnswept(long entry) {
+    return isArchived(entry) && !isSwept(entry);
+  }
+
+  /** Returns whether an index entry's summary is the key's longest read. */
+  public static boolean isSummed(long entry) {
+    return isArchived(entry) && getFinalization(entry) == Finalization.COMPLETE;
   }
 
   static long markSwept(long handle) {

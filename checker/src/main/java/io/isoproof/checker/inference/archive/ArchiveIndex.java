@@ -11,7 +11,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link ArchiveHandle}s of one partition's keys. A work list and two counts identify the keys
@@ -24,10 +25,16 @@ public final class ArchiveIndex {
   /** Keys with the indeterminate writer of an unread append, or with none if not finalized. */
   private final FinishingList finishingList;
 
+  /** Keys that were archived without {@link KeyState#hasOnlyOkVersions}, while that is tracked. */
+  private final FinishingList irregularKeys;
+
+  private final boolean tracksIrregularKeys;
   private long unsweptCount;
   private long expectedReadCount;
 
-  public ArchiveIndex(Storage storage) {
+  public ArchiveIndex(Storage storage, boolean tracksIrregularKeys) {
+    this.tracksIrregularKeys = tracksIrregularKeys;
+    irregularKeys = new FinishingList(storage);
     handles = new OffHeapLongMap(storage.indexPool());
     finishingList = new FinishingList(storage);
   }
@@ -47,6 +54,9 @@ public final class ArchiveIndex {
     replaceEntry(state.key, OffHeapLongMap.ABSENT, handle);
     if (ArchiveHandle.getFinalization(handle) == Finalization.NONE && !state.isListed) {
       finishingList.addEntry(state.key, KeyState.NONE);
+    }
+    if (tracksIrregularKeys && !state.hasOnlyOkVersions()) {
+      irregularKeys.addEntry(state.key, KeyState.NONE);
     }
     for (int element = state.length; element < state.elements.size(); element++) {
       long append = state.elements.getAppend(element);
@@ -82,9 +92,12 @@ public final class ArchiveIndex {
 
   /**
    * Returns a superset of the archived keys for which the {@code KeyFinisher} would do anything
-   * now, in the order of their records.
+   * now.
+   *
+   * @param unsweptFilter selects the keys to add among those that the sweep has not read, or is
+   *     null to add none
    */
-  public long[] listUnfinishedKeys(RankSet observedRanks, boolean includesUnswept) {
+  public LongSet listUnfinishedKeys(RankSet observedRanks, @Nullable LongPredicate unsweptFilter) {
     LongSet keys = new LongOpenHashSet();
     finishingList.forEach(
         (key, writer) -> {
@@ -97,15 +110,18 @@ public final class ArchiveIndex {
             }
           }
         });
-    if (expectedReadCount > 0 || (includesUnswept && unsweptCount > 0)) {
+    if (expectedReadCount > 0 || (unsweptFilter != null && unsweptCount > 0)) {
       visitHandles(
           (key, handle) -> {
-            if (expectsRead(handle) || (includesUnswept && !ArchiveHandle.isSwept(handle))) {
+            if (expectsRead(handle)
+                || (unsweptFilter != null
+                    && !ArchiveHandle.isSwept(handle)
+                    && unsweptFilter.test(key))) {
               keys.add(key);
             }
           });
     }
-    return sortByAddress(keys.toLongArray());
+    return keys;
   }
 
   /** Returns all archived keys, in the order of their records. */
@@ -115,16 +131,18 @@ public final class ArchiveIndex {
     return sortByAddress(keys.toLongArray());
   }
 
-  public void visitSweptKeys(LongConsumer visitor) {
-    visitHandles(
-        (key, handle) -> {
-          if (ArchiveHandle.isSwept(handle)) {
-            visitor.accept(key);
+  /** Adds a superset of the archived keys without {@link KeyState#hasOnlyOkVersions}. */
+  public void collectIrregularKeys(LongSet keys) {
+    irregularKeys.forEach(
+        (key, _) -> {
+          if (ArchiveHandle.isArchived(handles.get(key))) {
+            keys.add(key);
           }
         });
   }
 
-  private long[] sortByAddress(long[] keys) {
+  /** Sorts archived {@code keys} into the order of their records, and returns them. */
+  public long[] sortByAddress(long[] keys) {
     long[] addresses =
         Arrays.stream(keys).map(key -> ArchiveHandle.getAddress(handles.get(key))).toArray();
     LongArrays.quickSort(addresses, keys);

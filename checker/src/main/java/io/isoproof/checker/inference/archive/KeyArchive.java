@@ -15,7 +15,7 @@ import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.VarintReader;
 import io.isoproof.checker.storage.VarintWriter;
 import io.isoproof.history.TransactionBlock;
-import io.isoproof.history.digest.RangeSums;
+import io.isoproof.history.digest.ListSum;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -43,7 +43,7 @@ public final class KeyArchive {
   private final VarintReader reader = new VarintReader();
   private final KeyDetailsCodec detailsCodec = new KeyDetailsCodec(writer, reader);
   private final KeySummary summary;
-  private final RangeSums unsweptSums = new RangeSums();
+  private final RangeTotals totals = new RangeTotals();
   private long readCount;
 
   public KeyArchive(
@@ -126,17 +126,33 @@ public final class KeyArchive {
     return handle;
   }
 
-  /** Returns this thread's part of the sums over all keys that {@link ArchiveHandle#isSummed}. */
-  public RangeSums getUnsweptSums() {
-    return unsweptSums;
+  /**
+   * Returns this thread's part of the archived keys' totals. The sums have the keys that are {@link
+   * ArchiveHandle#isSummed}.
+   */
+  public RangeTotals getTotals() {
+    return totals;
   }
 
-  /** Call this with {@code sign} 1 for each new handle, and with -1 before it is replaced. */
-  public void updateUnsweptSums(long key, long handle, int sign) {
-    if (context.settings().expectsDigests() && ArchiveHandle.isSummed(handle)) {
-      summary.loadSummary(handle);
-      unsweptSums.addList(key, summary.getValues(), summary.length, sign);
+  /** Call this for each change of a key's index entry, while the records of both exist. */
+  public void updateTotals(long key, long oldEntry, long newEntry) {
+    if (!context.settings().expectsDigests()) {
+      return;
     }
+    if (ArchiveHandle.isSummed(oldEntry) && !ArchiveHandle.isSummed(newEntry)) {
+      addSummary(key, oldEntry, totals.getSum(key), -1);
+    } else if (ArchiveHandle.isSummed(newEntry) && !ArchiveHandle.isSummed(oldEntry)) {
+      addSummary(key, newEntry, totals.getSum(key), 1);
+    }
+    totals.addUnsweptCount(
+        key,
+        (ArchiveHandle.isUnswept(newEntry) ? 1 : 0) - (ArchiveHandle.isUnswept(oldEntry) ? 1 : 0));
+  }
+
+  /** Adds the summary's list to {@code sum} with {@code sign}, without decoding the details. */
+  public void addSummary(long key, long handle, ListSum sum, int sign) {
+    summary.loadSummary(handle);
+    sum.addList(key, summary.getValues(), summary.length, sign);
   }
 
   /** Decodes an archived key into an empty {@code state}, and leaves it archived. */

@@ -52,10 +52,12 @@ public final class KeyFinisher {
   /**
    * Returns whether the key is now among {@link #getAuxiliaryKeys}.
    *
-   * @param hasDigests whether a digest stands for the longest read of an unswept key
+   * @param hasReleasedDigests whether {@code ReleasedDigests} stand for the longest read of an
+   *     unswept key
    */
-  public boolean finishKey(KeyState state, boolean hasDigests) {
-    int digestedLength = hasDigests && state.sweepReader == KeyState.NONE ? state.length : 0;
+  public boolean finishKey(KeyState state, boolean hasReleasedDigests) {
+    int digestedLength =
+        hasReleasedDigests && state.sweepReader == KeyState.NONE ? state.length : 0;
     resolver.resolveAllElements(state);
     for (int element = 0; element < state.elements.size(); element++) {
       finishElement(state, element, element < digestedLength);

@@ -235,6 +235,23 @@ public final class KeyState {
                         == (element < length));
   }
 
+  /**
+   * Returns whether a read of the whole version order can prove nothing by itself: no intermediate
+   * or aborted read, and no commit of an indeterminate transaction.
+   */
+  public boolean hasOnlyOkVersions() {
+    for (int index = 0; index < length; index++) {
+      if (!Append.isOk(getAppendAt(index))) {
+        return false;
+      }
+    }
+    return !hasPartialWriter();
+  }
+
+  public long[] copyOrder() {
+    return IntStream.range(0, length).mapToLong(elements::getValue).toArray();
+  }
+
   /** Returns whether the key has one version order, in which every writer is known. */
   public boolean isResolved() {
     return ordered && resolvedLength == length;

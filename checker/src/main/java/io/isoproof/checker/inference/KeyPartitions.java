@@ -1,0 +1,70 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.checker.inference.archive.KeyArchive;
+import io.isoproof.checker.inference.archive.RangeTotals;
+import io.isoproof.checker.inference.grouping.BlockGrouper;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.parallel.WorkerLocal;
+import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.history.digest.ListSum;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/** Access to all keys between the phases of inference. The pipeline's thread owns an instance. */
+record KeyPartitions(
+    List<KeyPartition> partitions, WorkerPool pool, WorkerLocal<InferenceWorker> workers) {
+
+  /** Returns the state of a key for reading. Any worker may call this. */
+  KeyState loadState(int workerIndex, long key) {
+    return findPartition(key).loadKey(key, workers.get(workerIndex).archive);
+  }
+
+  <T> List<T> mapPartitions(BiFunction<InferenceWorker, KeyPartition, T> mapper) {
+    return pool.mapInputs(
+        partitions, (worker, partition) -> mapper.apply(workers.get(worker), partition));
+  }
+
+  void visitPartitions(BiConsumer<InferenceWorker, KeyPartition> visitor) {
+    pool.runTasks(
+        partitions.stream()
+            .<WorkerPool.Task>map(
+                partition -> worker -> visitor.accept(workers.get(worker), partition))
+            .toList());
+  }
+
+  void visitAllKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
+    visitPartitions(
+        (worker, partition) ->
+            partition.visitAllKeys(worker.archive, state -> visitor.accept(worker, state)));
+  }
+
+  /** Returns the running totals of the archived keys; see {@link KeyArchive#getTotals}. */
+  RangeTotals sumArchivedKeys() {
+    RangeTotals totals = new RangeTotals();
+    workers.listValues().forEach(worker -> totals.addTotals(worker.archive.getTotals()));
+    return totals;
+  }
+
+  /** Returns the sums of the longest read of every key. It visits only the unfinished keys. */
+  RangeTotals sumLongestReads() {
+    RangeTotals totals = sumArchivedKeys();
+    visitPartitions(
+        (worker, partition) -> {
+          RangeTotals remainder = partition.sumRemainingKeys(worker.archive);
+          synchronized (totals) {
+            totals.addTotals(remainder);
+          }
+        });
+    return totals;
+  }
+
+  /** Removes the longest read of {@code key} from {@code sum}, if the history has that key. */
+  void subtractLongestRead(long key, ListSum sum) {
+    findPartition(key).subtractLongestRead(key, workers.get(0).archive, sum);
+  }
+
+  private KeyPartition findPartition(long key) {
+    return partitions.get(BlockGrouper.findPartition(key, partitions.size()));
+  }
+}

@@ -1,0 +1,208 @@
+package io.isoproof.checker.inference;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.inference.archive.KeyArchive;
+import io.isoproof.checker.inference.archive.RangeTotals;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.inference.rules.InferenceContext;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.ListDigest;
+import io.isoproof.history.digest.ListSum;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Says what the final sweep should find, and what it has yet to find. One thread owns it. */
+final class SweepPlanner {
+  /** Bounds the size of a message. The ranges that exclude the most keys get no digest. */
+  private static final int MAX_EXCLUDED_KEY_COUNT = 400_000;
+
+  /** A partition lists more than its share of a page, because the shares are not equal. */
+  private static final int PARTITION_QUOTA_MARGIN = 16;
+
+  private final InferenceContext context;
+  private final KeyPartitions keys;
+
+  SweepPlanner(InferenceContext context, KeyPartitions keys) {
+    this.context = context;
+    this.keys = keys;
+  }
+
+  /**
+   * Returns each range's digest of the longest reads. It leaves out {@code recentKeys} and the keys
+   * without {@link KeyState#hasCompleteRead} or {@link KeyState#hasOnlyOkVersions}.
+   */
+  List<ListDigest> computeDigests(LongStream recentKeys) {
+    Map<Long, LongSet> excludedByRange = new HashMap<>();
+    RankSet observedRanks = context.graph().getObservedRanks();
+    LongStream.concat(
+            recentKeys,
+            keys
+                .mapPartitions(
+                    (worker, partition) ->
+                        partition.listKeysRequiringLists(observedRanks, worker.archive))
+                .stream()
+                .flatMapToLong(list -> list.longStream()))
+        .forEach(
+            key ->
+                excludedByRange
+                    .computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new LongOpenHashSet())
+                    .add(key));
+    RangeTotals totals = keys.sumLongestReads();
+    List<ListDigest> digests = new ArrayList<>();
+    long excludedCount = 0;
+    for (long range :
+        Arrays.stream(totals.listRanges())
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(
+                    firstKey -> excludedByRange.getOrDefault(firstKey, LongSet.of()).size()))
+            .toList()) {
+      LongSet excludedKeys = excludedByRange.getOrDefault(range, LongSet.of());
+      excludedCount += excludedKeys.size();
+      if (excludedCount > MAX_EXCLUDED_KEY_COUNT) {
+        break;
+      }
+      ListSum sum = totals.getSum(range);
+      excludedKeys.forEach(key -> keys.subtractLongestRead(key, sum));
+      digests.add(sum.createDigest(range, List.copyOf(excludedKeys)));
+    }
+    return digests;
+  }
+
+  /** Returns a page of at most {@code pageSize} keys for each of {@code firstKeyByCluster}. */
+  Map<Integer, KeyPage> listIncompleteKeys(
+      Map<Integer, Long> firstKeyByCluster, int pageSize, DigestCoverage digests) {
+    LongPredicate isRequested =
+        key -> {
+          Long firstKey = firstKeyByCluster.get(KeyRanges.findCluster(key));
+          return firstKey != null && key >= firstKey;
+        };
+    Map<Integer, NavigableMap<Long, Integer>> lengthsByCluster = new HashMap<>();
+    firstKeyByCluster.keySet().forEach(cluster -> lengthsByCluster.put(cluster, new TreeMap<>()));
+    Map<Integer, Long> nextKeys = new HashMap<>();
+    if (context.hasSweep()) {
+      UnfinishedKeys unfinished =
+          UnfinishedKeys.select(
+              context, keys, digests, cluster -> firstKeyByCluster.containsKey(cluster));
+      long quota = 2L * pageSize / keys.partitions().size() + PARTITION_QUOTA_MARGIN;
+      for (PartitionPage page :
+          keys.mapPartitions(
+              (worker, partition) ->
+                  listPartition(partition, worker.archive, unfinished, isRequested, quota))) {
+        page.lengths().forEach((key, length) -> getLengths(lengthsByCluster, key).put(key, length));
+        page.nextKeys().forEach((cluster, key) -> nextKeys.merge(cluster, key, Math::min));
+      }
+      for (RecordedTransaction open : context.history().listOpenInvocations()) {
+        listKeysMissingAppendsOf(open).stream()
+            .filter(isRequested::test)
+            .forEach(key -> addOpenAppend(key, getLengths(lengthsByCluster, key)));
+      }
+    }
+    Map<Integer, KeyPage> pages = new TreeMap<>();
+    lengthsByCluster.forEach(
+        (cluster, lengths) ->
+            pages.put(cluster, createPage(lengths, nextKeys.get(cluster), pageSize)));
+    return pages;
+  }
+
+  /** A partition's incomplete keys, and for each cluster the first key that it did not examine. */
+  private record PartitionPage(Map<Long, Integer> lengths, Map<Integer, Long> nextKeys) {}
+
+  private PartitionPage listPartition(
+      KeyPartition partition,
+      KeyArchive archive,
+      UnfinishedKeys unfinished,
+      LongPredicate isRequested,
+      long quota) {
+    PartitionPage page = new PartitionPage(new HashMap<>(), new HashMap<>());
+    Map<Integer, Integer> counts = new HashMap<>();
+    partition.visitUnfinishedKeys(
+        unfinished,
+        archive,
+        key -> {
+          if (!isRequested.test(key)) {
+            return false;
+          }
+          boolean isFull = counts.getOrDefault(KeyRanges.findCluster(key), 0) >= quota;
+          if (isFull) {
+            page.nextKeys().putIfAbsent(KeyRanges.findCluster(key), key);
+          }
+          return !isFull;
+        },
+        state -> {
+          int expectedLength = state.computeExpectedLength(getCommittedRanks());
+          if (unfinished.digests().findShortestSweptLength(state) < expectedLength) {
+            page.lengths().put(state.key, expectedLength);
+            counts.merge(KeyRanges.findCluster(state.key), 1, Integer::sum);
+          }
+        });
+    return page;
+  }
+
+  private static KeyPage createPage(
+      NavigableMap<Long, Integer> lengths, @Nullable Long endKey, int pageSize) {
+    List<KeyPage.Entry> entries =
+        (endKey == null ? lengths : lengths.headMap(endKey))
+            .entrySet().stream()
+                .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
+                .toList();
+    return entries.size() > pageSize
+        ? new KeyPage(entries.subList(0, pageSize), entries.get(pageSize).key())
+        : new KeyPage(entries, endKey);
+  }
+
+  private static NavigableMap<Long, Integer> getLengths(
+      Map<Integer, NavigableMap<Long, Integer>> lengthsByCluster, long key) {
+    return requireNonNull(lengthsByCluster.get(KeyRanges.findCluster(key)));
+  }
+
+  private void addOpenAppend(long key, Map<Long, Integer> lengths) {
+    lengths.computeIfAbsent(
+        key, _ -> keys.loadState(0, key).computeExpectedLength(getCommittedRanks()));
+    lengths.merge(key, 1, Integer::sum);
+  }
+
+  /**
+   * A dead worker's open invocation is in no block yet. It committed if a read returned an append.
+   */
+  private List<Long> listKeysMissingAppendsOf(RecordedTransaction invocation) {
+    boolean observed = false;
+    List<Long> missingKeys = new ArrayList<>();
+    for (MicroOperation operation : invocation.microOperations()) {
+      if (operation instanceof MicroOperation.Append(long key, long value)) {
+        KeyState state = keys.loadState(0, key);
+        int element = state.elements.findElement(value);
+        boolean isSwept = element >= 0 && state.isSwept(element);
+        observed |=
+            context.settings().permitsDirtyReads()
+                ? isSwept
+                : element >= 0 && state.isRead(element);
+        if (!isSwept) {
+          missingKeys.add(key);
+        }
+      }
+    }
+    return observed ? missingKeys : List.of();
+  }
+
+  private RankSet getCommittedRanks() {
+    return context.settings().permitsDirtyReads()
+        ? context.graph().getSweptRanks()
+        : context.graph().getObservedRanks();
+  }
+}

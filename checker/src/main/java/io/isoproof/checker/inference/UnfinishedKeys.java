@@ -1,0 +1,75 @@
+package io.isoproof.checker.inference;
+
+import io.isoproof.checker.inference.archive.ArchiveHandle;
+import io.isoproof.checker.inference.archive.ArchiveIndex;
+import io.isoproof.checker.inference.grouping.BlockGrouper;
+import io.isoproof.checker.inference.rules.InferenceContext;
+import io.isoproof.history.digest.KeyRanges;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Selects the archived keys that the sweep may have missed, or read incompletely. If every range is
+ * swept or has a digest, that needs no scan of the archive. Immutable.
+ *
+ * @param excludedKeys by partition, the keys that a digest leaves out
+ * @param laterKeys by partition, {@link DigestCoverage#streamLaterKeys}
+ * @param needsScan whether other keys may be unswept too
+ */
+record UnfinishedKeys(
+    InferenceContext context,
+    DigestCoverage digests,
+    List<LongList> excludedKeys,
+    List<LongList> laterKeys,
+    boolean needsScan) {
+
+  /** Selects at least the keys of the clusters that satisfy {@code isSelectedCluster}. */
+  static UnfinishedKeys select(
+      InferenceContext context,
+      KeyPartitions keys,
+      DigestCoverage digests,
+      IntPredicate isSelectedCluster) {
+    int partitionCount = keys.partitions().size();
+    return new UnfinishedKeys(
+        context,
+        digests,
+        splitKeys(digests.streamExcludedKeys(), partitionCount),
+        splitKeys(digests.streamLaterKeys(), partitionCount),
+        context.hasSweep()
+            && (!context.settings().expectsDigests()
+                || keys.sumArchivedKeys()
+                    .streamUnsweptRanges()
+                    .filter(range -> isSelectedCluster.test(KeyRanges.findCluster(range)))
+                    .anyMatch(range -> !digests.hasDigest(range))));
+  }
+
+  /** Returns a superset of one partition's archived keys that need finishing. */
+  LongSet listKeys(int partitionIndex, ArchiveIndex index) {
+    LongSet keys =
+        index.listUnfinishedKeys(
+            context.graph().getObservedRanks(), needsScan ? key -> !digests.coversKey(key) : null);
+    excludedKeys
+        .get(partitionIndex)
+        .longStream()
+        .filter(key -> ArchiveHandle.isUnswept(index.getEntry(key)))
+        .forEach(keys::add);
+    laterKeys
+        .get(partitionIndex)
+        .longStream()
+        .filter(key -> ArchiveHandle.isArchived(index.getEntry(key)))
+        .forEach(keys::add);
+    return keys;
+  }
+
+  private static List<LongList> splitKeys(LongStream keys, int partitionCount) {
+    List<LongList> lists =
+        Stream.<LongList>generate(LongArrayList::new).limit(partitionCount).toList();
+    keys.forEach(key -> lists.get(BlockGrouper.findPartition(key, partitionCount)).add(key));
+    return lists;
+  }
+}

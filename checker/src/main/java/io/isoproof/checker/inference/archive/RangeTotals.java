@@ -1,0 +1,42 @@
+package io.isoproof.checker.inference.archive;
+
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.ListSum;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.stream.LongStream;
+
+/**
+ * For each of the {@link KeyRanges}, a sum of lists and a count of archived keys that the sweep has
+ * not read. Each thread has totals of its own, which are meaningful only when they are added up.
+ */
+public final class RangeTotals {
+  private final Long2ObjectOpenHashMap<ListSum> sums = new Long2ObjectOpenHashMap<>();
+  private final Long2LongOpenHashMap unsweptCounts = new Long2LongOpenHashMap();
+
+  /** Returns the modifiable sum of the range of {@code key}. */
+  public ListSum getSum(long key) {
+    return sums.computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new ListSum());
+  }
+
+  /** Returns the first key of each range that has a sum, in ascending order. */
+  public long[] listRanges() {
+    return sums.keySet().longStream().sorted().toArray();
+  }
+
+  /** Returns the first key of each range that has unswept keys. */
+  public LongStream streamUnsweptRanges() {
+    return unsweptCounts.keySet().longStream().filter(range -> unsweptCounts.get(range) != 0);
+  }
+
+  public void addTotals(RangeTotals other) {
+    other.sums.forEach((range, sum) -> getSum(range).addSum(sum));
+    other.unsweptCounts.forEach(unsweptCounts::addTo);
+  }
+
+  void addUnsweptCount(long key, int increment) {
+    if (increment != 0) {
+      unsweptCounts.addTo(KeyRanges.findFirstKey(key), increment);
+    }
+  }
+}
