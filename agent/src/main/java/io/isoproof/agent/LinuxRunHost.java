@@ -19,6 +19,7 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
+import io.isoproof.api.Node;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -100,13 +101,26 @@ final class LinuxRunHost implements RunHost {
   @Override
   public boolean executeCall(AgentRequest.DelegatedCall call) throws IOException {
     return switch (call) {
-      case AgentRequest.ProbeMachine(String host, int port) ->
-          TcpProbe.probeFromAgent(
-              null, new InetSocketAddress(host, port), AgentRequest.ProbeMachine.TIMEOUT);
+      case AgentRequest.ProbeMachine(String host, int port) -> probeMachine(host, port);
       case AgentRequest.CheckReadiness(String name) ->
           new PluginCalls(settings).checkReadiness(name);
       case AgentRequest.SetUpCluster(int index) -> new PluginCalls(settings).setUpCluster(index);
     };
+  }
+
+  private boolean probeMachine(String host, int firstPort) {
+    Stream<Integer> nodePort =
+        getAssignment().cluster().nodes().stream()
+            .filter(node -> node.host().equals(host))
+            .map(Node::port)
+            .limit(1);
+    return Stream.concat(Stream.of(firstPort), nodePort)
+        .anyMatch(
+            port ->
+                TcpProbe.probeFromAgent(
+                    null,
+                    new InetSocketAddress(host, port),
+                    AgentRequest.ProbeMachine.PORT_TIMEOUT));
   }
 
   @Override

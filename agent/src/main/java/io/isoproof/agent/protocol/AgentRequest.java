@@ -143,11 +143,12 @@ public sealed interface AgentRequest<R> extends Request<R> {
 
   /**
    * Returns whether a machine of the run's fleet answers an attempt to connect, at least with a
-   * reset. No data is sent.
+   * reset. No data is sent. In case a firewall filters {@code port}, that of a node on {@code host}
+   * is tried next.
    */
   record ProbeMachine(String host, int port) implements DelegatedCall {
-    /** Leaves time for one retransmission. */
-    public static final Duration TIMEOUT = Duration.ofSeconds(2);
+    /** For each of the two ports. It leaves time for one retransmission. */
+    public static final Duration PORT_TIMEOUT = Duration.ofMillis(1_500);
   }
 
   /** Returns whether the plugin finds the run's node {@code name} ready. */

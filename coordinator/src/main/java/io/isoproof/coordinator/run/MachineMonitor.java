@@ -34,7 +34,8 @@ public final class MachineMonitor {
   private static final int PROBER_COUNT = 2;
 
   /** The time for a probe, and for its result to reach the coordinator. */
-  private static final long ROUND_MILLIS = AgentRequest.ProbeMachine.TIMEOUT.toMillis() + 1_000;
+  private static final long ROUND_MILLIS =
+      2 * AgentRequest.ProbeMachine.PORT_TIMEOUT.toMillis() + 1_000;
 
   /** The probes of one machine that were sent together. */
   private record ProbeRound(long startMillis, List<CompletableFuture<Boolean>> replies) {

@@ -67,6 +67,21 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void minorityOfRecordersBecomesGuestsOnlyForAgentsThatDidNotJoin() {
+    addAgents("machine", 3, ALL_ROLES);
+    var configuration = FakePlugin.createConfiguration("recording.recorders=5");
+
+    assertThat(new PlacementPlanner(configuration, agents, 2).planPlacement(true, 3).recorders())
+        .map(Location::placementEpoch)
+        .containsExactly(0, 0, 0, 1, 1);
+    assertThatThrownBy(() -> new PlacementPlanner(configuration, agents, 1).planPlacement(true, 3))
+        .hasMessageContaining("recorders need an agent each");
+    agents.removeLast();
+    assertThatThrownBy(() -> new PlacementPlanner(configuration, agents, 3).planPlacement(true, 3))
+        .hasMessageContaining("recorders need an agent each");
+  }
+
+  @Test
   void rolesRestrictPlacementAndPortsFollowTheConfiguredOne() {
     addAgents("db", 2, List.of(Role.NODE, Role.WORKER));
     addAgents("log", 3, List.of(Role.RECORDER, Role.CHECKER));

@@ -54,6 +54,12 @@ final class RecorderServerTest {
     final CompletableFuture<RecordingException> failure = new CompletableFuture<>();
     final CompletableFuture<RoundTrip> roundTrip = new CompletableFuture<>();
     volatile long invocationTotal;
+    volatile boolean workloadEnded;
+
+    @Override
+    public void onWorkloadEnded() {
+      workloadEnded = true;
+    }
 
     @Override
     public void onAcknowledged(long batchCount, long total) {
@@ -108,6 +114,19 @@ final class RecorderServerTest {
     assertThat(control.getStatuses(TIMEOUT).get())
         .extracting(RecorderStatus::sealed)
         .containsExactly(true, false, true);
+  }
+
+  @Test
+  void acknowledgementsAnnounceTheEndOfTheWorkloadAndBatchesAreStillRecorded() throws Exception {
+    startAllServers();
+    assertThat(appendBatches(7, 10).awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(events.workloadEnded).isFalse();
+
+    control.announceWorkloadEnd();
+    control.getStatuses(TIMEOUT).get();
+
+    assertThat(appendBatches(8, 10).awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(events.workloadEnded).isTrue();
   }
 
   @Test

@@ -47,6 +47,17 @@ class TestFileParserTest {
     assertThat(test.configuration().faults().partitionsWorkers()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"''|3|1", "''|14|2", "''|1000|200", ", max-lost: 0|1000|0", ", max-lost: 7|9|7"})
+  void maxLostDefaultsToAFifthOfTheNodeMachinesAndAtLeastOne(
+      String entry, int machineCount, int expectedCount) throws IOException {
+    TestFile test = parseText("fleet: {coordinators: ['127.0.0.1:7000'], agents: 5" + entry + "}");
+
+    assertThat(test.configuration().resolveMaxLostCount(machineCount)).isEqualTo(expectedCount);
+  }
+
   @Test
   void fleetKeepsNoLauncherOptionOfTheTestFile() throws IOException {
     String text = "database: {options: {program: server}}\n";

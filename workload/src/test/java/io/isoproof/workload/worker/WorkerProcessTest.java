@@ -112,6 +112,21 @@ class WorkerProcessTest {
   }
 
   @Test
+  void workloadEndsWithoutARequestWhenARecorderAnnouncesItsEnd() throws Exception {
+    startWorkload(2, 1);
+
+    writer.listener.onWorkloadEnded();
+
+    waitUntil(
+        () ->
+            lastStatus != null
+                && lastStatus.okCount() > 0
+                && lastStatus.phase() == WorkerStatus.Phase.IDLE);
+    runProbe();
+    exitProcess();
+  }
+
+  @Test
   void unclassifiedErrorIsIndeterminateWithANewProcessAndNoSecret() throws Exception {
     plugin.interceptor =
         _ -> {
