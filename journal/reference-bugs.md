@@ -24,9 +24,13 @@ name `lost-update` needs both writers to have read the key.
   showed an aborted transaction whose reply was lost in a failover. A dirty read saw one of its appends,
   which makes it committed for any observer, and its other append was missing. The report is right.
 
-## The short lost-update test
+## Tests of a fixed length
 
-It failed on 2 cores: 5 seconds over 800 keys gave only `G-single-item`. A separate script counted the pairs of transactions that read one version and both appended, in 64 exported runs. The checker reported `lost-update` exactly when a pair existed, so the test was wrong: 4 of 10 such runs on 2 cores had no pair. With 16 keys and 10 seconds, runs on one core have 13 to 36 pairs.
+The tests of `lost-update` and `read-skew` ran for 5 s, and failed on 2 cores. Separate scripts searched the exports for the anomaly itself. The checker reported
+`lost-update` exactly when a pair of such transactions existed (64 runs), and `G-single-item` exactly when such a cycle did (12 runs on one busy core, of which 3 had one). So
+the tests were wrong: a slow machine commits 400 to 1,000 transactions in that time.
+
+**Wrong guess:** that 16 keys and 10 s are enough. With `read-skew`, 3 of 6 such runs still had no cycle. The tests now run until the live check has proven the expected type.
 
 ## `lost-write` on two cores
 

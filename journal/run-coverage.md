@@ -26,6 +26,23 @@ Only the chosen ones were built. The others were rejected by working through the
 | Workers ran during a fault | Transactions ended | Wrong for a database that is down: workers that cannot connect complete nothing |
 | | A process reported that it runs and can record, and transactions ended near the fault | Chosen |
 
+## The limit on excused time
+
+One replica that was paused for 29 s of 30 left a single window, so a database that hung after 2 s passed.
+
+| Option | Result |
+|---|---|
+| Excuse only faults that can stop a correct database | Rejected on paper: the harness cannot know that, and a paused primary can |
+| Excuse the first half of the fault time | Rejected on paper: commits in the first seconds and none after them would fill the early windows |
+| Excuse every fault in the same proportion, half of the run in all | Chosen. Under a whole-run fault the windows are even again. An outage of 40 s in 60 passes, and one of 50 s no longer does |
+
+Faults are now counted over the whole run instead of for each cluster, because one lost machine can void most faults of one cluster in a hundred.
+
+## The workers' time axis
+
+A worker ignored a start request whose wall time was over 2 s old, so a clock 2 s ahead switched its activity records off. Each status now
+carries the worker's monotonic clock, and the request states the workload's origin on that clock. A delayed request needs no special case.
+
 ## Wrong guesses
 
 - "Near the fault" first began at the fault's start. A crash of all nodes for 50 s then counted as a fault without workers. It now begins 2 s earlier.

@@ -120,7 +120,7 @@ public final class JunitXml {
   private static TestCase createClusterCase(ClusterOutcome cluster) {
     Status status =
         switch (cluster.decideKind()) {
-          case VALID -> Status.PASSED;
+          case VALID -> cluster.historyValid() ? Status.PASSED : Status.SKIPPED;
           case INVALID, UNHEALTHY -> Status.FAILURE;
           case UNKNOWN, STUCK_FAULT, BAD_INPUT -> Status.ERROR;
         };

@@ -20,73 +20,56 @@ import org.junit.jupiter.params.provider.CsvSource;
  * each run is the default one of 60 seconds.
  */
 class ReferenceBugTest {
+  private static final String DEFAULT_TEST = "duration: 60s";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @TempDir private Path directory;
 
   @ParameterizedTest
   @CsvSource({
+    "lost-update, lost-update",
     "read-skew, G-single-item",
     "long-fork, G-nonadjacent-item",
     "dirty-read, G1a",
     "stale-read, G-single-item-realtime"
   })
   void provesTheAnomalyOfAnIsolationBug(String bug, String expectedAnomaly) throws Exception {
-    assertAnomalyProven(
-        bug,
-        expectedAnomaly,
-        """
-        duration: 5s
-        database: {plugin: reference, nodes: 1}
-        faults: none
-        """);
-  }
-
-  /**
-   * This anomaly needs two concurrent transactions that both read and append to one key. With the
-   * default of 800 live keys, a slow machine can run for 5 seconds without such a pair.
-   */
-  @Test
-  void provesALostUpdate() throws Exception {
-    assertAnomalyProven(
-        "lost-update",
-        "lost-update",
-        """
-        duration: 10s
-        database: {plugin: reference, nodes: 1}
-        workload: {live-keys: 16}
-        faults: none
-        """);
+    // A slow machine needs longer for the interleaving that an anomaly consists of.
+    String testFile =
+        Boolean.getBoolean("defaultRuns")
+            ? DEFAULT_TEST
+            : """
+            duration: 3m
+            database: {plugin: reference, nodes: 1}
+            faults: none
+            """;
+    try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=" + bug)) {
+      run.stopAfterProof(expectedAnomaly);
+      assertAnomalyProven(run, expectedAnomaly);
+    }
   }
 
   @Test
   void provesALostWriteAfterAFailover() throws Exception {
-    assertAnomalyProven(
-        "lost-write",
-        "lost-write",
-        """
+    String testFile =
+        Boolean.getBoolean("defaultRuns")
+            ? DEFAULT_TEST
+            : """
         duration: 12s
         database: {plugin: reference}
         faults:
           schedule:
             - {at: 3s, duration: 2s, kind: crash, target: primaries}
             - {at: 9s, duration: 2s, kind: crash, target: primaries}
-        """);
+        """;
+    try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=lost-write")) {
+      assertAnomalyProven(run, "lost-write");
+    }
   }
 
-  private void assertAnomalyProven(String bug, String expectedAnomaly, String shortTest)
-      throws Exception {
-    Path testFile =
-        Files.writeString(
-            directory.resolve("test.yaml"),
-            Boolean.getBoolean("defaultRuns") ? "duration: 60s" : shortTest);
-    Path runDirectory = directory.resolve("run");
-
-    var result =
-        IsoproofProcess.runCommand(
-            directory, "run", testFile, "--bug", bug, "--directory", runDirectory);
-
-    assertThat(result.exitCode()).as(result.standardError()).isEqualTo(1);
+  private void assertAnomalyProven(TestRun run, String expectedAnomaly) throws Exception {
+    Path runDirectory = run.getDirectory();
+    run.awaitExit(1);
     assertThat(MAPPER.readTree(runDirectory.resolve("results.json").toFile()).get("anomaly-types"))
         .extracting(JsonNode::asText)
         .contains(expectedAnomaly);

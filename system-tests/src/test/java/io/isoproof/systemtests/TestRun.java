@@ -140,6 +140,12 @@ public final class TestRun implements AutoCloseable {
     IsoproofProcess.waitUntil("the harness has exited", () -> findProcesses("cli.Main").isEmpty());
   }
 
+  /** Stops the workload once the live check has proven {@code anomalyType}. */
+  public void stopAfterProof(String anomalyType) throws Exception {
+    awaitStatus(anomalyType + " is proven", status -> status.anomalyTypes().contains(anomalyType));
+    requestStop();
+  }
+
   public RunStatus awaitStatus(String description, Predicate<RunStatus> condition)
       throws Exception {
     AtomicReference<RunStatus> match = new AtomicReference<>();

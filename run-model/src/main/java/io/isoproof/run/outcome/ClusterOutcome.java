@@ -19,12 +19,15 @@ import java.util.Set;
  * What the run found in one cluster under test. Findings about the whole run are not in it.
  *
  * @param readNodeCount the nodes that answered reads of the final sweep
+ * @param historyValid whether the whole history has no gap and no anomaly. Otherwise a cluster
+ *     without a finding is undecided, because only examples of an anomaly get a proof
  */
 public record ClusterOutcome(
     String name,
     Coverage coverage,
     int nodeCount,
     long readNodeCount,
+    @JsonIgnore boolean historyValid,
     @JsonIgnore List<Finding> findings) {
 
   static ClusterOutcome decideOutcome(ClusterWorkload workload, RunLog log, CheckResult result) {
@@ -64,6 +67,7 @@ public record ClusterOutcome(
             .flatMap(end -> end.nodes().stream())
             .filter(node -> node.readKeyCount() > 0)
             .count(),
+        result.gaps().isEmpty() && result.proofs().isEmpty(),
         findings);
   }
 
@@ -103,7 +107,7 @@ public record ClusterOutcome(
 
   @JsonProperty("outcome")
   public String formatOutcome() {
-    return Keywords.formatKeyword(decideKind());
+    return findings.isEmpty() && !historyValid ? "undecided" : Keywords.formatKeyword(decideKind());
   }
 
   /** Returns why the cluster does not pass, or an empty text. */

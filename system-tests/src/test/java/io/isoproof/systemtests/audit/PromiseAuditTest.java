@@ -42,7 +42,6 @@ class PromiseAuditTest {
         .mapToLong(Long::parseLong);
   }
 
-  @ExtendedTest
   @ParameterizedTest
   @MethodSource("listSeeds")
   void promisesHoldWhileEachRoleFails(long seed) throws Exception {

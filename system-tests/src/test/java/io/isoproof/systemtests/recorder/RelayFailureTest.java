@@ -50,24 +50,28 @@ final class RelayFailureTest implements StreamWriter.Listener {
     }
   }
 
-  /** The staleness exceeds the clock-skew bound of 25 processes on a busy machine. */
+  /**
+   * Stale reads are rare, because one in a cycle of process order hides those of real-time order.
+   */
   @Test
   @ExtendedTest
   void runLosesNothingAndProvesStaleReadsWhileRelaysCrashAndHang() throws Exception {
     String testFile =
         """
-        duration: 15s
+        duration: 5m
         database:
           plugin: reference
           nodes: 1
-          options: {bug: stale-read, staleness-ms: 1000, bug-probability: 0.01}
-        workload: {workers: 50, processes: 25, rate: 1000}
+          options: {bug: stale-read, staleness-ms: 50, bug-probability: 0.01}
+        workload: {workers: 50, processes: 25, live-keys: 100, rate: 1000}
         faults:
           schedule:
             - {at: 5s, duration: 2s, kind: crash, role: worker, target: w1}
             - {at: 8s, duration: 2s, kind: pause, role: worker, target: w2}
         """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
+      run.awaitStatus("the faults are over", status -> status.elapsedMillis() > 15_000);
+      run.stopAfterProof("G-single-item-realtime");
       assertThat(run.awaitExit(1).standardOutput()).contains("G-single-item-realtime");
       run.verifyHistoryIsWhole();
     }
