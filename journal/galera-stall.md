@@ -22,7 +22,7 @@ So the missed abort is the server's, and its length came from our configuration.
 | Two nodes, 4 workers, 8 keys; one run each | Duration | `BF lock wait long` | Samples of 5 s under 10 transactions a second | Exit |
 |---|---|---|---|---|
 | SERIALIZABLE | 120 s | 2 | 15 of 23 | 2 |
-| SERIALIZABLE | 200 s | 4 | 27 of 38 | 2 |
+| SERIALIZABLE | 200 s | 4 | 28 of 38 | 2 |
 | SERIALIZABLE, global timeout of 1 s | 120 s | 5 | 0 of 23 | 0 |
 | REPEATABLE READ, whose reads take no locks | 120 s | 0 | 0 | 0 |
 
