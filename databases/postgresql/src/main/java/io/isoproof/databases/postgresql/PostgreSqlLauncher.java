@@ -35,6 +35,8 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
                 // Each aborted transaction logs an error, which these two keep to one line.
                 "--log_min_error_statement=log",
                 "--log_error_verbosity=terse",
+                // A killed server would leave its segments in /dev/shm instead of its directory.
+                "--dynamic_shared_memory_type=mmap",
                 "--hot_standby_feedback=on",
                 "--wal_retrieve_retry_interval=200ms"));
     command.addAll(CommonOptions.getServerArguments(cluster));

@@ -1,15 +1,18 @@
 package io.isoproof.databases.reference.peer;
 
 import io.isoproof.api.Node;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BoundsFile implements AutoCloseable {
   private static final Path DIRECTORY = Path.of("/dev/shm");
+  private static final String NAME_PREFIX = "isoproof-reference-";
+  private static final Duration MAX_UNMODIFIED_AGE = Duration.ofDays(1);
   private static final int BYTE_COUNT = 4 * Long.BYTES;
 
   /** Unlike a channel, this stays open when a writing thread is interrupted. */
@@ -54,7 +59,20 @@ public final class BoundsFile implements AutoCloseable {
   public static Path resolvePath(String runId, Node node) {
     String identity = String.join(" ", runId, node.name(), node.formatAddress());
     return DIRECTORY.resolve(
-        "isoproof-reference-" + UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)));
+        NAME_PREFIX + UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Deletes the files that killed agents have left. Deleting a file in use is safe too. */
+  public static void deleteExpiredFiles() throws IOException {
+    long minTimeMillis = System.currentTimeMillis() - MAX_UNMODIFIED_AGE.toMillis();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(DIRECTORY, NAME_PREFIX + "*")) {
+      for (Path path : paths) {
+        File expiredFile = path.toFile();
+        if (expiredFile.lastModified() < minTimeMillis) {
+          var _ = expiredFile.delete(); // Fails for another user's file.
+        }
+      }
+    }
   }
 
   /** Declares that the node has never voted or acknowledged an entry, unless it has bounds. */

@@ -43,6 +43,7 @@ public final class ReferenceLauncher implements NodeLauncher {
     // The node cannot tell its last stop from a restart. Without the file, it asks its peers.
     boundsPath.toFile().deleteOnExit();
     if (firstStart) {
+      BoundsFile.deleteExpiredFiles();
       try (BoundsFile boundsFile = new BoundsFile(boundsPath)) {
         boundsFile.initializeBounds();
       }
