@@ -50,7 +50,7 @@ public interface DatabasePlugin {
    *
    * @param options the test file's options of scope {@code TEST}
    * @param exitCode 128 plus the number for a signal, or -1 if the code is unknown
-   * @param description a text that ends with the last lines of the node's output
+   * @param description the last 4,000 characters of the node's output since its latest start
    */
   default boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
     return false;

@@ -43,7 +43,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   record StoredIncarnation(StartProcess request, Incarnation incarnation) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcess.class);
-  private static final int LOG_TAIL_LENGTH = 600;
+  private static final int LOG_TAIL_LENGTH = 4_000;
 
   private final LaunchPlanner planner;
   private final Path logFile;
@@ -61,6 +61,9 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
   private volatile List<String> stopCommand = List.of();
+
+  /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */
+  private volatile long launchOffset;
 
   LinuxProcess(
       String name,
@@ -109,6 +112,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
         };
     Files.createDirectories(logFile.getParent());
     LaunchPlan plan = planner.planLaunch(request, firstStart);
+    launchOffset = logFile.toFile().length();
     switch (plan.command()) {
       case NodeCommand.Foreground command -> launchForeground(command, plan, incarnationStore);
       case NodeCommand.Service command -> launchService(command, plan, incarnationStore);
@@ -316,15 +320,14 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   }
 
   @Override
-  public String describeExit(OptionalInt exitCode) {
-    String summary = exitCode.isPresent() ? "exited with code " + exitCode.getAsInt() : "exited";
+  public String readLastOutput() {
     try (InputStream log = Files.newInputStream(logFile)) {
-      log.skipNBytes(Math.max(0, Files.size(logFile) - 2 * LOG_TAIL_LENGTH));
+      long size = Files.size(logFile);
+      log.skipNBytes(Math.max(launchOffset <= size ? launchOffset : 0, size - 2 * LOG_TAIL_LENGTH));
       String text = planner.redactSecrets(new String(log.readAllBytes(), UTF_8)).strip();
-      String tail = Texts.takeSuffix(text, LOG_TAIL_LENGTH);
-      return tail.isEmpty() ? summary : summary + "; " + logFile + " ends with: " + tail;
+      return Texts.takeSuffix(text, LOG_TAIL_LENGTH);
     } catch (IOException _) {
-      return summary;
+      return "";
     }
   }
 }

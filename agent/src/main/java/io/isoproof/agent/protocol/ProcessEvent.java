@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param id the agent's monotonic clock in milliseconds, raised if necessary to be unique for the
  *     process
  * @param timeKnown false if the event happened at some time before {@code id}, without an agent
- * @param description a predicate whose subject is the process. An exit's ends with its last output.
+ * @param description a predicate whose subject is the process
  * @param exitCode 128 plus the number for a signal; null unless it is an exit with a known code
+ * @param output the end of an exited process's output, from which a plugin tells the cause
  */
 public record ProcessEvent(
-    long id, boolean timeKnown, Kind kind, String description, @Nullable Integer exitCode) {
+    long id,
+    boolean timeKnown,
+    Kind kind,
+    String description,
+    @Nullable Integer exitCode,
+    String output) {
 
   /** What happened. Only {@link #EXITED} is journaled for a process that is not a node. */
   public enum Kind {

@@ -91,8 +91,8 @@ public interface ProcessControl {
   /** Returns the code of the exited process, unless its parent has died or is a service manager. */
   OptionalInt awaitExitCode() throws IOException;
 
-  /** Describes the exit, with the end of the log. */
-  String describeExit(OptionalInt exitCode);
+  /** Returns the end of the latest incarnation's output, without secrets. */
+  String readLastOutput();
 
   /** Returns {@link ProcessRecord#createStatus} with the current measurements. */
   ProcessStatus describeProcess(ProcessRecord record);

@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.history.Texts;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class SupervisedProcess {
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
+  private static final int QUOTED_OUTPUT_LENGTH = 600;
 
   private final ProcessControl control;
   private final LongSupplier clockMillis;
@@ -115,7 +117,7 @@ final class SupervisedProcess {
       control.markReady();
       ProcessRecord ready =
           process.withReadiness(true).withRequest(new StartNode(process.request().name(), true));
-      updateRecord(addEvent(ready, Kind.READY, "is ready", OptionalInt.empty()));
+      updateRecord(addEvent(ready, Kind.READY, "is ready"));
     }
   }
 
@@ -124,19 +126,22 @@ final class SupervisedProcess {
     current = getRecord().withoutEvent(eventId);
   }
 
+  private ProcessRecord addEvent(ProcessRecord process, Kind kind, String description) {
+    return addEvent(process, kind, description, null, "");
+  }
+
   private ProcessRecord addEvent(
-      ProcessRecord process, Kind kind, String description, OptionalInt exitCode) {
+      ProcessRecord process,
+      Kind kind,
+      String description,
+      @Nullable Integer exitCode,
+      String output) {
     if (kind != Kind.EXITED && !process.describesNode()) {
       return process;
     }
     lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
     return process.withEvent(
-        new ProcessEvent(
-            lastEventId,
-            !adopting,
-            kind,
-            description,
-            exitCode.isPresent() ? exitCode.getAsInt() : null));
+        new ProcessEvent(lastEventId, !adopting, kind, description, exitCode, output));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */
@@ -160,9 +165,7 @@ final class SupervisedProcess {
   }
 
   private void enterStoppedState(String description) {
-    updateRecord(
-        addEvent(
-            getRecord().withState(State.STOPPED), Kind.STOPPED, description, OptionalInt.empty()));
+    updateRecord(addEvent(getRecord().withState(State.STOPPED), Kind.STOPPED, description));
   }
 
   /** A node that outlives {@code timeout} has not failed, because its plugin did not set that. */
@@ -248,9 +251,17 @@ final class SupervisedProcess {
 
   /** Returns the exit's description. */
   private String recordExit(ProcessRecord process, Kind kind, OptionalInt exitCode) {
-    String description = control.describeExit(exitCode);
+    Integer code = exitCode.isPresent() ? exitCode.getAsInt() : null;
+    String output = control.readLastOutput();
+    String description =
+        (code == null ? "exited" : "exited with code " + code)
+            + (output.isEmpty()
+                ? ""
+                : "; logs/%s.log ends with: %s"
+                    .formatted(
+                        process.request().name(), Texts.takeSuffix(output, QUOTED_OUTPUT_LENGTH)));
     LOGGER.warn("{} {}", process.request().name(), description);
-    updateRecord(addEvent(process, kind, description, exitCode));
+    updateRecord(addEvent(process, kind, description, code, output));
     return description;
   }
 
@@ -271,7 +282,7 @@ final class SupervisedProcess {
     if (result.timedOut()) {
       String description =
           "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
-      updateRecord(addEvent(getRecord(), Kind.STOP_TIMED_OUT, description, OptionalInt.empty()));
+      updateRecord(addEvent(getRecord(), Kind.STOP_TIMED_OUT, description));
       return description;
     }
     if (result.abnormalExitCode().isEmpty()) {
@@ -311,11 +322,7 @@ final class SupervisedProcess {
       control.confirmServer();
     }
     ProcessRecord updated =
-        addEvent(
-            process.withFault(faultId, state),
-            Kind.HELD,
-            "is held by fault " + faultId,
-            OptionalInt.empty());
+        addEvent(process.withFault(faultId, state), Kind.HELD, "is held by fault " + faultId);
     control.writeRecord(updated);
     publishRecord(updated);
     return updated.state() != process.state();
@@ -338,10 +345,7 @@ final class SupervisedProcess {
     if (process.state() == State.PAUSED) {
       control.resumeProcess();
       ProcessRecord resumed = process.withState(State.RUNNING);
-      updateRecord(
-          process.ready()
-              ? addEvent(resumed, Kind.READY, "was resumed", OptionalInt.empty())
-              : resumed);
+      updateRecord(process.ready() ? addEvent(resumed, Kind.READY, "was resumed") : resumed);
       return "resumed";
     }
     // An agent that died during the fault may have left it half done.

@@ -188,7 +188,8 @@ class AgentServiceTest {
     startAgent();
     assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.EXITED);
     ProcessEvent exit = getNodeStatus().events().getLast();
-    assertThat(exit).isEqualTo(new ProcessEvent(1_000, true, Kind.EXITED, "exited", 139));
+    assertThat(exit)
+        .isEqualTo(new ProcessEvent(1_000, true, Kind.EXITED, "exited with code 139", 139, ""));
 
     service.handleRequest(openRun("first", 2), new AgentRequest.AcknowledgeEvent("n1", exit.id()));
     assertThat(listEventKinds()).containsExactly(Kind.READY);

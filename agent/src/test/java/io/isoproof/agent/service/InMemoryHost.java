@@ -316,8 +316,8 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public String describeExit(OptionalInt exitCode) {
-      return "exited";
+    public String readLastOutput() {
+      return "";
     }
 
     @Override

@@ -54,7 +54,7 @@ final class NodeEvents {
     boolean declaredNormal =
         meaning.failed()
             && event.kind() != ProcessEvent.Kind.STOP_TIMED_OUT
-            && database.isNormalExit(exitCode, text);
+            && database.isNormalExit(exitCode, event.output());
     return declaredNormal ? new Meaning(meaning.state(), meaning.reason(), false) : meaning;
   }
 }

@@ -69,7 +69,7 @@ final class NodeObserver {
       observationsByNode.put(location.name(), observation);
       if (predecessorLog.getLastPhase() == RunPhase.STARTING
           && timeline.listIntervals(location.name()).isEmpty()) {
-        logChange(observation, NodeState.UNOBSERVED, 0, "has never been ready", false);
+        logChange(observation, NodeState.UNOBSERVED, 0, "has not been ready", false);
       }
       NodeState state = timeline.getState(location.name());
       observation.reportClockMillis = context.getClockMillis();
@@ -180,7 +180,7 @@ final class NodeObserver {
           observation,
           NodeState.UNOBSERVED,
           observation.seenElapsedMillis,
-          "is unobserved, because agent %s does not report it".formatted(observation.agent),
+          "has no report from agent %s".formatted(observation.agent),
           false);
     }
   }

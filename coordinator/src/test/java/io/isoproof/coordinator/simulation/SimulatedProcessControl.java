@@ -205,8 +205,8 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
-  public String describeExit(OptionalInt exitCode) {
-    return "exited with code " + process.getExitCode();
+  public String readLastOutput() {
+    return "";
   }
 
   @Override

@@ -178,16 +178,8 @@ public sealed interface ControlRecord
     }
   }
 
-  /**
-   * A fault outside the schedule that may have cost the database data: the harness stopped nodes,
-   * their machine was lost, or the database was unsupervised until {@code isoproof heal}. It is
-   * durable before those nodes start again.
-   *
-   * @param dataExposed whether another run or a person may have replaced the data meanwhile
-   */
-  record DatabaseInterrupted(
-      long timeMillis, List<String> stoppedNodes, boolean dataExposed, String reason)
-      implements ControlRecord {}
+  /** What earlier releases logged instead of a {@link NodeChanged} to state STOPPED. */
+  record DatabaseInterrupted(long timeMillis, List<String> stoppedNodes) implements ControlRecord {}
 
   /**
    * What earlier releases logged instead of {@link LogMatched} and {@link LogsRead}.

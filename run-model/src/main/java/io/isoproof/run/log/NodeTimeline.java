@@ -58,11 +58,6 @@ public final class NodeTimeline {
     return copy;
   }
 
-  /** Returns the nodes that have a record. */
-  public Set<String> listNodes() {
-    return Set.copyOf(observedByNode.keySet());
-  }
-
   /** Returns the node's latest state. */
   public NodeState getState(String node) {
     return unobservedByNode.containsKey(node)

@@ -40,7 +40,6 @@ public final class RunLog {
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
   private final List<ActivityRecorded> activities = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
-  private final List<DatabaseInterrupted> interruptions = new ArrayList<>();
   private final Set<List<?>> exitKeys = new HashSet<>();
   private final NodeTimeline nodeTimeline = new NodeTimeline();
   private final MachineLog machines = new MachineLog();
@@ -144,11 +143,9 @@ public final class RunLog {
           processExits.add(exit);
         }
       }
-      case DatabaseInterrupted interruption -> {
-        interruptions.add(interruption);
-        LegacyNodeRecords.convertInterruption(interruption, workloadMillis)
-            .forEach(this::applyRecord);
-      }
+      case DatabaseInterrupted interruption ->
+          LegacyNodeRecords.convertInterruption(interruption, workloadMillis)
+              .forEach(this::applyRecord);
       case MetricsSample sample -> {
         samples.add(sample);
         progressTimeMillis = sample.timeMillis();
@@ -245,10 +242,6 @@ public final class RunLog {
   /** Returns the timeline, which a caller copies before it adds a change. */
   public NodeTimeline getNodeTimeline() {
     return nodeTimeline;
-  }
-
-  public List<DatabaseInterrupted> getInterruptions() {
-    return Collections.unmodifiableList(interruptions);
   }
 
   public List<RecorderReplaced> getRecorderReplacements() {

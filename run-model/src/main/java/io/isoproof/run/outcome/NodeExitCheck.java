@@ -1,9 +1,14 @@
 package io.isoproof.run.outcome;
 
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.NodeChanged;
+import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The health check {@code node-exits}. */
 final class NodeExitCheck {
@@ -12,14 +17,51 @@ final class NodeExitCheck {
   private NodeExitCheck() {}
 
   static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
-    return HealthCheck.createResult(
-        NAME,
-        log.getProcessExits().stream()
-            .filter(exit -> exit.role() == TargetRole.DATABASE && !exit.normal())
-            .filter(exit -> includedNodes.test(exit.name()))
-            .map(exit -> exit.name() + " " + exit.reason())
-            .toList(),
-        List.of(),
-        "no node exited on its own");
+    if (log.findRunStart()
+        .filter(run -> !run.configuration().database().managesNodes())
+        .isPresent()) {
+      return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "no agent observes attached nodes");
+    }
+    NodeTimeline timeline = log.getNodeTimeline();
+    Set<String> stuckNodes =
+        log.getStuckFaults().stream()
+            .flatMap(fault -> fault.listStuckNodes().stream())
+            .collect(Collectors.toSet());
+    Predicate<String> isExempt =
+        node -> log.getMachines().isNodeLost(node) || stuckNodes.contains(node);
+    List<NodeChanged> unobserved = timeline.listUnobserved();
+    HealthCheck check =
+        HealthCheck.createResult(
+            NAME,
+            Stream.concat(
+                    describeChanges(timeline.listFailures(), includedNodes),
+                    LogPatternCheck.listCrashes(log, includedNodes).stream())
+                .toList(),
+            Stream.concat(
+                    describeChanges(unobserved, includedNodes.and(isExempt.negate())),
+                    LogPatternCheck.listMissingCrashEvidence(log, includedNodes).stream())
+                .toList(),
+            "no ready node exited on its own, and none failed in a requested stop");
+    List<String> exemptions = describeChanges(unobserved, includedNodes.and(isExempt)).toList();
+    return check.status() == HealthCheck.Status.PASSED && !exemptions.isEmpty()
+        ? new HealthCheck(
+            NAME,
+            HealthCheck.Status.PARTLY_CHECKED,
+            check.detail() + "; lost or stuck: " + HealthCheck.joinFindings(exemptions))
+        : check;
+  }
+
+  private static Stream<String> describeChanges(
+      List<NodeChanged> changes, Predicate<String> nodes) {
+    return changes.stream()
+        .filter(change -> nodes.test(change.node()))
+        .map(
+            change ->
+                change.node()
+                    + " "
+                    + change.reason()
+                    + (change.failed()
+                        ? ""
+                        : " since " + Quantities.formatMillis(change.elapsedMillis())));
   }
 }

@@ -8,6 +8,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -139,6 +140,10 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     agent.destroyForcibly().onExit().join();
   }
 
+  void suspendAgent() {
+    Signal.STOP.sendTo(agent.pid());
+  }
+
   void terminateAgent() {
     agent.destroy();
     agent.onExit().join();
@@ -234,6 +239,10 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     FaultStatus status = call(request);
     assertThat(status.state()).as(status.detail()).isEqualTo(expected);
     return status;
+  }
+
+  Node getNode(String name) throws IOException {
+    return run.getNode(name);
   }
 
   long queryNode(String name, String command) throws IOException {

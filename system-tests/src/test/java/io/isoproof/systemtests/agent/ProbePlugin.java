@@ -9,7 +9,9 @@ import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Launches {@link ProbeNode}s, as foreground programs or as services. */
@@ -27,9 +29,15 @@ public final class ProbePlugin implements DatabasePlugin {
             "wrapper",
             "A shell command, in which SERVER stands for the program",
             "test ! -e corrupt && exec SERVER"),
+        PluginOption.ofChoice("stop-seconds", "The stop timeout", "20", "1"),
         PluginOption.ofSecret("password", "Passed on the command line"),
         PluginOption.ofChoice(
             "style", "How the node runs", "foreground", "service", "unprivileged"));
+  }
+
+  @Override
+  public Duration getStopTimeout(Map<String, String> options) {
+    return Duration.ofSeconds(Long.parseLong(options.getOrDefault("stop-seconds", "20")));
   }
 
   @Override

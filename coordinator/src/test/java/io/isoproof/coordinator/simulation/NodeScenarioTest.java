@@ -1,0 +1,103 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.NodeChanged;
+import io.isoproof.run.log.NodeInterval;
+import io.isoproof.run.log.NodeState;
+import io.isoproof.run.log.NodeTimeline;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ScheduleOptions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The timeline of node n3 under scripted failures of a simulated fleet run of 30 s. */
+class NodeScenarioTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+  private final SimulatedRun run =
+      new SimulatedRun(
+          fleet,
+          SimulatedRun.createConfiguration(1, 30, 2, ScheduleOptions.NONE),
+          DatabaseDefect.NONE);
+  private final FailureInjector injector = new FailureInjector(run);
+  private final SimulatedMachine machine = fleet.getMachine("node-3");
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private void scheduleAction(int second, Runnable action) {
+    run.scheduleInPhase(RunPhase.RUNNING, 1_000L * second, action);
+  }
+
+  private void crashNode() {
+    run.database.markDefect();
+    run.database.getNode(2).exitProcess(139);
+  }
+
+  private NodeTimeline awaitOutcome(RunOutcome.Kind expectedKind) {
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    return run.readLog().getNodeTimeline();
+  }
+
+  @Test
+  void exitUnderAHungAgentIsFoundByItsSuccessor() {
+    scheduleAction(5, () -> machine.getAgent().hung = true);
+    scheduleAction(10, this::crashNode);
+    scheduleAction(15, () -> machine.getAgent().killProcess());
+
+    NodeTimeline timeline = awaitOutcome(RunOutcome.Kind.UNHEALTHY);
+    assertThat(timeline.listIntervals("n3"))
+        .extracting(NodeInterval::state)
+        .containsExactly(NodeState.UP, NodeState.EXITED, NodeState.UP);
+    assertThat(timeline.listFailures().getFirst().elapsedMillis()).isBetween(3_000L, 10_000L);
+  }
+
+  @Test
+  void exitBehindAPartitionHasItsTrueTimeAndCountsOnceAfterATakeover() {
+    scheduleAction(5, () -> injector.injectMachineFailure(machine, FailureKind.PARTITION, 10_000));
+    scheduleAction(10, this::crashNode);
+    scheduleAction(22, () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+
+    assertThat(awaitOutcome(RunOutcome.Kind.UNHEALTHY).listFailures())
+        .singleElement()
+        .extracting(NodeChanged::elapsedMillis)
+        .satisfies(millis -> assertThat(millis).isBetween(9_500L, 10_500L));
+  }
+
+  @Test
+  void agentThatHangsUntilTheEndLeavesItsNodeUnchecked() {
+    scheduleAction(29, () -> machine.getAgent().hung = true);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).getState("n3"))
+        .isEqualTo(NodeState.UNOBSERVED);
+  }
+
+  @Test
+  void rebootIsAnInterruptionAndNoExit() {
+    scheduleAction(10, () -> injector.injectMachineFailure(machine, FailureKind.CRASH, 5_000));
+
+    NodeInterval stop = awaitOutcome(RunOutcome.Kind.VALID).listInterruptions().getFirst();
+    assertThat(stop.state()).isEqualTo(NodeState.STOPPED);
+    assertThat(stop.startMillis()).isBetween(8_500L, 10_500L);
+    assertThat(stop.endMillis()).isBetween(15_000L, 22_000L);
+  }
+
+  @Test
+  void nodeWithAnEmptyDiskStaysDown() {
+    scheduleAction(10, () -> injector.injectMachineFailure(machine, FailureKind.EMPTY_DISK, 5_000));
+
+    NodeTimeline timeline = awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(timeline.hasLostData("n3")).isTrue();
+    assertThat(timeline.getState("n3")).isEqualTo(NodeState.STOPPED);
+  }
+}

@@ -1,0 +1,59 @@
+package io.isoproof.run.outcome;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.LogMatched;
+import io.isoproof.run.log.MachineRecord;
+import io.isoproof.run.log.MachineRecord.LostMachine;
+import io.isoproof.run.log.NodeChanged;
+import io.isoproof.run.log.NodeState;
+import io.isoproof.run.outcome.HealthCheck.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodeExitCheckTest {
+  private static final NodeChanged CRASH = createChange(NodeState.EXITED, 1L, true);
+  private static final NodeChanged SILENCE = createChange(NodeState.UNOBSERVED, null, false);
+  private static final ControlRecord LOSS =
+      new MachineRecord.MachinesLost(
+          0, List.of(new LostMachine("a1", "host", List.of("n1"), List.of())));
+
+  private static NodeChanged createChange(NodeState state, Long eventId, boolean failed) {
+    return new NodeChanged(0, 5_000, "n1", "a1", state, eventId, "has a reason", failed, false);
+  }
+
+  private static HealthCheck evaluateCheck(ControlRecord... records) {
+    LoggedRun run = new LoggedRun();
+    List.of(records).forEach(run::addRecord);
+    return NodeExitCheck.evaluateCheck(run.createLog(), _ -> true);
+  }
+
+  @Test
+  void normalExitAndStopByTheHarnessPass() {
+    assertThat(
+            evaluateCheck(
+                    createChange(NodeState.EXITED, 1L, false),
+                    createChange(NodeState.STOPPED, 2L, false))
+                .status())
+        .isEqualTo(Status.PASSED);
+  }
+
+  @Test
+  void unobservedNodeIsNotCheckedUnlessItsMachineIsLost() {
+    assertThat(evaluateCheck(SILENCE))
+        .isEqualTo(new HealthCheck("node-exits", Status.NOT_CHECKED, "n1 has a reason since 5s"));
+    assertThat(evaluateCheck(SILENCE, LOSS).status()).isEqualTo(Status.PARTLY_CHECKED);
+  }
+
+  @Test
+  void laterLossOfTheMachineDoesNotWithdrawAFailure() {
+    assertThat(evaluateCheck(CRASH, SILENCE, LOSS).status()).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void crashThatTheServerSurvivedFails() {
+    assertThat(evaluateCheck(new LogMatched(0, "n2", true, "terminated by signal 11")))
+        .isEqualTo(new HealthCheck("node-exits", Status.FAILED, "n2: terminated by signal 11"));
+  }
+}
