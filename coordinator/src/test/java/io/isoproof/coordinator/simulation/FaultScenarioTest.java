@@ -8,6 +8,7 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultRecord.StuckPart;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.LogMatched;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
@@ -178,5 +179,21 @@ class FaultScenarioTest {
     assertThat(awaitOutcome(RunOutcome.Kind.VALID).getFaults())
         .extracting(FaultRecord::effective)
         .containsExactly(true);
+  }
+
+  @Test
+  void crashInALogStandsAfterItsMachineIsLost() {
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 60, 2, ScheduleOptions.NONE),
+            DatabaseDefect.LOGS_CRASH);
+    run.hasCrashPatterns = true;
+    failMachine(10_000, "node-3", FailureKind.CRASH, FailureInjector.PERMANENT);
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.UNHEALTHY);
+
+    assertThat(log.getLogMatches()).extracting(LogMatched::node).containsExactly("n3");
+    assertThat(log.findLogsRead().orElseThrow().exemptNodes()).containsExactly("n3");
   }
 }

@@ -4,6 +4,7 @@ import io.isoproof.run.log.LogsRead;
 import io.isoproof.run.log.RunLog;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The health check {@code log-patterns}, and what the logs contribute to {@code node-exits}. */
@@ -13,13 +14,26 @@ final class LogPatternCheck {
   private LogPatternCheck() {}
 
   static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
-    return HealthCheck.createResult(
-        NAME,
-        listMatches(log, includedNodes, false),
-        log.findLogsRead()
-            .map(read -> listProblems(read, includedNodes))
-            .orElse(List.of("the run ended before the logs were read to their end")),
-        log.findLogsRead().map(LogPatternCheck::describePass).orElse(""));
+    Optional<LogsRead> logsRead = log.findLogsRead();
+    HealthCheck check =
+        HealthCheck.createResult(
+            NAME,
+            listMatches(log, includedNodes, false),
+            logsRead
+                .map(read -> listProblems(read, includedNodes))
+                .orElse(List.of("the run ended before the logs were read to their end")),
+            logsRead.map(LogPatternCheck::describePass).orElse(""));
+    List<String> exemptNodes =
+        logsRead.stream()
+            .flatMap(read -> read.exemptNodes().stream())
+            .filter(includedNodes)
+            .toList();
+    return check.status() == HealthCheck.Status.PASSED && !exemptNodes.isEmpty()
+        ? new HealthCheck(
+            NAME,
+            HealthCheck.Status.PARTLY_CHECKED,
+            check.detail() + "; lost or stuck: " + HealthCheck.joinFindings(exemptNodes))
+        : check;
   }
 
   /** Returns the lines that show a crash which its server survived. */
@@ -51,15 +65,11 @@ final class LogPatternCheck {
   }
 
   private static String describePass(LogsRead read) {
-    return "no line matches in the logs of %d nodes%s%s"
+    return "no line matches in the logs of %d nodes%s"
         .formatted(
             read.nodeCount(),
             read.lineCount() == null
                 ? ""
-                : String.format(Locale.ROOT, " (%,d lines)", read.lineCount()),
-            read.exemptNodes().isEmpty()
-                ? ""
-                : "; lost or stuck, and not read to the end: "
-                    + HealthCheck.joinFindings(read.exemptNodes()));
+                : String.format(Locale.ROOT, " (%,d lines)", read.lineCount()));
   }
 }
