@@ -276,7 +276,7 @@ class FleetRunTest {
       assertThat(fault).matches(RunCommandTest::isHealedAfterEffect);
       assertThat(fault.agents()).hasSize(agentCount);
       assertThat(fault.detail()).isNull();
-      assertThat(log.findSweep().orElseThrow().failure()).isNull();
+      assertThat(log.listSweeps().getFirst().failure()).isNull();
       System.out.printf(
           "%d agents: fault lateness %d ms, %s%n",
           agentCount,

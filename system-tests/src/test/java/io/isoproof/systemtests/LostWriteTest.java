@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.run.RunHistory;
-import io.isoproof.run.log.ConvergenceSampled;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
@@ -46,9 +46,9 @@ class LostWriteTest {
       run.awaitExit(4);
 
       try (HistorySource history = RunHistory.open(run.getDirectory())) {
-        assertThat(RunLog.readFromHistory(history).findConvergence().orElseThrow().nodes())
-            .filteredOn(node -> node.failure() != null)
-            .extracting(ConvergenceSampled.NodeSample::node)
+        assertThat(RunLog.readFromHistory(history).listSweeps().getFirst().nodes())
+            .filteredOn(node -> node.status() != ClusterSwept.Status.PASSED)
+            .extracting(ClusterSwept.NodeResult::node)
             .containsExactly("n2");
       }
       assertThat(run.readProgress()).doesNotContain("confirmed");

@@ -32,7 +32,7 @@ class MultipleClustersTest {
       assertThat(results.get("clusters"))
           .extracting(cluster -> cluster.has("proofs"))
           .containsExactly(false, true, false);
-      assertThat(run.readLog().findConvergence().orElseThrow().nodes())
+      assertThat(run.readLog().listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()))
           .hasSize(3)
           .allMatch(node -> node.readKeyCount() > 0);
       assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))

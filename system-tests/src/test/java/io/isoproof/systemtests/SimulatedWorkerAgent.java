@@ -13,10 +13,12 @@ import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;
 import io.isoproof.transport.Request;
 import io.isoproof.workload.Histograms;
+import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -104,8 +106,14 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
   private void processWorkerRequest(WorkerRequest request) {
     switch (request) {
       case WorkerRequest.Start _ -> phase = WorkerStatus.Phase.RUNNING;
-      case WorkerRequest.Probe probe -> lastResult = TaskResult.of(probe.taskId());
-      case WorkerRequest.Sweep sweep -> lastResult = TaskResult.of(sweep.taskId());
+      case WorkerRequest.AppendAndRead probe -> lastResult = TaskResult.of(probe.taskId());
+      case WorkerRequest.Read read ->
+          lastResult =
+              TaskResult.ofReads(
+                  read.taskId(),
+                  Collections.nCopies(
+                      read.reads().size(),
+                      new ReadResult(ReadResult.Status.ANSWERED, 0, List.of(0), List.of(), null)));
       default -> phase = WorkerStatus.Phase.IDLE;
     }
   }

@@ -99,16 +99,6 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
-  public boolean hasLaterRun() {
-    try {
-      return files.hasLaterSibling();
-    } catch (IOException e) {
-      printMessage("cannot rule out a later run: " + e);
-      return true;
-    }
-  }
-
-  @Override
   public boolean isFinishRequested() {
     return files.isFinishRequested();
   }

@@ -17,7 +17,7 @@ final class RunPhases {
   private final Supervisors supervisors;
   private final PhaseLog phases;
   private final VerdictTimer timer;
-  private final SweepPhase sweep;
+  private boolean sweepPrevented;
 
   RunPhases(RunContext context, RunLog predecessorLog, Supervisors supervisors) {
     this.context = context;
@@ -25,14 +25,13 @@ final class RunPhases {
     this.supervisors = supervisors;
     phases = new PhaseLog(context, predecessorLog.getLastPhase());
     timer = new VerdictTimer(context);
-    sweep = new SweepPhase(context, predecessorLog, supervisors, phases, timer);
   }
 
   RunOutcome runPhases() {
     if (context.log().getEpoch() > 0) {
       recordHistory();
     }
-    return new VerdictPhase(context, supervisors, phases, timer).finishRun(sweep.wasPrevented());
+    return new VerdictPhase(context, supervisors, phases, timer).finishRun(sweepPrevented);
   }
 
   /** Runs the phases before the seal. */
@@ -64,16 +63,21 @@ final class RunPhases {
             : 0);
     phases.enterPhase(RunPhase.HEALING, earlyEnd.orElse(null));
     workload.endWorkload();
-    timer.endPhase("heal");
-    if (workloadStarted && context.getConfiguration().durability()) {
-      sweep.finishSweep();
+    if (workloadStarted
+        && context.getConfiguration().durability()
+        && context.log().canWorkersRecord()) {
+      sweepPrevented =
+          new SweepPhase(context, predecessorLog, supervisors, phases).runSweeps(timer);
+    } else {
+      workload.awaitIdleWorkers();
+      timer.endPhase("heal");
     }
     workload.awaitHeals(context::isMachineLost);
     supervisors.faults.getFaultLog().reportOpenFaultsAsStuck();
     supervisors.nodes.finishTimeline();
     if (!context.getConfiguration().health().logPatterns().isEmpty()
         && !context.getConfiguration().database().leaveRunning()
-        && !sweep.wasPrevented()) {
+        && !sweepPrevented) {
       phases.awaitDurableLog(); // Otherwise a successor would need the nodes for the sweep.
       supervisors.nodes.stopNodes(); // What they log in their shutdown counts too.
     }

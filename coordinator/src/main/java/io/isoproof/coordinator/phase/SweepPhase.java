@@ -1,145 +1,88 @@
 package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
-import io.isoproof.coordinator.supervisor.CheckerSupervisor;
-import io.isoproof.coordinator.supervisor.NodeSupervisor;
-import io.isoproof.coordinator.supervisor.RecorderSupervisor;
-import io.isoproof.coordinator.supervisor.WorkerSupervisor;
-import io.isoproof.coordinator.sweep.FinalSweep;
-import io.isoproof.coordinator.sweep.Rereads;
-import io.isoproof.coordinator.sweep.SweptClusters;
-import io.isoproof.coordinator.sweep.WorkerTasks;
+import io.isoproof.coordinator.sweep.ClusterSweep;
+import io.isoproof.coordinator.sweep.ClusterSweep.State;
+import io.isoproof.coordinator.sweep.SweepPlan;
+import io.isoproof.coordinator.sweep.SweepSupervisors;
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Runs the final sweep. Owned by the event loop. */
+/**
+ * Runs the final sweep of every cluster that a predecessor has not finished. Owned by the event
+ * loop.
+ */
 final class SweepPhase {
+  /** Never reached, because each state of a sweep has its own timeout. */
+  private static final Duration TIMEOUT = Duration.ofDays(365);
+
   private final RunContext context;
-  private final RunLog predecessorLog;
-  private final Supervisors supervisors;
-  private final RecorderSupervisor recorders;
-  private final NodeSupervisor nodes;
-  private final WorkerSupervisor workers;
-  private final CheckerSupervisor checker;
   private final PhaseLog phases;
-  private final VerdictTimer timer;
-  private final SweptClusters sweptClusters;
-  private boolean sweepPrevented;
+  private final SweepPlan plan;
+  private final List<ClusterSweep> sweeps = new ArrayList<>();
 
-  SweepPhase(
-      RunContext context,
-      RunLog predecessorLog,
-      Supervisors supervisors,
-      PhaseLog phases,
-      VerdictTimer timer) {
+  SweepPhase(RunContext context, RunLog predecessorLog, Supervisors supervisors, PhaseLog phases) {
     this.context = context;
-    this.predecessorLog = predecessorLog;
-    this.supervisors = supervisors;
     this.phases = phases;
-    this.timer = timer;
-    recorders = supervisors.recorders;
-    nodes = supervisors.nodes;
-    workers = supervisors.workers;
-    checker = supervisors.checker;
-    sweptClusters = new SweptClusters(context, supervisors::isNodeExempt, predecessorLog);
+    plan = new SweepPlan(context, supervisors.checker);
+    var sweepSupervisors =
+        new SweepSupervisors(
+            supervisors.recorders,
+            supervisors.nodes,
+            supervisors.workers,
+            supervisors.checker,
+            supervisors.faults);
+    List<ClusterSwept> logged = predecessorLog.listSweeps();
+    for (int index = 0; index < context.getConfiguration().database().countClusters(); index++) {
+      if (logged.isEmpty() || logged.get(index).failure() != null) {
+        sweeps.add(new ClusterSweep(context, sweepSupervisors, plan, index));
+        logged.stream().skip(index).findFirst().ifPresent(sweeps.getLast()::restoreEvidence);
+      } else {
+        // The sealed history may lack a predecessor's last records.
+        context.log().appendRecord(logged.get(index));
+      }
+    }
   }
 
-  /**
-   * Returns whether the sweep failed for a lack of recorders, workers or a checker, which may
-   * return.
-   */
-  boolean wasPrevented() {
-    return sweepPrevented;
-  }
-
-  /** Runs the sweep and its rereads, except a step that a predecessor completed. */
-  void finishSweep() {
-    if (!context.log().canWorkersRecord()) {
-      return;
-    }
-    boolean swept = predecessorLog.findSweep().filter(end -> end.failure() == null).isPresent();
-    if (swept && predecessorLog.findRereads().filter(end -> end.failure() == null).isPresent()) {
-      return;
-    }
-    if (phases.getPhase() == RunPhase.SEALING) {
+  /** Returns whether a sweep failed for a lack of recorders, workers or a checker. */
+  boolean runSweeps(VerdictTimer timer) {
+    if (phases.getPhase() == RunPhase.SEALING && !sweeps.isEmpty()) {
       phases.setPhase(RunPhase.HEALING);
     }
-    if (swept || sweepKeys()) {
-      phases.enterPhase(RunPhase.SWEEPING);
-      rereadKeys();
-    }
-  }
-
-  /** Returns whether the sweep finished in at least one cluster. */
-  private boolean sweepKeys() {
-    BooleanSupplier recordingFailed = () -> recorders.findRecordingFailure().isPresent();
-    nodes
-        .awaitReadiness(WorkloadPhase.GRACE_PERIOD, supervisors::isNodeExempt, recordingFailed)
-        .filter(_ -> !recordingFailed.getAsBoolean())
-        .ifPresent(context::printMessage);
-    FinalSweep sweep = new FinalSweep(context, workers, recorders, checker, sweptClusters);
-    Optional<String> failure = sweep.awaitRecovery();
+    long startMillis = context.getClockMillis();
+    awaitState(State.MARKER);
+    timer.endPhase("heal");
+    awaitState(State.READ);
     timer.endPhase("settle");
-    long startMillis = context.getClockMillis();
-    if (failure.isEmpty()) {
-      phases.enterPhase(RunPhase.SWEEPING);
-      failure = sweep.sweepKeys();
-    }
-    if (failure.isEmpty()) {
-      sweptClusters.checkUnsampledNodes(
-          names ->
-              nodes.awaitUnreadyNodes(
-                  context.getTimeouts().recovery(),
-                  name -> !names.contains(name) || supervisors.isNodeExempt(name),
-                  () -> false));
-    }
-    long durationMillis = context.getClockMillis() - startMillis;
-    boolean anySwept = failure.isEmpty();
-    failure = failure.or(sweptClusters::findExclusion);
-    var end =
-        new ControlRecord.SweepEnded(
-            context.getWallTimeMillis(), durationMillis, failure.orElse(null));
-    context.log().appendRecord(end);
+    awaitState(State.LIST);
     timer.endPhase("sweep");
-    endSweepStep("the final sweep", durationMillis, failure);
-    return anySwept;
-  }
-
-  private void rereadKeys() {
-    long startMillis = context.getClockMillis();
-    Optional<String> failure =
-        new Rereads(
-                context,
-                new WorkerTasks(context, workers, recorders),
-                recorders,
-                checker,
-                sweptClusters)
-            .rereadIncompleteKeys(!nodes.isDataExposed());
-    long durationMillis = context.getClockMillis() - startMillis;
-    context
-        .log()
-        .appendRecord(
-            new ControlRecord.RereadsEnded(
-                context.getWallTimeMillis(), durationMillis, failure.orElse(null)));
+    awaitState(State.DONE);
     timer.endPhase("rereads");
-    endSweepStep("the search for missing appends", durationMillis, failure);
+    context.printMessage(
+        "the final sweep took " + Quantities.formatMillis(context.getClockMillis() - startMillis));
+    return sweeps.stream().anyMatch(ClusterSweep::wasPrevented);
   }
 
-  private void endSweepStep(String step, long durationMillis, Optional<String> failure) {
-    sweepPrevented |=
-        failure.isPresent()
-            && !recorders.isAtSizeLimit()
-            && (!recorders.acceptsWorkers()
-                || !workers.canEachClusterRecord()
-                || checker.findReadyAgent().isEmpty());
-    context.printMessage(
-        step
-            + failure
-                .map(reason -> " failed: " + reason)
-                .orElse(" took " + Quantities.formatMillis(durationMillis)));
+  /** Advances every cluster until the slowest has reached {@code state}. */
+  private void awaitState(State state) {
+    context
+        .loop()
+        .runUntil(
+            () -> {
+              sweeps.forEach(ClusterSweep::advanceState);
+              plan.sendRequests();
+              if (sweeps.stream()
+                  .anyMatch(
+                      sweep -> sweep.hasReached(State.READ) && !sweep.hasReached(State.DONE))) {
+                phases.enterPhase(RunPhase.SWEEPING);
+              }
+              return sweeps.stream().allMatch(sweep -> sweep.hasReached(state));
+            },
+            TIMEOUT);
   }
 }

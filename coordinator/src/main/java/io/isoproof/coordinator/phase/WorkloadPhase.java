@@ -51,12 +51,14 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
     return EarlyEnd.findCause(context, supervisors);
   }
 
-  /** Stops the workers, and heals all faults. */
+  /** Tells the workers to stop, and starts to heal all faults. */
   void endWorkload() {
     supervisors.workers.stopWorkload();
     supervisors.recorders.announceWorkloadEnd();
     supervisors.faults.getFaultLog().healAllFaults();
-    awaitHeals(agent -> !context.fleet().isAgentResponsive(agent));
+  }
+
+  void awaitIdleWorkers() {
     WorkloadOptions workload = context.getConfiguration().workload().options();
     context
         .loop()

@@ -7,6 +7,7 @@ import io.isoproof.coordinator.fleet.FencedException;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
 import java.time.Duration;
 import java.util.List;
@@ -112,13 +113,12 @@ public final class ControlLog {
   }
 
   /**
-   * Returns the records that the history may lack, for the results to include them anyway. The end
-   * of the rereads is left out, so that a run passes only if its stored history would.
+   * Returns the records that the history may lack, for the results to include them anyway. A
+   * finished sweep is left out, so that a run passes only if its stored history would.
    */
   public List<ControlRecord> listUnacknowledgedRecords() {
     return unacknowledgedRecords.values().stream()
-        .filter(
-            record -> !(record instanceof ControlRecord.RereadsEnded end && end.failure() == null))
+        .filter(record -> !(record instanceof ClusterSwept end && end.failure() == null))
         .toList();
   }
 

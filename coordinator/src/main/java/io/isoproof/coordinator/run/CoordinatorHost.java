@@ -52,9 +52,6 @@ public interface CoordinatorHost {
    */
   boolean isFinishRequested();
 
-  /** Returns whether a run that started later may share this machine. */
-  boolean hasLaterRun();
-
   /** Returns about how many retired keys the final sweep reads on every node. */
   default int getRecentKeyCount() {
     return 10_000;

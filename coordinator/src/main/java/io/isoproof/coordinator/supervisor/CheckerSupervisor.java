@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class CheckerSupervisor {
   /** After this many failed transfers of its files, another checker must deliver. */
   private static final int MAX_TRANSFER_FAILURE_COUNT = 2;
 
+  private static final Duration RESEND_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TRANSFER_ABORT_TIMEOUT = Duration.ofSeconds(1);
 
   private final RunContext context;
@@ -48,8 +50,13 @@ public final class CheckerSupervisor {
   private final Map<AgentSession, CheckerMessage.CheckFinished> resultsByAgent =
       new LinkedHashMap<>();
   private final Map<AgentSession, Integer> transferFailureCountByAgent = new HashMap<>();
-  private CheckerMessage.@Nullable IncompleteKeys incompleteKeys;
-  private long keyRequestId;
+  private @Nullable PendingQuery query;
+
+  private record PendingQuery(
+      long requestId,
+      Runnable sender,
+      Throttle resendThrottle,
+      CompletableFuture<Optional<CheckerMessage>> answer) {}
 
   public CheckerSupervisor(
       RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
@@ -57,6 +64,7 @@ public final class CheckerSupervisor {
     this.recorders = recorders;
     pool = new CheckerPool(context, exitMonitor);
     context.fleet().addReportListener(this::processReport);
+    context.loop().addPeriodicTask(Duration.ZERO, this::pollQuery);
   }
 
   public List<String> listAnomalyTypes() {
@@ -95,14 +103,10 @@ public final class CheckerSupervisor {
             agent, analyzedCount, cutOff && recorders.hasMajority() && !context.log().isStalled());
       } else if (message instanceof CheckerMessage.AnomalyProven(String type)) {
         recordAnomaly(type);
-      } else if (message instanceof CheckerMessage.IncompleteKeys page
-          && page.requestId() == keyRequestId) {
-        if (!hasGaplessKeys()) {
-          incompleteKeys = page;
-        }
-        if (page.hasGaps()) {
-          pool.markFailed(agent);
-        }
+      } else if (message instanceof CheckerMessage.IncompleteKeys keys) {
+        processAnswer(agent, keys.requestId(), keys, keys.hasGaps());
+      } else if (message instanceof CheckerMessage.DigestsListed listed) {
+        processAnswer(agent, listed.requestId(), listed, false);
       } else if (message instanceof CheckerMessage.CheckFinished result) {
         addResult(agent, result);
       }
@@ -110,38 +114,67 @@ public final class CheckerSupervisor {
   }
 
   /**
-   * Returns a page of the keys that lack a committed append in the history recorded so far, or
-   * empty if recording failed or no checker answered. The page has gaps only if every checker's
-   * has.
+   * Asks about the history recorded so far. Requires that there is no other query.
+   *
+   * @param queryFactory takes the request ID and the batch counts
+   * @return the first answer without gaps, or empty once no checker can give one
    */
-  public Optional<CheckerMessage.IncompleteKeys> listIncompleteKeys(
-      Map<Integer, Long> firstKeyByCluster) {
+  public CompletableFuture<Optional<CheckerMessage>> startQuery(
+      BiFunction<Long, Map<Integer, Long>, CheckerMessage.Query> queryFactory) {
     long requestId = context.log().allocateRequestId();
-    keyRequestId = requestId;
-    incompleteKeys = null;
+    var answer = new CompletableFuture<Optional<CheckerMessage>>();
     RecordedPrefix prefix = new RecordedPrefix();
     Consumer<Map<Integer, Long>> sendIfPending =
         lengths -> {
-          if (keyRequestId == requestId) {
+          if (!answer.isDone()) {
             sendMessage(
-                new CheckerMessage.ListIncompleteKeys(
-                    requestId,
-                    context.log().addOwnLength(prefix.addReading(lengths)),
-                    firstKeyByCluster));
+                queryFactory.apply(
+                    requestId, context.log().addOwnLength(prefix.addReading(lengths))));
           }
         };
+    query =
+        new PendingQuery(
+            requestId,
+            () -> recorders.requestWorkerStreamLengths(sendIfPending),
+            context.createThrottle(RESEND_INTERVAL),
+            answer);
     pool.startRequest();
-    awaitAnswer(
-        () -> recorders.requestWorkerStreamLengths(sendIfPending),
-        () -> hasGaplessKeys() || recorders.findRecordingFailure().isPresent(),
-        context.getTimeouts().check());
-    pool.finishRequest();
-    keyRequestId = 0;
-    return Optional.ofNullable(incompleteKeys);
+    lagTracker.startRequest(context.getClockMillis());
+    pollQuery();
+    return answer;
   }
 
-  private boolean hasGaplessKeys() {
-    return incompleteKeys != null && !incompleteKeys.hasGaps();
+  public boolean hasQuery() {
+    return query != null;
+  }
+
+  private void pollQuery() {
+    if (query != null && pool.isExhausted()) {
+      finishQuery(Optional.empty());
+    } else if (query != null && query.resendThrottle().tryAcquire()) {
+      query.sender().run();
+    }
+  }
+
+  private void processAnswer(
+      AgentSession agent, long requestId, CheckerMessage answer, boolean hasGaps) {
+    if (query != null && query.requestId() == requestId) {
+      if (hasGaps) {
+        pool.markFailed(agent);
+      } else {
+        finishQuery(Optional.of(answer));
+      }
+    }
+  }
+
+  /** Ends the pending query, if there is one. */
+  private void finishQuery(Optional<CheckerMessage> answer) {
+    if (query != null) {
+      query.answer().complete(answer);
+      query = null;
+      pool.finishRequest();
+      lagTracker.finishRequest();
+    }
   }
 
   private void addResult(AgentSession agent, CheckerMessage.CheckFinished result) {
@@ -167,6 +200,7 @@ public final class CheckerSupervisor {
     CheckerMessage request =
         new CheckerMessage.FinishCheck(sealedLengths, context.log().listUnacknowledgedRecords());
     long deadlineMillis = context.getClockMillis() + context.getTimeouts().check().toMillis();
+    finishQuery(Optional.empty());
     // An answer to a predecessor lacks this coordinator's records.
     resultsByAgent.clear();
     pool.startRequest();
@@ -206,7 +240,7 @@ public final class CheckerSupervisor {
   /** Repeats {@code sendRequest} until {@code isFinished}, or until no answer can be expected. */
   private void awaitAnswer(Runnable sendRequest, BooleanSupplier isFinished, Duration timeout) {
     lagTracker.startRequest(context.getClockMillis());
-    Throttle resendThrottle = context.createThrottle(Duration.ofSeconds(1));
+    Throttle resendThrottle = context.createThrottle(RESEND_INTERVAL);
     context
         .loop()
         .runUntil(

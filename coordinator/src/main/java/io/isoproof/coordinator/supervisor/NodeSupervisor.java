@@ -2,7 +2,6 @@ package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
-import io.isoproof.api.Node;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
@@ -17,11 +16,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,35 +96,6 @@ public final class NodeSupervisor {
     return node == null || node.refusal == null
         ? context.readiness().describeFailure(name)
         : "%s (%s)".formatted(name, node.refusal);
-  }
-
-  public Optional<String> awaitReadiness(
-      Duration timeout, Predicate<String> exempt, BooleanSupplier abortCondition) {
-    return awaitUnreadyNodes(timeout, exempt, abortCondition).stream()
-        .findFirst()
-        .map(name -> "database nodes did not accept connections, such as " + describeFailure(name));
-  }
-
-  public List<String> awaitUnreadyNodes(
-      Duration timeout, Predicate<String> exempt, BooleanSupplier abortCondition) {
-    long startMillis = context.getClockMillis();
-    List<String> pending =
-        new ArrayList<>(
-            context.database().getAssignment().cluster().nodes().stream().map(Node::name).toList());
-    context
-        .loop()
-        .runUntil(
-            () -> {
-              pending.removeIf(name -> exempt.test(name) || pollReadiness(name, startMillis));
-              return pending.isEmpty() || abortCondition.getAsBoolean();
-            },
-            timeout);
-    return pending;
-  }
-
-  public boolean isDataExposed() {
-    return context.host().isFinishRequested()
-        && (!context.getConfiguration().database().managesNodes() || context.host().hasLaterRun());
   }
 
   private final class ManagedNode {

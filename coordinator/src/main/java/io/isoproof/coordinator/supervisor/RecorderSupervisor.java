@@ -162,19 +162,6 @@ public final class RecorderSupervisor {
         : status;
   }
 
-  /** Returns the highest invocation total among a majority's statuses that are read from now on. */
-  public OptionalLong awaitInvocationTotal() {
-    long freshPollCount = pollCount + (polling ? 2 : 1);
-    context
-        .loop()
-        .runUntil(
-            () -> (pollCount >= freshPollCount && hasMajority()) || isMajorityLost(),
-            context.getTimeouts().recorderMajority());
-    return pollCount >= freshPollCount && hasMajority()
-        ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
-        : OptionalLong.empty();
-  }
-
   /**
    * Returns a supplier of the run's invocation total, once a majority has answered after this call.
    */

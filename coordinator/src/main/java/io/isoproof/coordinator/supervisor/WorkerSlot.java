@@ -279,7 +279,7 @@ public final class WorkerSlot {
     return status != null && status.workloadMillis() > 0 && isResponsive();
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return status != null && status.phase() == WorkerStatus.Phase.IDLE;
   }
 

@@ -111,10 +111,6 @@ public final class WorkerSupervisor {
         .mapToObj(this::listClusterProcesses);
   }
 
-  public boolean canEachClusterRecord() {
-    return streamClusters().allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::canRecord));
-  }
-
   /** Returns whether every available process has recorded all of its completions. */
   public boolean areAllIdle() {
     return processes.stream().filter(WorkerSlot::isAvailable).allMatch(WorkerSlot::isIdle);

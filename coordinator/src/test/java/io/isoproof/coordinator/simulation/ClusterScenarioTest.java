@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
@@ -76,7 +77,8 @@ class ClusterScenarioTest {
               assertThat(fault.specification().targets())
                   .allMatch(name -> name.startsWith("c" + fault.specification().cluster() + "n"));
             });
-    assertThat(run.readLog().findConvergence().orElseThrow().nodes())
+    assertThat(run.readLog().listSweeps())
+        .flatExtracting(ClusterSwept::nodes)
         .hasSize(3 * CLUSTER_COUNT)
         .allMatch(node -> node.readKeyCount() > 0);
   }
@@ -92,8 +94,8 @@ class ClusterScenarioTest {
   void otherClustersDoNotCompensateForOneThatStopsCommitting() {
     startRun(DatabaseDefect.COMMITS_ONLY_AT_FIRST, ScheduleOptions.NONE);
     assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).result().reason())
-        .contains("Cluster " + LAST_CLUSTER + ": Appends")
-        .doesNotContain("Cluster c1:");
+        .contains(LAST_CLUSTER + " stopped committing")
+        .doesNotContain("c1 ");
   }
 
   @Test
@@ -112,7 +114,7 @@ class ClusterScenarioTest {
     startRun(DatabaseDefect.NONE, ScheduleOptions.NONE);
     destroyMachines(28, "c1n1", "c1n2");
     assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).result().reason())
-        .contains("in cluster c1, no append committed");
+        .contains("c1 lost most of its machines and never committed");
   }
 
   @Test

@@ -101,12 +101,12 @@ class RunScenarioTest {
 
     assertThat(
             awaitOutcome(RunOutcome.Kind.UNHEALTHY)
-                .findConvergence()
-                .orElseThrow()
+                .listSweeps()
+                .getFirst()
                 .nodes()
                 .getLast()
-                .failure())
-        .contains("is not ready");
+                .detail())
+        .contains("did not answer");
   }
 
   @Test
@@ -266,8 +266,7 @@ class RunScenarioTest {
     failMachine(29, "node-3", FailureKind.CRASH, PERMANENT);
     failMachine(29, "worker-1", FailureKind.CRASH, PERMANENT);
 
-    awaitOutcome(RunOutcome.Kind.STUCK_FAULT);
-
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getStuckFaults()).hasSize(1);
     assertThat(run.getStartMillis(RunPhase.SWEEPING) - run.getStartMillis(RunPhase.HEALING))
         .isLessThan(6_000);
   }
@@ -278,14 +277,15 @@ class RunScenarioTest {
     run.scheduleInPhase(
         RunPhase.RUNNING, 5_000, () -> fleet.getMachine("node-3").getAgent().hung = true);
 
+    // The verdict is unknown, because the agent cannot vouch for the node's exits.
     assertThat(
-            awaitOutcome(RunOutcome.Kind.UNHEALTHY)
-                .findConvergence()
-                .orElseThrow()
+            awaitOutcome(RunOutcome.Kind.UNKNOWN)
+                .listSweeps()
+                .getFirst()
                 .nodes()
                 .getLast()
-                .failure())
-        .isNotNull();
+                .detail())
+        .containsSubsequence("lacks committed appends", "after");
   }
 
   @Test
@@ -297,7 +297,7 @@ class RunScenarioTest {
         12_000,
         () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
 
-    assertThat(awaitOutcome(RunOutcome.Kind.STUCK_FAULT).getStuckFaults().getFirst().undoCommand())
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getStuckFaults().getFirst().undoCommand())
         .isEqualTo("isoproof heal /var/lib/node-3  # on node-3");
   }
 
@@ -309,7 +309,7 @@ class RunScenarioTest {
     run.scheduleInPhase(
         RunPhase.HEALING, 0, () -> run.checkerMachines.get(checkerIndex).checkerHasGaps = true);
 
-    assertThat(awaitOutcome(RunOutcome.Kind.VALID).findRereads().orElseThrow().failure()).isNull();
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).listSweeps().getFirst().failure()).isNull();
   }
 
   @Test
@@ -379,24 +379,5 @@ class RunScenarioTest {
     } else {
       simulator.scheduleAction(10, () -> crashCoordinatorWhen(condition));
     }
-  }
-
-  @Test
-  void successorOfHealAppendsNothingToExposedData() {
-    startRun(DatabaseDefect.LOST_WRITE);
-    failMachine(29, "recorder-1", FailureKind.CRASH, PERMANENT);
-    failMachine(29, "recorder-2", FailureKind.CRASH, PERMANENT);
-    run.awaitEnd();
-    injector.injectMachineFailure(fleet.getMachine("node-1"), FailureKind.CRASH, PERMANENT);
-    injector.repairAll();
-    crashCoordinatorWhen(() -> run.readLog().getLastPhase() == RunPhase.SWEEPING);
-
-    assertThat(run.healRun()).isTrue();
-
-    RunLog log = run.readLog();
-    assertThat(log.getCoordinatorStarts()).as(simulator::formatTrace).hasSize(3);
-    assertThat(log.findRereads().orElseThrow().failure())
-        .as(simulator::formatTrace)
-        .contains("may no longer be this run's");
   }
 }

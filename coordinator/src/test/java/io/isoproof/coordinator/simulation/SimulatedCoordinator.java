@@ -145,11 +145,6 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
-  public boolean hasLaterRun() {
-    return false; // Only local runs call this, and simulated runs use a fleet.
-  }
-
-  @Override
   public boolean isFinishRequested() {
     return directory.finishRequested;
   }

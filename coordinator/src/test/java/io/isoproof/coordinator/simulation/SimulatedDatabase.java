@@ -75,7 +75,7 @@ final class SimulatedDatabase {
       Stream.generate(SimulatedReplica::new).limit(NODE_COUNT).toList();
   private final List<Entry> log = new ArrayList<>();
 
-  /** By key, the element that pinned reads omit. */
+  /** By key, the first element that pinned reads omit. */
   private final Map<Long, Long> hiddenValuesByKey = new HashMap<>();
 
   private List<Entry> abortedEntries = List.of();
@@ -441,11 +441,9 @@ final class SimulatedDatabase {
       replicas.get(DEFECTIVE_NODE_INDEX).skippedEntry = entries.getLast();
     }
 
-    for (Entry entry : entries) {
-      hiddenValuesByKey.remove(entry.key());
-      if (isWorkload && hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)) {
-        hiddenValuesByKey.put(entry.key(), entry.value());
-      }
+    entries.forEach(entry -> hiddenValuesByKey.remove(entry.key()));
+    if (isWorkload && hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)) {
+      entries.forEach(entry -> hiddenValuesByKey.putIfAbsent(entry.key(), entry.value()));
     }
     hasWorkloadData |= isWorkload;
     log.addAll(entries);
@@ -504,9 +502,7 @@ final class SimulatedDatabase {
                                   entry.key() == key && entry.commitMillis() <= publishedMillis)
                           .count()));
     }
-    return !values.isEmpty() && values.getLast().equals(hiddenValuesByKey.get(key))
-        ? values.subList(0, values.size() - 1)
-        : values;
+    return values.stream().takeWhile(value -> !value.equals(hiddenValuesByKey.get(key))).toList();
   }
 
   private MicroOperation createRead(long key, List<Long> values) {

@@ -3,61 +3,101 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
+import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeRead;
+import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.generator.RangeKeys;
 import io.isoproof.workload.generator.SweepShare;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** The tasks that a worker process runs outside the workload. */
+/** The tasks that a worker process runs outside the workload. It records lists, never digests. */
 record SimulatedSweepTasks(SimulatedWorker worker) {
+  /** Small, so that every share of the recent keys has some. */
+  private static final int CHUNK_KEY_COUNT = 4;
+
   /** Makes one attempt, and returns null unless that completes {@code task}. */
   TaskResult attemptTask(WorkerRequest task) {
     return switch (task) {
-      case WorkerRequest.Probe probe ->
+      case WorkerRequest.Read read ->
+          worker.simulator.drawBoolean(0.5)
+              ? TaskResult.ofReads(read.taskId(), read.reads().stream().map(this::runRead).toList())
+              : null;
+      case WorkerRequest.AppendAndRead probe when probe.keys().isEmpty() ->
           worker.runTransaction(List.of(worker.generateAppend()), SweepKind.NONE).outcome()
                   == Outcome.OK
-              ? TaskResult.of(probe.taskId())
+              ? TaskResult.of(probe.taskId(), List.of())
               : null;
-      case WorkerRequest.Sweep sweep -> worker.simulator.drawBoolean(0.5) ? sweepKeys(sweep) : null;
-      case WorkerRequest.Reread reread ->
-          TaskResult.of(
-              reread.taskId(),
-              readKeys(reread.nodeIndex(), reread.keys())
-                  .map(reply -> listLengths(reply.operations()))
-                  .orElse(reread.keys().stream().map(_ -> TaskResult.UNREAD).toList()));
-      case WorkerRequest.Confirm confirm -> confirmKeys(confirm);
+      case WorkerRequest.AppendAndRead confirmation -> confirmKeys(confirmation);
       default -> throw new AssertionError(task + " is not a task");
     };
   }
 
-  private TaskResult sweepKeys(WorkerRequest.Sweep sweep) {
-    List<Long> keys =
-        new SweepShare(
-                worker.keySpace, sweep.invocationTotal(), 0, 1, SimulatedWorker.MAX_KEY_COUNT)
-            .pollChunk().stream()
-                .filter(key -> key % sweep.shareCount() == sweep.shareIndex())
-                .toList();
-    Map<Integer, Long> keyCountsByNode = new TreeMap<>();
-    List<Integer> unreadNodes = new ArrayList<>();
-    for (int nodeIndex : sweep.nodeIndexes()) {
-      Optional<SimulatedDatabase.Reply> reply = readKeys(nodeIndex, keys);
-      reply.ifPresent(answer -> keyCountsByNode.put(answer.nodeIndex(), (long) keys.size()));
-      if (reply.isEmpty() && worker.database.pinsReads) {
-        unreadNodes.add(nodeIndex);
-      }
+  private ReadResult runRead(NodeRead read) {
+    List<Long> keys = listKeys(read.keys());
+    if (keys.isEmpty()) {
+      return new ReadResult(ReadResult.Status.ANSWERED, 0, List.of(), List.of(), null);
     }
-    return keyCountsByNode.isEmpty() && !sweep.retry()
-        ? null
-        : new TaskResult(sweep.taskId(), List.of(), keyCountsByNode, unreadNodes, List.of());
+    boolean joinsCycles = !worker.database.pinsReads && read.keys() instanceof KeySelection.Recent;
+    Optional<SimulatedDatabase.Reply> reply = readKeys(read.nodeIndex(), keys);
+    reply.ifPresent(
+        answer ->
+            worker.recordTransaction(answer, joinsCycles ? SweepKind.ROUTED : SweepKind.PINNED));
+    return reply
+        .filter(answer -> answer.outcome() == Outcome.OK)
+        .map(
+            answer ->
+                new ReadResult(
+                    answer.nodeIndex() == read.nodeIndex()
+                        ? ReadResult.Status.ANSWERED
+                        : ReadResult.Status.ROUTED,
+                    keys.size(),
+                    listLengths(answer.operations()),
+                    List.of(),
+                    null))
+        .orElse(
+            new ReadResult(
+                ReadResult.Status.UNANSWERED,
+                0,
+                Collections.nCopies(keys.size(), TaskResult.UNREAD),
+                read.keys() instanceof KeySelection.Older older ? older.ranges() : List.of(),
+                "timed out"));
   }
 
-  private TaskResult confirmKeys(WorkerRequest.Confirm confirm) {
+  private List<Long> listKeys(KeySelection selection) {
+    return switch (selection) {
+      case KeySelection.Marker marker -> List.of(marker.key());
+      case KeySelection.Listed listed -> listed.keys();
+      case KeySelection.Recent recent -> {
+        var share =
+            new SweepShare(
+                worker.keySpace,
+                recent.retiredTotal(),
+                recent.invocationTotal(),
+                true,
+                recent.shareIndex(),
+                recent.shareCount(),
+                CHUNK_KEY_COUNT);
+        yield Stream.generate(share::pollChunk)
+            .takeWhile(chunk -> !chunk.isEmpty())
+            .flatMap(List::stream)
+            .toList();
+      }
+      case KeySelection.Older older -> {
+        RangeKeys keys = new RangeKeys(worker.keySpace, older.retiredTotal(), false);
+        yield older.ranges().stream().flatMap(range -> keys.listKeys(range).stream()).toList();
+      }
+    };
+  }
+
+  private TaskResult confirmKeys(WorkerRequest.AppendAndRead confirmation) {
     List<MicroOperation> reads = new ArrayList<>();
-    for (long key : confirm.keys()) {
+    for (long key : confirmation.keys()) {
       SimulatedDatabase.Reply reply =
           worker.runTransaction(
               List.of(worker.generateAppendTo(key), new MicroOperation.Read(key, null)),
@@ -67,24 +107,20 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
       }
       reads.add(reply.operations().getLast());
     }
-    return TaskResult.of(confirm.taskId(), listLengths(reads));
+    return TaskResult.of(confirmation.taskId(), listLengths(reads));
   }
 
-  /** Reads and records {@code keys}, on that node if the plugin can. Empty if the read failed. */
+  /** Reads {@code keys}, on that node if the plugin can. Empty if the node does not answer. */
   private Optional<SimulatedDatabase.Reply> readKeys(int nodeIndex, List<Long> keys) {
     SimulatedDatabase database = worker.database;
-    if (!database.pinsReads) {
-      List<MicroOperation> reads =
-          keys.stream().<MicroOperation>map(key -> new MicroOperation.Read(key, null)).toList();
-      return Optional.of(worker.runTransaction(reads, SweepKind.ROUTED))
-          .filter(reply -> reply.outcome() == Outcome.OK);
+    if (database.pinsReads || !database.servesReads(worker, nodeIndex)) {
+      return database
+          .readPinned(worker, nodeIndex, keys)
+          .map(reads -> new SimulatedDatabase.Reply(Outcome.OK, reads, nodeIndex));
     }
-    Optional<SimulatedDatabase.Reply> reply =
-        database
-            .readPinned(worker, nodeIndex, keys)
-            .map(reads -> new SimulatedDatabase.Reply(Outcome.OK, reads, nodeIndex));
-    reply.ifPresent(answer -> worker.recordTransaction(answer, SweepKind.PINNED));
-    return reply;
+    List<MicroOperation> reads =
+        keys.stream().<MicroOperation>map(key -> new MicroOperation.Read(key, null)).toList();
+    return Optional.of(database.executeTransaction(worker, reads, false));
   }
 
   private static List<Integer> listLengths(List<MicroOperation> reads) {

@@ -39,6 +39,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
   private ActivityTracker activityTracker;
+  private Long markerKey;
   private WorkerRequest task;
   private WorkerRequest completedTask;
   private TaskResult lastResult;
@@ -91,13 +92,14 @@ final class SimulatedWorker extends SimulatedProcess {
   void receiveMessage(Object message) {
     WorkerRequest request = (WorkerRequest) message;
     if (request instanceof WorkerRequest.Stop) {
-      stopping = task instanceof WorkerRequest.Start || task instanceof WorkerRequest.Probe;
+      stopping = task != null;
     } else if (request instanceof WorkerRequest.Start
         ? !hasReceivedRequest
         : !request.equals(completedTask)) {
       task = request;
       stopping = false;
       if (request instanceof WorkerRequest.Start start) {
+        markerKey = start.markerKey();
         activityTracker = new ActivityTracker(start, simulator.getNowMillis());
       }
     }
@@ -147,6 +149,11 @@ final class SimulatedWorker extends SimulatedProcess {
     if (!(task instanceof WorkerRequest.Start)) {
       return new SimulatedSweepTasks(this).attemptTask(task);
     }
+    if (markerKey != null
+        && runTransaction(List.of(generateAppendTo(markerKey)), SweepKind.NONE).outcome()
+            == Outcome.OK) {
+      markerKey = null;
+    }
     List<MicroOperation> operations = new ArrayList<>();
     generator
         .generateOperations(random, run.history.transactions.size())
@@ -195,7 +202,6 @@ final class SimulatedWorker extends SimulatedProcess {
         switch (task) {
           case null -> WorkerStatus.Phase.IDLE;
           case WorkerRequest.Start _ -> WorkerStatus.Phase.RUNNING;
-          case WorkerRequest.Probe _ -> WorkerStatus.Phase.PROBING;
           default -> WorkerStatus.Phase.SWEEPING;
         };
     boolean stalled = simulator.getNowMillis() - recordingMillis > 1_000;

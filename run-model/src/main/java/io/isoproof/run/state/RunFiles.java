@@ -90,21 +90,6 @@ public record RunFiles(Path directory) {
     }
   }
 
-  /**
-   * Returns whether the parent directory has a run that started later. Run IDs start with their
-   * time.
-   */
-  public boolean hasLaterSibling() throws IOException {
-    String runId = readManifest().runId();
-    for (RunFiles sibling : listRuns(directory.resolve(".."))) {
-      RunManifest manifest = sibling.readManifest();
-      if (manifest.placement() != null && manifest.runId().compareTo(runId) > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   public boolean hasManifest() {
     return Files.exists(directory.resolve(MANIFEST_FILE));
   }

@@ -1,0 +1,558 @@
+package io.isoproof.coordinator.sweep;
+
+import static io.isoproof.run.config.Quantities.formatDuration;
+
+import io.isoproof.api.Node;
+import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
+import io.isoproof.coordinator.supervisor.WorkerSlot;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
+import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.schedule.ClusterNames;
+import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.generator.KeySpace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a run for one cluster. It never blocks, so no cluster delays another. A deadline has
+ * passed only for a pass of reads that began after it, so a slow pass never shortens the database's
+ * time to catch up. Owned by the event loop.
+ */
+public final class ClusterSweep {
+  /** The steps, in order. {@code LIST}, {@code CONVERGE} and {@code CONFIRM} may repeat. */
+  public enum State {
+    /** Waits for the cluster's faults to heal, and for its workers to stop. */
+    HEAL,
+    /** Only under {@code isoproof heal}: reads the run's marker on every node. */
+    MARKER,
+    /** Waits until an append commits. */
+    PROBE,
+    SETTLE,
+    /** Reads the recent keys on every node, and each older key on one. */
+    READ,
+    /** Asks the checker for keys of which some read lacks a committed append. */
+    LIST,
+    /** Rereads those keys on every node. */
+    CONVERGE,
+    /** Appends to keys that are incomplete on every node, which tells loss from lag. */
+    CONFIRM,
+    DONE,
+    FAILED
+  }
+
+  /** Bounds the waits that only save work: for idle workers, and for the checker's digests. */
+  private static final long OPTIONAL_WAIT_MILLIS = 10_000;
+
+  private static final long MIN_PASS_DELAY_MILLIS = 250;
+
+  /** Limits how fast the rereads of many keys grow the history. */
+  private static final long READS_PER_DELAY_MILLISECOND = 10;
+
+  /** Bounds the size of a request and of its result. */
+  private static final int MAX_READ_KEY_COUNT = 25_000;
+
+  /** A reread can reveal a commit whose other appends are missing, so the keys are listed again. */
+  private static final int MAX_LISTING_COUNT = 3;
+
+  /** As many as a report shows of one anomaly type. */
+  private static final int EXAMPLE_COUNT = 8;
+
+  /** The last confirmation takes more, because no append can appear on its own after it. */
+  private static final int LAST_EXAMPLE_COUNT = 1_000;
+
+  private final RunContext context;
+  private final SweepSupervisors supervisors;
+  private final TestConfiguration.Timeouts timeouts;
+  private final SweepPlan plan;
+  private final int clusterIndex;
+  private final String name;
+  private final KeySelection marker;
+  private final long abortMillis;
+  private final Duration settleTime;
+  private final List<SweptNode> nodes = new ArrayList<>();
+  private final WorkerTasks tasks;
+  private final PendingReads reads;
+  private final Throttle unreadableQueryThrottle;
+  private final Set<Integer> rereadPageHashes = new HashSet<>();
+  private State state = State.HEAL;
+  private long stateStartMillis;
+  private List<String> unreadableNames = List.of();
+  private Supplier<OptionalLong> recordedTotal = OptionalLong::empty;
+  private OptionalLong readStartMillis = OptionalLong.empty();
+  private OptionalLong passStartMillis = OptionalLong.empty();
+  private long nextPassMillis;
+  private long keyCount;
+  private CompletableFuture<Optional<CheckerMessage.IncompleteKeys.Page>> pageRequest =
+      new CompletableFuture<>();
+  private int listingCount = 1;
+  private boolean listingHasNewPage;
+  private @Nullable Long nextListedKey;
+  private IncompleteLists lists = new IncompleteLists(List.of(), List.of(), 0);
+  private long missingCount;
+  private long recoveryDeadlineMillis = Long.MAX_VALUE;
+  private long rereadDeadlineMillis;
+  private @Nullable Long revealedKey;
+  private List<Status> loggedStatuses;
+  private BooleanSupplier isLogDurable = () -> true;
+  private boolean prevented;
+
+  public ClusterSweep(
+      RunContext context, SweepSupervisors supervisors, SweepPlan plan, int clusterIndex) {
+    this.context = context;
+    this.supervisors = supervisors;
+    this.plan = plan;
+    TestConfiguration configuration = context.getConfiguration();
+    timeouts = configuration.timeouts();
+    this.clusterIndex = clusterIndex;
+    name =
+        configuration.database().countClusters() == 1
+            ? "the database"
+            : ClusterNames.formatName(clusterIndex);
+    marker =
+        new KeySelection.Marker(KeySpace.computeMarkerKey(clusterIndex, context.run().runId()));
+    abortMillis = 2L * configuration.workload().options().timeoutMillis();
+    // If dirty reads are permitted, the server must also have ended every abandoned transaction.
+    boolean forbidsDirtyReads =
+        configuration.consistencyModels().stream()
+            .anyMatch(model -> model.forbids(AnomalyType.G1A));
+    settleTime = timeouts.settle().plusMillis(forbidsDirtyReads ? 0 : abortMillis);
+    for (Node node : context.database().getAssignment().listNodes(clusterIndex)) {
+      nodes.add(new SweptNode(context, supervisors.nodes(), nodes.size(), node.name()));
+    }
+    loggedStatuses = listStatuses();
+    tasks = new WorkerTasks(context, supervisors.workers(), clusterIndex);
+    reads = new PendingReads(nodes, tasks, ranges -> plan.selectOlderKeys(clusterIndex, ranges));
+    unreadableQueryThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
+    stateStartMillis = context.getClockMillis();
+  }
+
+  /** Keeps what a predecessor has seen. All steps are repeated nevertheless. */
+  public void restoreEvidence(ClusterSwept logged) {
+    for (int index = 0; index < logged.nodes().size(); index++) {
+      NodeResult result = logged.nodes().get(index);
+      if (result.status() == Status.FAILED || result.status() == Status.LAGGING) {
+        nodes.get(index).setStatus(result.status(), result.detail());
+      }
+    }
+    revealedKey = logged.revealedKey();
+  }
+
+  public boolean hasReached(State other) {
+    return state.compareTo(other) >= 0;
+  }
+
+  /** Returns whether it failed for a lack of recorders, workers or a checker, which may return. */
+  public boolean wasPrevented() {
+    return prevented;
+  }
+
+  /** Takes every step that is possible now. */
+  public void advanceState() {
+    tasks.pollTasks();
+    for (State previous = null; state != previous && !hasReached(State.DONE); ) {
+      previous = state;
+      if (state != State.HEAL) {
+        exemptNodes();
+      }
+      findFailure().ifPresentOrElse(this::finishSweep, this::takeStep);
+    }
+    tasks.pollTasks();
+  }
+
+  private void takeStep() {
+    switch (state) {
+      case HEAL -> pollHeals();
+      case PROBE -> pollProbe();
+      case SETTLE -> pollSettling();
+      case MARKER, READ, CONVERGE -> pollReads();
+      case LIST -> pollPage();
+      case CONFIRM -> pollConfirmation();
+      case DONE, FAILED -> throw new IllegalStateException("the sweep is " + state);
+    }
+  }
+
+  private Optional<String> findFailure() {
+    Optional<String> failure =
+        switch (state) {
+          case HEAL, DONE, FAILED ->
+              Optional.of(name + " did not start")
+                  .filter(_ -> !context.clusters().isStarted(clusterIndex));
+          case PROBE -> findCommitFailure("never committed after the last heal");
+          case CONFIRM -> findCommitFailure("did not commit the appends that tell loss from lag");
+          case SETTLE ->
+              findTimeout(
+                  timeouts.recorderMajority().plus(settleTime).plusMillis(OPTIONAL_WAIT_MILLIS),
+                  "got no key count from the recorders");
+          case LIST -> findTimeout(timeouts.check(), "got no keys to reread from a checker");
+          case MARKER, READ, CONVERGE ->
+              findTimeout(
+                  timeouts.sweep().plus(timeouts.recovery()).plus(timeouts.resolveReread()),
+                  "did not finish the sweep's reads");
+        };
+    return supervisors
+        .recorders()
+        .findRecordingFailure()
+        .or(
+            () ->
+                listActiveNodes().isEmpty()
+                    ? Optional.of(name + " has no node that answers")
+                    : failure);
+  }
+
+  private Optional<String> findCommitFailure(String problem) {
+    return hasLostMajority()
+        ? findTimeout(
+            Duration.ofMillis(WorkerSlot.STALL_TIMEOUT_MILLIS + abortMillis),
+            "lost most of its machines and " + problem)
+        : findTimeout(timeouts.recovery(), problem);
+  }
+
+  private Optional<String> findTimeout(Duration timeout, String problem) {
+    return getStateMillis() > timeout.toMillis()
+        ? Optional.of("%s %s (waited %s)".formatted(name, problem, formatDuration(timeout)))
+        : Optional.empty();
+  }
+
+  private void exemptNodes() {
+    if (unreadableQueryThrottle.tryAcquire()) {
+      context
+          .loop()
+          .handleCompletion(
+              context.database().findUnreadableNodes(clusterIndex),
+              names -> unreadableNames = names,
+              _ -> {});
+    }
+    for (SweptNode node : listActiveNodes()) {
+      if (supervisors.nodes().isNodeLost(node.name)) {
+        node.deactivate(Status.EXEMPT, "is lost");
+      } else if (node.pollReadiness() && unreadableNames.contains(node.name)) {
+        node.clearLag();
+        node.deactivate(Status.EXEMPT, "cannot be read by design");
+      }
+    }
+    List<SweptNode> stuckNodes =
+        listActiveNodes().stream()
+            .filter(node -> supervisors.faults().isNodeStuck(node.name))
+            .toList();
+    // If every node is stuck, the keys must still be read somewhere.
+    if (stuckNodes.size() < listActiveNodes().size()) {
+      stuckNodes.forEach(node -> node.deactivate(Status.EXEMPT, "has a stuck fault"));
+    }
+  }
+
+  private void pollHeals() {
+    if ((supervisors.faults().isClusterSettled(clusterIndex)
+            || getStateMillis() > supervisors.faults().computeHealTimeout().toMillis())
+        && (tasks.listAvailableProcesses().stream().allMatch(WorkerSlot::isIdle)
+            || getStateMillis() > abortMillis + OPTIONAL_WAIT_MILLIS)) {
+      enterState(context.host().isFinishRequested() ? State.MARKER : State.PROBE);
+      reads.replaceReads(List.of(marker), List.of(), (_, _, length) -> length > 0);
+    }
+  }
+
+  private void pollProbe() {
+    if (!tasks.hasTasks()) {
+      tasks.addTask(
+          taskId -> new WorkerRequest.AppendAndRead(taskId, List.of()),
+          Set.of(),
+          (_, _) -> {
+            enterState(State.SETTLE);
+            recordedTotal = supervisors.recorders().requestInvocationTotal();
+            plan.printProgress(
+                "the database commits; waiting %s for it to settle", formatDuration(settleTime));
+          });
+    }
+  }
+
+  private void pollSettling() {
+    OptionalLong recorded = recordedTotal.get();
+    if (recorded.isEmpty()
+        || getStateMillis()
+            < settleTime.toMillis()
+                + (plan.pollDigests(recorded.getAsLong()) ? 0 : OPTIONAL_WAIT_MILLIS)) {
+      return;
+    }
+    // This bounds every worker's total, and with it the keys that the run can have used.
+    long total = Math.max(recorded.getAsLong(), supervisors.workers().getInvocationTotal());
+    List<KeySelection> keys = new ArrayList<>(List.of(marker));
+    int shareCount = reads.getParallelism();
+    IntStream.range(0, shareCount)
+        .forEach(index -> keys.add(plan.selectRecentKeys(total, index, shareCount)));
+    reads.replaceReads(keys, plan.listOlderRanges(), (_, _, _) -> true);
+    keyCount = plan.keySpace.countKeys(total);
+    enterState(State.READ);
+    readStartMillis = OptionalLong.of(stateStartMillis);
+  }
+
+  /** Starts a pass over the pending reads, or judges the one that has ended. */
+  private void pollReads() {
+    long nowMillis = context.getClockMillis();
+    if (tasks.hasTasks() || nowMillis < nextPassMillis) {
+      return;
+    }
+    if (passStartMillis.isEmpty()) {
+      passStartMillis = OptionalLong.of(nowMillis);
+      reads.startPass();
+      return;
+    }
+    long startMillis = passStartMillis.getAsLong();
+    passStartMillis = OptionalLong.empty();
+    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
+    if (state == State.CONVERGE) {
+      recordLag(startMillis >= recoveryDeadlineMillis);
+    }
+    if (!loggedStatuses.equals(listStatuses())) {
+      logEvidence();
+    }
+    nextPassMillis =
+        LongStream.of(rereadDeadlineMillis, recoveryDeadlineMillis)
+            .filter(deadlineMillis -> deadlineMillis > startMillis)
+            .reduce(
+                nowMillis
+                    + MIN_PASS_DELAY_MILLIS
+                    + reads.countListedKeys() / READS_PER_DELAY_MILLISECOND,
+                Math::min);
+    if (!listActiveNodes().isEmpty()) {
+      judgePass(startMillis);
+    }
+  }
+
+  private void judgePass(long startMillis) {
+    List<SweptNode> pendingNodes = reads.listPendingNodes();
+    boolean awaitsNode =
+        pendingNodes.stream().anyMatch(node -> node.isSilent() || node.isLagging());
+    if (awaitsNode && hasLostMajority()) {
+      finishSweep(name + " lost most of its machines, and the others do not answer completely");
+    } else if (state == State.MARKER && reads.isEmpty()) {
+      enterState(State.PROBE);
+    } else if (state == State.MARKER
+        && startMillis - stateStartMillis >= timeouts.resolveReread().toMillis()) {
+      pendingNodes.stream()
+          .filter(node -> !node.isSilent())
+          .findFirst()
+          .ifPresent(
+              node ->
+                  finishSweep(
+                      node.name + " lacks the run's marker, so its data is not this run's"));
+    } else if (state == State.READ && reads.isEmpty()) {
+      requestPage(KeySpace.computeFirstKey(clusterIndex));
+    } else if (state == State.CONVERGE && !awaitsNode && missingCount == 0) {
+      continueListing();
+    } else if (state == State.CONVERGE && !awaitsNode && startMillis >= rereadDeadlineMillis) {
+      // The append can repair a replica, so it waits for those that lag, and is logged first.
+      enterState(State.CONFIRM);
+      revealedKey = lists.listMissingKeys().getFirst();
+      logEvidence();
+    }
+  }
+
+  private void requestPage(long firstKey) {
+    enterState(State.LIST);
+    pageRequest = plan.requestPage(clusterIndex, firstKey);
+  }
+
+  private void pollPage() {
+    if (pageRequest.isDone()) {
+      pageRequest
+          .resultNow()
+          .ifPresentOrElse(
+              this::startRereads,
+              () -> finishSweep("no checker with the whole history listed the keys to reread"));
+    }
+  }
+
+  private void startRereads(CheckerMessage.IncompleteKeys.Page page) {
+    nextListedKey = page.nextKey();
+    if (page.keys().isEmpty() || !rereadPageHashes.add(page.hashCode())) {
+      continueListing();
+      return;
+    }
+    plan.printProgress(
+        "rereading up to %d keys for which a node lacks a committed append", page.keys().size());
+    enterState(State.CONVERGE);
+    listingHasNewPage = true;
+    missingCount = Long.MAX_VALUE;
+    recoveryDeadlineMillis =
+        Math.min(recoveryDeadlineMillis, stateStartMillis + timeouts.recovery().toMillis());
+    lists = new IncompleteLists(page.keys(), page.expectedLengths(), nodes.size());
+    reads.replaceReads(
+        page.keys().stream()
+            .gather(Gatherers.windowFixed(MAX_READ_KEY_COUNT))
+            .map(KeySelection.Listed::new)
+            .toList(),
+        List.of(),
+        lists::recordRead);
+  }
+
+  private void continueListing() {
+    if (nextListedKey != null) {
+      requestPage(nextListedKey);
+    } else if (listingHasNewPage && listingCount++ < MAX_LISTING_COUNT) {
+      listingHasNewPage = false;
+      requestPage(KeySpace.computeFirstKey(clusterIndex));
+    } else if (revealedKey == null) {
+      finishWithStatus(Status.PASSED, "lacks no append");
+    } else {
+      finishWithStatus(
+          Status.NOT_CHECKED,
+          "lacked an append of key %d until a write to it, and none appeared on its own"
+              .formatted(revealedKey));
+    }
+  }
+
+  private void recordLag(boolean isOverdue) {
+    for (SweptNode node : listActiveNodes()) {
+      List<Long> keys = lists.listLaggingKeys(node.index);
+      if (!keys.isEmpty()) {
+        boolean hasFailed = isOverdue && !node.isSilent();
+        node.setStatus(hasFailed ? Status.FAILED : Status.LAGGING, describeLag(keys, hasFailed));
+      } else if (!node.isSilent()) {
+        node.clearLag();
+      }
+    }
+    if (lists.countMissingAppends() < missingCount) {
+      // Except in the first pass, appends have appeared on their own.
+      revealedKey = missingCount == Long.MAX_VALUE ? revealedKey : null;
+      restartRereadTimeout();
+    }
+  }
+
+  private void restartRereadTimeout() {
+    missingCount = lists.countMissingAppends();
+    rereadDeadlineMillis = context.getClockMillis() + timeouts.resolveReread().toMillis();
+  }
+
+  private String describeLag(List<Long> keys, boolean isOverdue) {
+    return "lacks committed appends of at least %d keys, such as key %d%s"
+        .formatted(
+            keys.size(),
+            keys.getFirst(),
+            isOverdue ? ", after " + formatDuration(timeouts.recovery()) : "");
+  }
+
+  private void pollConfirmation() {
+    if (tasks.hasTasks() || !isLogDurable.getAsBoolean()) {
+      return;
+    }
+    boolean isOverdue = stateStartMillis >= recoveryDeadlineMillis;
+    List<Long> missingKeys = lists.listMissingKeys();
+    // While there is time, half of the keys stay untouched, so that they can appear on their own.
+    int count =
+        isOverdue
+            ? Math.min(LAST_EXAMPLE_COUNT, missingKeys.size())
+            : Math.min(EXAMPLE_COUNT, Math.ceilDiv(missingKeys.size(), 2));
+    List<Long> keys =
+        IntStream.range(0, count)
+            .mapToObj(index -> missingKeys.get(index * missingKeys.size() / count))
+            .toList();
+    tasks.addTask(
+        taskId -> new WorkerRequest.AppendAndRead(taskId, keys),
+        Set.of(),
+        (result, _) -> {
+          int lostCount = 0;
+          for (int index = 0; index < count; index++) {
+            lostCount +=
+                lists.recordConfirmation(keys.get(index), result.listLengths().get(index)) ? 1 : 0;
+          }
+          context.printMessage(
+              "appending to %d keys that are incomplete on every node confirmed a loss in %d"
+                  .formatted(count, lostCount));
+          if (lostCount > 0) {
+            // The checker proves the loss, so further keys cannot change the outcome.
+            revealedKey = null;
+            finishWithStatus(
+                nextListedKey == null ? Status.PASSED : Status.NOT_CHECKED,
+                "lacks the same appends as the other nodes");
+          } else if (isOverdue) {
+            finishWithStatus(Status.FAILED, describeLag(missingKeys, true));
+          } else {
+            enterState(State.CONVERGE);
+            restartRereadTimeout();
+          }
+        });
+  }
+
+  private void enterState(State next) {
+    state = next;
+    stateStartMillis = context.getClockMillis();
+    nextPassMillis = stateStartMillis;
+  }
+
+  /** Logs an unfinished result, so that a successor knows what it may no longer be able to see. */
+  private void logEvidence() {
+    loggedStatuses = listStatuses();
+    logResult("the run ended before the final sweep of " + name + " did");
+    isLogDurable = context.log().createDurabilityCondition();
+  }
+
+  private void finishWithStatus(Status status, String detail) {
+    listActiveNodes().forEach(node -> node.setStatus(status, detail));
+    finishSweep(null);
+  }
+
+  private void finishSweep(@Nullable String failure) {
+    enterState(failure == null ? State.DONE : State.FAILED);
+    tasks.cancelTasks();
+    logResult(failure);
+    if (failure != null) {
+      context.printMessage("the final sweep failed: " + failure);
+      prevented =
+          context.clusters().isStarted(clusterIndex)
+              && !supervisors.recorders().isAtSizeLimit()
+              && (!supervisors.recorders().acceptsWorkers()
+                  || tasks.listAvailableProcesses().isEmpty()
+                  || supervisors.checker().findReadyAgent().isEmpty());
+    }
+  }
+
+  private void logResult(@Nullable String failure) {
+    long durationMillis =
+        context.getClockMillis() - readStartMillis.orElse(context.getClockMillis());
+    List<NodeResult> results = nodes.stream().map(node -> node.createResult(keyCount)).toList();
+    context
+        .log()
+        .appendRecord(
+            new ClusterSwept(
+                context.getWallTimeMillis(),
+                clusterIndex,
+                durationMillis,
+                keyCount,
+                results,
+                revealedKey,
+                failure));
+  }
+
+  private List<Status> listStatuses() {
+    return nodes.stream().map(node -> node.createResult(keyCount).status()).toList();
+  }
+
+  private List<SweptNode> listActiveNodes() {
+    return nodes.stream().filter(SweptNode::isActive).toList();
+  }
+
+  private boolean hasLostMajority() {
+    return context.machines().hasLostMajority(clusterIndex);
+  }
+
+  private long getStateMillis() {
+    return context.getClockMillis() - stateStartMillis;
+  }
+}

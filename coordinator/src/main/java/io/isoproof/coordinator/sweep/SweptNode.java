@@ -1,0 +1,135 @@
+package io.isoproof.coordinator.sweep;
+
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.NodeSupervisor;
+import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
+import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.NodeState;
+import io.isoproof.workload.ReadResult;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The sweep's evidence on one node. A failure is never withdrawn. Owned by the event loop. */
+final class SweptNode {
+  private static final Set<NodeState> INTERRUPTED_STATES =
+      Set.of(NodeState.STOPPED, NodeState.UNOBSERVED);
+
+  final int index;
+  final String name;
+
+  /** The hosts that have got no answer since the node last answered all reads of a pass. */
+  final Set<String> unansweredHosts = new TreeSet<>();
+
+  long readKeyCount;
+  private final RunContext context;
+  private final NodeSupervisor supervisor;
+  private final long startMillis;
+  private Status status = Status.NOT_CHECKED;
+  private String detail = "was not checked to the end";
+  private boolean active = true;
+  private boolean routed;
+  private boolean answeredInPass;
+  private boolean failedInPass;
+  private long silenceStartMillis;
+  private String lastError = "";
+
+  SweptNode(RunContext context, NodeSupervisor supervisor, int index, String name) {
+    this.context = context;
+    this.supervisor = supervisor;
+    this.index = index;
+    this.name = name;
+    startMillis = context.getClockMillis();
+  }
+
+  /** Returns whether the sweep still reads on this node. */
+  boolean isActive() {
+    return active;
+  }
+
+  boolean isSilent() {
+    return !unansweredHosts.isEmpty();
+  }
+
+  boolean isLagging() {
+    return status == Status.LAGGING;
+  }
+
+  boolean pollReadiness() {
+    return supervisor.pollReadiness(name, startMillis);
+  }
+
+  /**
+   * Returns whether {@code result} is an answer. Another node's counts only if this one is ready.
+   */
+  boolean recordAnswer(ReadResult result, String host) {
+    routed |= result.status() == ReadResult.Status.ROUTED;
+    if (result.status() == ReadResult.Status.ANSWERED
+        || (result.status() == ReadResult.Status.ROUTED && pollReadiness())) {
+      answeredInPass = true;
+      return true;
+    }
+    silenceStartMillis = isSilent() ? silenceStartMillis : context.getClockMillis();
+    unansweredHosts.add(host);
+    lastError = Objects.requireNonNullElse(result.error(), "not ready");
+    failedInPass = true;
+    return false;
+  }
+
+  /** Has another machine try a silent node, and gives up on it once its time is over. */
+  void finishPass(long passStartMillis, WorkerTasks tasks) {
+    if (failedInPass) {
+      // It is not to blame if the harness may have stopped it, or if only one route to it failed.
+      boolean isConfirmed =
+          !INTERRUPTED_STATES.contains(supervisor.getTimeline().getState(name))
+              && (!context.host().getManifest().usesFleet()
+                  || unansweredHosts.size() > 1
+                  || !supervisor.pollReadiness(name, silenceStartMillis));
+      // It takes more than timeouts.agent to find that the node's machine is lost.
+      long timeoutMillis =
+          Math.max(
+              context.getTimeouts().recovery().toMillis(),
+              2 * context.getTimeouts().agent().toMillis());
+      if (passStartMillis - silenceStartMillis >= timeoutMillis || status == Status.FAILED) {
+        deactivate(
+            isConfirmed ? Status.FAILED : Status.NOT_CHECKED,
+            "did not answer the reads from %s for %s (last error: %s)"
+                .formatted(
+                    String.join(", ", unansweredHosts),
+                    Quantities.formatMillis(timeoutMillis),
+                    lastError));
+      } else if (unansweredHosts.size() == 1) {
+        tasks.provideOtherHost(unansweredHosts.iterator().next(), silenceStartMillis);
+      }
+    } else if (answeredInPass) {
+      unansweredHosts.clear();
+    }
+    answeredInPass = false;
+    failedInPass = false;
+  }
+
+  void setStatus(Status newStatus, String newDetail) {
+    if (status != Status.FAILED) {
+      boolean isUnread = newStatus == Status.PASSED && routed;
+      status = isUnread ? Status.EXEMPT : newStatus;
+      detail = isUnread ? "cannot be read: the plugin routes its reads to another node" : newDetail;
+    }
+  }
+
+  void clearLag() {
+    setStatus(Status.NOT_CHECKED, "was not checked to the end");
+  }
+
+  /** Ends the reads on this node. An outage does not excuse a node that was seen to lag. */
+  void deactivate(Status newStatus, String reason) {
+    active = false;
+    setStatus(
+        isLagging() && newStatus != Status.FAILED ? status : newStatus,
+        isLagging() ? detail + ", and then " + reason : reason);
+  }
+
+  NodeResult createResult(long keyCount) {
+    return new NodeResult(name, Math.min(keyCount, readKeyCount), status, detail);
+  }
+}

@@ -1,0 +1,374 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.SweepKind;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
+import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.workload.generator.KeySpace;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The end of a fleet run of 30 s, in the simulator. Defects are in the last cluster's last node.
+ */
+class SweepScenarioTest {
+  private static final int PERMANENT = FailureInjector.PERMANENT;
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+  private SimulatedRun run;
+  private FailureInjector injector;
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  /** Starts one cluster for each of {@code defects}, with one worker process each. */
+  private void startRun(DatabaseDefect... defects) {
+    fleet.addMachines("shared-", 3 * (defects.length - 1), Role.NODE);
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(
+                1, 30, defects.length, ScheduleOptions.NONE, defects.length),
+            List.of(defects));
+    injector = new FailureInjector(run);
+  }
+
+  private ClusterSwept awaitOutcome(Kind expectedKind) {
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    return run.readLog().listSweeps().getLast();
+  }
+
+  private void assertStatuses(ClusterSwept result, Status... expectedStatuses) {
+    assertThat(result.nodes())
+        .as(simulator::formatTrace)
+        .extracting(NodeResult::status)
+        .containsExactly(expectedStatuses);
+  }
+
+  private HealthCheck.Status getConvergenceStatus() {
+    return run.checkStoredHistory().run().health().stream()
+        .filter(check -> check.name().equals("convergence"))
+        .findFirst()
+        .orElseThrow()
+        .status();
+  }
+
+  private void failNodeMachine(String nodeName, FailureKind kind, int durationMillis) {
+    run.readLog().findRunStart().orElseThrow().placement().nodes().stream()
+        .filter(node -> node.name().equals(nodeName))
+        .forEach(
+            node ->
+                injector.injectMachineFailure(
+                    fleet.getMachine(node.agent()), kind, durationMillis));
+  }
+
+  private void crashCoordinator() {
+    injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0);
+  }
+
+  private void runWhen(BooleanSupplier condition, Runnable action) {
+    if (condition.getAsBoolean()) {
+      action.run();
+    } else {
+      simulator.scheduleAction(10, () -> runWhen(condition, action));
+    }
+  }
+
+  private void runWhenLagIsLogged(Runnable action) {
+    run.scheduleInPhase(
+        RunPhase.SWEEPING,
+        0,
+        () ->
+            runWhen(
+                () ->
+                    run.readLog().listSweeps().getLast().nodes().stream()
+                        .anyMatch(node -> node.status() == Status.LAGGING),
+                action));
+  }
+
+  private long countConfirmations() {
+    return run.history.transactions.stream()
+        .filter(transaction -> transaction.sweepKind() == SweepKind.CONCLUSIVE)
+        .count();
+  }
+
+  private long measureMillisToEnd(ClusterSwept result) {
+    return result.timeMillis()
+        - run.readLog().getPhases().stream()
+            .filter(start -> start.phase() == RunPhase.HEALING)
+            .findFirst()
+            .orElseThrow()
+            .timeMillis();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, SimulatedWorker.MAX_KEY_COUNT})
+  void healthyClusterLogsOneResultWithoutFixedWaits(int recentKeyCount) {
+    startRun(DatabaseDefect.NONE);
+    run.recentKeyCount = recentKeyCount;
+
+    ClusterSwept result = awaitOutcome(Kind.VALID);
+
+    assertStatuses(result, Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(getConvergenceStatus()).isEqualTo(HealthCheck.Status.PASSED);
+    assertThat(result.nodes().stream().mapToLong(NodeResult::readKeyCount).sum())
+        .isGreaterThanOrEqualTo(result.keyCount());
+    assertThat(run.recorders.getRecords()).filteredOn(ClusterSwept.class::isInstance).hasSize(1);
+    assertThat(measureMillisToEnd(result)).isLessThan(4_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50000, VALID, PASSED", "70000, UNHEALTHY, FAILED"})
+  void replicaHasTheRecoveryTimeoutToCatchUp(
+      int lagMillis, Kind expectedKind, Status expectedStatus) {
+    startRun(DatabaseDefect.NONE);
+    run.database.lagMillis = lagMillis;
+
+    assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, expectedStatus);
+    assertThat(countConfirmations()).isZero();
+  }
+
+  @Test
+  void convergenceDoesNotPassIfThePluginRoutesEveryReadToOneNode() {
+    startRun(DatabaseDefect.NONE);
+    run.database.pinsReads = false;
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.EXEMPT, Status.EXEMPT);
+    assertThat(getConvergenceStatus()).isEqualTo(HealthCheck.Status.PARTLY_CHECKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readyNodeThatRefusesEveryReadFailsAfterTwoMachinesHaveTried(boolean pinsReads) {
+    startRun(DatabaseDefect.REFUSES_READS);
+    run.database.pinsReads = pinsReads;
+
+    NodeResult node = awaitOutcome(Kind.UNHEALTHY).nodes().getLast();
+
+    assertThat(node.detail()).contains("did not answer", "worker-1", "worker-2");
+  }
+
+  @Test
+  void nodeThatThePluginDeclaresUnreadableIsExemptAndNotWaitedFor() {
+    startRun(DatabaseDefect.NONE);
+    run.database.hasUnreadableNode = true;
+
+    ClusterSwept result = awaitOutcome(Kind.VALID);
+
+    assertStatuses(result, Status.PASSED, Status.PASSED, Status.EXEMPT);
+    assertThat(measureMillisToEnd(result)).isLessThan(4_000);
+  }
+
+  @Test
+  void onlyWorkerProcessMovesIfItCannotReachANode() {
+    startRun(DatabaseDefect.NONE);
+    run.database.cutOffMachine = fleet.getMachine("worker-1");
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(run.readLog().getWorkerAssignments())
+        .extracting(ControlRecord.WorkerAssigned::agent)
+        .containsExactly("worker-1", "worker-2");
+  }
+
+  @Test
+  void readyNodeIsNotBlamedIfOnlyOneMachineCanTryIt() {
+    startRun(DatabaseDefect.NONE);
+    run.database.cutOffMachine = fleet.getMachine("worker-1");
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        0,
+        () ->
+            injector.injectMachineFailure(
+                fleet.getMachine("worker-2"), FailureKind.CRASH, PERMANENT));
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.PASSED, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void shortOutageDoesNotExcuseAReplicaThatLags() {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    runWhenLagIsLogged(() -> failNodeMachine("n3", FailureKind.PARTITION, 4_000));
+
+    assertStatuses(awaitOutcome(Kind.UNHEALTHY), Status.PASSED, Status.PASSED, Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfItsMachineDoesNotExcuseAReplicaThatLags(boolean hasTakeover) {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    runWhenLagIsLogged(
+        () -> {
+          failNodeMachine("n3", FailureKind.CRASH, PERMANENT);
+          if (hasTakeover) {
+            crashCoordinator();
+          }
+        });
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.PASSED, Status.LAGGING);
+  }
+
+  @Test
+  void nodeWhoseMachineIsLostDuringTheSweepIsExempt() {
+    startRun(DatabaseDefect.NONE);
+    run.recentKeyCount = 2;
+    run.scheduleInPhase(
+        RunPhase.HEALING, 0, () -> failNodeMachine("n3", FailureKind.CRASH, PERMANENT));
+
+    ClusterSwept result = awaitOutcome(Kind.VALID);
+
+    assertStatuses(result, Status.PASSED, Status.PASSED, Status.EXEMPT);
+    assertThat(measureMillisToEnd(result))
+        .isLessThan(2 * run.configuration.timeouts().agent().toMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendsThatOnlyAWriteRevealsDoNotPass(boolean hasTakeover) {
+    startRun(DatabaseDefect.HIDES_LAST_APPENDS);
+    if (hasTakeover) {
+      // The successor finds nothing missing.
+      run.scheduleInPhase(
+          RunPhase.SWEEPING,
+          0,
+          () -> runWhen(() -> run.database.countHiddenAppends() == 0, this::crashCoordinator));
+    }
+
+    ClusterSwept result = awaitOutcome(Kind.UNKNOWN);
+
+    assertThat(run.database.countHiddenAppends()).isZero();
+    assertThat(run.readLog().getCoordinatorStarts()).hasSize(hasTakeover ? 2 : 1);
+    assertStatuses(result, Status.NOT_CHECKED, Status.NOT_CHECKED, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void appendsThatAppearOnTheirOwnAfterAConfirmationPass() {
+    startRun(DatabaseDefect.NONE);
+    run.database.publishDelayMillis = 20_000;
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(countConfirmations()).isPositive();
+  }
+
+  @Test
+  void lostWriteIsConfirmedOnlyAfterTheRereadTimeoutAndAfterEveryReplicaHasCaughtUp() {
+    startRun(DatabaseDefect.LOST_WRITE);
+    run.database.lagMillis = 20_000;
+
+    ClusterSwept result = awaitOutcome(Kind.INVALID);
+
+    assertThat(measureMillisToEnd(result)).isBetween(20_000L, 30_000L);
+    assertThat(countConfirmations()).isPositive();
+  }
+
+  @Test
+  void clusterThatNeverCommitsNeitherDelaysNorHidesALossInAnother() {
+    startRun(DatabaseDefect.HANGS, DatabaseDefect.LOST_WRITE);
+
+    assertThat(measureMillisToEnd(awaitOutcome(Kind.INVALID))).isLessThan(10_000);
+    assertThat(run.readLog().listSweeps().getFirst().failure())
+        .startsWith("c1 never committed after the last heal");
+  }
+
+  @Test
+  void noStepWaitsForAClusterThatHasLostMostOfItsMachines() {
+    startRun(DatabaseDefect.NONE, DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () ->
+            List.of("c2n1", "c2n2")
+                .forEach(node -> failNodeMachine(node, FailureKind.CRASH, PERMANENT)));
+
+    ClusterSwept result = awaitOutcome(Kind.UNKNOWN);
+
+    assertThat(result.failure()).startsWith("c2 lost most of its machines");
+    assertThat(measureMillisToEnd(result))
+        .isLessThan(2 * run.configuration.timeouts().agent().toMillis());
+    assertThat(run.readLog().listSweeps().getFirst().failure()).isNull();
+  }
+
+  @Test
+  void successorSweepsOnlyTheUnfinishedCluster() {
+    startRun(DatabaseDefect.NONE, DatabaseDefect.NONE);
+    run.database.lagMillis = 20_000;
+    run.scheduleInPhase(RunPhase.SWEEPING, 5_000, this::crashCoordinator);
+
+    assertThat(measureMillisToEnd(awaitOutcome(Kind.VALID))).isGreaterThan(20_000);
+    assertThat(run.readLog().getCoordinatorStarts()).hasSize(2);
+    assertThat(measureMillisToEnd(run.readLog().listSweeps().getFirst())).isLessThan(5_000);
+  }
+
+  private void endRunWithoutASweep() {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () ->
+            List.of("recorder-1", "recorder-2")
+                .forEach(
+                    name ->
+                        injector.injectMachineFailure(
+                            fleet.getMachine(name), FailureKind.CRASH, PERMANENT)));
+    awaitOutcome(Kind.UNKNOWN);
+    injector.repairAll();
+  }
+
+  @Test
+  void healProvesALostWriteIfTheMarkerIsThere() {
+    startRun(DatabaseDefect.LOST_WRITE);
+    endRunWithoutASweep();
+
+    assertThat(run.healRun()).isTrue();
+
+    awaitOutcome(Kind.INVALID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void healReadsNothingButTheMarkerOfAnotherRunsData(boolean pinsReads, boolean hasTakeover) {
+    startRun(DatabaseDefect.NONE);
+    run.database.pinsReads = pinsReads;
+    endRunWithoutASweep();
+    run.database.replaceData();
+    int transactionCount = run.history.transactions.size();
+    if (hasTakeover) {
+      runWhen(() -> run.history.transactions.size() > transactionCount, this::crashCoordinator);
+    }
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(awaitOutcome(Kind.UNKNOWN).failure()).contains("lacks the run's marker");
+    assertThat(run.checkStoredHistory().result().proofs()).isEmpty();
+    assertThat(
+            run.history.transactions.stream()
+                .skip(transactionCount)
+                .flatMap(transaction -> transaction.microOperations().stream()))
+        .isNotEmpty()
+        .allMatch(
+            operation ->
+                operation instanceof MicroOperation.Read && KeySpace.isMarkerKey(operation.key()));
+  }
+}
