@@ -4,8 +4,8 @@
 
 "Lost" had three definitions: an agent without a report for `timeouts.agent`, a node that missed ten polls of the coordinator while its agent was
 late, and a recorder that answered no status request. All three looked only from the coordinator. One night exempted three healthy nodes by the
-second. Start-up was one sequence for all clusters, and needed every recorder and every node. Of eleven scripted failures of this kind, six gave a
-wrong exit code or no results: a recorder's or a node's machine lost at the start, a worker JVM that cannot start, a checker with a full disk, a
+second. Start-up was one sequence for all clusters, and needed every recorder and every node. An audit found a wrong exit code or no results
+for each of these: a recorder's or a node's machine lost at the start, a worker JVM that cannot start, a checker with a full disk, a
 coordinator without a route to the nodes, and a machine lost during a fault.
 
 ## Decisions
