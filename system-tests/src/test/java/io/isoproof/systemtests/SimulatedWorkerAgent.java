@@ -98,6 +98,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
       }
       case AgentRequest.HealFault heal ->
           new FaultStatus(heal.faultId(), FaultStatus.State.HEALED, "");
+      case AgentRequest.DelegatedCall call -> call instanceof AgentRequest.ProbeMachine;
       case AgentRequest.EndRun _, AgentRequest.ListFiles _ -> List.of();
       default -> null;
     };

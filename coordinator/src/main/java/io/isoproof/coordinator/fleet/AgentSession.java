@@ -56,6 +56,7 @@ public final class AgentSession {
 
   private long lastContactMillis;
   private int staleEpochCount;
+  private boolean refusesRun;
   private List<String> confirmedRecorderAddresses = List.of();
 
   AgentSession(EventLoop loop, AgentDescription description, AgentConnection connection) {
@@ -102,6 +103,11 @@ public final class AgentSession {
     return runState == RunState.OPEN && isConnected();
   }
 
+  /** Returns whether the last attempt to open the run has failed. */
+  public boolean refusesRun() {
+    return refusesRun;
+  }
+
   /** Returns whether the agent served {@code runId} when it connected. */
   public boolean servesRun(String runId) {
     RunAssignment run = description.activeRun();
@@ -137,6 +143,7 @@ public final class AgentSession {
         status -> {
           if (generation == requestGeneration) {
             runState = RunState.OPEN;
+            refusesRun = false;
             confirmedRecorderAddresses = request.run().recorderAddresses();
             processes.clear();
             updateStatus(status);
@@ -145,6 +152,7 @@ public final class AgentSession {
         error -> {
           if (generation == requestGeneration) {
             runState = RunState.CLOSED;
+            refusesRun = true;
             onFailure.accept(error);
           }
         });

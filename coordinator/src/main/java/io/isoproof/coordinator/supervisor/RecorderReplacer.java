@@ -93,7 +93,7 @@ final class RecorderReplacer {
     long nowMillis = context.getClockMillis();
     boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
-      if (!isFailing(status, statuses)) {
+      if (!isFailing(status, statuses, firstStart)) {
         workingMillis[status.index()] = nowMillis;
       } else if (nowMillis - workingMillis[status.index()]
               > context.getTimeouts().agent().toMillis()
@@ -121,14 +121,24 @@ final class RecorderReplacer {
   }
 
   /** A recorder that only a fault or a route keeps from answering stays where it is. */
-  private boolean isFailing(RecorderStatus status, List<RecorderStatus> statuses) {
+  private boolean isFailing(
+      RecorderStatus status, List<RecorderStatus> statuses, boolean firstStart) {
     if (RecorderSupervisor.isReachable(status)) {
       return status.full()
           && isMajority(statuses, other -> RecorderSupervisor.isActive(other) && !other.lowSpace());
     }
     Location location = getLocations().get(status.index());
+    // An agent may take long to open a run, and does not report meanwhile.
+    boolean agentWorks =
+        firstStart
+            ? context
+                .fleet()
+                .findConnectedAgent(location.agent())
+                .filter(agent -> !agent.refusesRun())
+                .isPresent()
+            : context.fleet().isAgentResponsive(location.agent());
     return isSuspended(status.index())
-        || !context.fleet().isAgentResponsive(location.agent())
+        || !agentWorks
         || context
             .fleet()
             .findAgent(location.agent())
@@ -163,8 +173,11 @@ final class RecorderReplacer {
   }
 
   /** Returns whether the recorder has moved. */
-  private boolean replaceRecorder(int index, List<RecorderStatus> statuses, boolean allowsGuest) {
+  private boolean replaceRecorder(int index, List<RecorderStatus> statuses, boolean firstStart) {
     Location failed = getLocations().get(index);
+    boolean allowsGuest =
+        firstStart
+            && isMajority(statuses, status -> status.index() != index && !isGuest(status.index()));
     long storedBytes = statuses.stream().mapToLong(RecorderStatus::usedBytes).max().orElse(0);
     Optional<AgentDescription> spare = findSpare(failed, storedBytes, allowsGuest);
     if (spare.isPresent() && failed.placementEpoch() < CrashVector.MAX_PLACEMENT_EPOCH) {

@@ -54,6 +54,7 @@ public final class WorkerSlot {
   /** When the process last committed, or had a known reason not to. */
   private long commitMillis;
 
+  private boolean failedSinceCommit;
   private boolean movedSinceCommit;
   private int streamId = -1;
   private boolean awaitingLog;
@@ -177,6 +178,12 @@ public final class WorkerSlot {
     if (status != null && newStatus.appendOkCount() > status.appendOkCount()) {
       commitMillis = statusMillis;
       movedSinceCommit = false;
+      failedSinceCommit = false;
+    } else if (status != null) {
+      failedSinceCommit |=
+          newStatus.lastError() != null
+              || newStatus.countTransactions() - newStatus.okCount()
+                  > status.countTransactions() - status.okCount();
     }
     if (status == null || !newStatus.recordingStalled()) {
       resetRecordingStall();
@@ -189,12 +196,15 @@ public final class WorkerSlot {
     status = newStatus;
   }
 
-  /** Returns whether the process has been able to record, but not to commit, for too long. */
+  /**
+   * Returns whether the process has been able to record, and has failed to commit, for too long.
+   */
   boolean pollCommitStall(boolean expectsCommits) {
     if (!expectsCommits || !canRecord()) {
       commitMillis = context.getClockMillis();
     }
-    return statusMillis - commitMillis > context.getTimeouts().agent().toMillis();
+    return failedSinceCommit
+        && statusMillis - commitMillis > context.getTimeouts().agent().toMillis();
   }
 
   /** Permits one move between two commits. */

@@ -181,7 +181,8 @@ public final class WorkerSupervisor {
 
   /**
    * Moves a process that has committed nothing for {@code timeouts.agent}, once until it commits
-   * again, because only its machine may lack a route to the nodes.
+   * again, because only its machine may lack a route to the nodes. Each call moves at most one in
+   * each cluster.
    *
    * @param isClusterSettled tells by its index whether no fault explains a cluster's silence
    */
@@ -200,7 +201,8 @@ public final class WorkerSupervisor {
       stalled.stream()
           .limit(stalled.size() == clusterProcesses.size() ? 1 : stalled.size())
           .filter(WorkerSlot::tryAcquireMove)
-          .forEach(this::moveProcess);
+          .findFirst()
+          .ifPresent(this::moveProcess);
     }
   }
 

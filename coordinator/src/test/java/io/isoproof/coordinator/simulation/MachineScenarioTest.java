@@ -223,6 +223,20 @@ class MachineScenarioTest {
   }
 
   @Test
+  void recorderStaysOnAnAgentThatIsSlowToOpenTheRun() {
+    fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
+    startRun();
+    runAfterPlacement(
+        () -> {
+          SimulatedAgent agent = fleet.getMachine("recorder-1").getAgent();
+          agent.hung = true;
+          simulator.scheduleAction(11_000, () -> agent.hung = false);
+        });
+
+    assertThat(awaitOutcome(Kind.VALID).getRecorderReplacements()).isEmpty();
+  }
+
+  @Test
   void runStartsWithoutARecorderMachineThatNeverJoins() {
     startRun();
     destroyMachine("recorder-1");
