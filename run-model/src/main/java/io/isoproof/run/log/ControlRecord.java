@@ -211,7 +211,7 @@ public sealed interface ControlRecord
   }
 
   /**
-   * The end of the final sweep.
+   * The end of the final sweep in a history of an earlier release.
    *
    * @param failure why the sweep is incomplete, or null if it read every key
    */
@@ -225,7 +225,7 @@ public sealed interface ControlRecord
   record IntentWithdrawn(long timeMillis, int faultId) implements ControlRecord {}
 
   /**
-   * The end of the rereads that follow a complete sweep.
+   * The end of the rereads in a history of an earlier release.
    *
    * @param failure why the rereads are incomplete, or null if what is still missing is lost
    */

@@ -4,8 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the final sweep read on each node. It is logged after the first reads, and again after the
- * rereads.
+ * What the final sweep read on each node, in a history of an earlier release.
  *
  * @param keyCount the number of keys that the sweep covers in each cluster
  * @param exemptNodes the stuck and lost nodes, which need not converge

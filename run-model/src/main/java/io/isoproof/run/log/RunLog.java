@@ -50,10 +50,7 @@ public final class RunLog {
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
   private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
   private final SweepLog sweeps = new SweepLog();
-  private @Nullable SweepEnded sweep;
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
-  private @Nullable RereadsEnded rereads;
-  private @Nullable ConvergenceSampled convergence;
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
 
@@ -153,25 +150,14 @@ public final class RunLog {
           workloadMillis = sample.elapsedMillis();
         }
       }
-      case ClusterSwept _ -> sweeps.applyRecord(record);
-      case SweepEnded end -> {
-        sweep = end;
-        sweeps.applyRecord(record);
-      }
+      case ClusterSwept _, SweepEnded _, RereadsEnded _, ConvergenceSampled _ ->
+          sweeps.applyRecord(record);
       case ControlRecord.RangesDigested _ -> {}
       case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
       case ControlRecord.LogsSearched search -> search.convertRecord().forEach(this::applyRecord);
       case LogMatched match ->
           logMatchesByKey.putIfAbsent(List.of(match.node(), match.crash()), match);
       case LogsRead read -> logsRead = read;
-      case RereadsEnded end -> {
-        rereads = end;
-        sweeps.applyRecord(record);
-      }
-      case ConvergenceSampled sampled -> {
-        convergence = sampled;
-        sweeps.applyRecord(record);
-      }
     }
   }
 
@@ -261,20 +247,8 @@ public final class RunLog {
     return findRunStart().map(start -> sweeps.listResults(start.configuration())).orElse(List.of());
   }
 
-  public Optional<SweepEnded> findSweep() {
-    return Optional.ofNullable(sweep);
-  }
-
-  public Optional<ConvergenceSampled> findConvergence() {
-    return Optional.ofNullable(convergence);
-  }
-
   public Optional<ControlRecord.DurabilityUndecided> findUndecidedDurability() {
     return Optional.ofNullable(undecidedDurability);
-  }
-
-  public Optional<RereadsEnded> findRereads() {
-    return Optional.ofNullable(rereads);
   }
 
   /** Returns each node's first match of each kind of pattern. */
