@@ -34,14 +34,18 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
     if (simulator.drawBoolean(0.5)) {
       run.recentKeyCount = simulator.drawInteger(1, 12);
     }
+    if (simulator.drawBoolean(0.15)) {
+      run.pageKeyCount = simulator.drawInteger(3, 8);
+    }
     simulator.addTrace(
-        "%s fleet, pinned reads %s, crash patterns %s, failing partitions %s, %d recent keys, %s"
+        "%s fleet, pinned reads %s, crash patterns %s, failing partitions %s, %d recent keys, pages of %d, %s"
             .formatted(
                 fleet.layout,
                 pinsReads,
                 run.hasCrashPatterns,
                 run.failsPartitions,
                 run.recentKeyCount,
+                run.pageKeyCount,
                 configuration));
     for (SimulatedDatabase database : run.databases) {
       database.pinsReads = pinsReads;

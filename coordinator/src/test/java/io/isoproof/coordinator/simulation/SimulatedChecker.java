@@ -2,7 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import io.isoproof.checker.LiveCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
-import io.isoproof.coordinator.supervisor.CheckerQueries;
+import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A live checker, which runs the real {@link LiveCheck} and {@link CheckOutcome}. */
@@ -70,7 +71,7 @@ final class SimulatedChecker extends SimulatedProcess {
       answerQuery(query);
     } else if (request instanceof CheckerMessage.FinishCheck finish
         && run.recorders.canReachAny(this)
-        && simulator.drawBoolean(0.5)) {
+        && simulator.drawBoolean(0.8)) {
       request = null;
       finishCheck(finish);
     }
@@ -95,15 +96,27 @@ final class SimulatedChecker extends SimulatedProcess {
   }
 
   private void answerQuery(CheckerMessage.Query query) {
-    if (query instanceof CheckerMessage.ListDigests) {
-      output.accept(new CheckerMessage.DigestsListed(query.requestId(), null));
-    } else if (machine.checkerHasGaps) {
-      output.accept(new CheckerMessage.IncompleteKeys(query.requestId(), Map.of(), true));
+    if (machine.checkerHasGaps) {
+      output.accept(
+          query instanceof CheckerMessage.ListDigests
+              ? new CheckerMessage.DigestsListed(query.requestId(), null)
+              : new IncompleteKeys(query.requestId(), Map.of(), true));
+    } else if (run.history.answerQuery(query) instanceof IncompleteKeys keys) {
+      Map<Integer, IncompleteKeys.Page> pages = new TreeMap<>(keys.pageByCluster());
+      pages.replaceAll((_, page) -> truncatePage(page, run.pageKeyCount));
+      output.accept(new IncompleteKeys(query.requestId(), pages, false));
     } else {
-      try (LiveCheck check = run.history.openCheck()) {
-        output.accept(CheckerQueries.answerQuery(query, check, Map.of(), run.configuration));
-      }
+      output.accept(run.history.answerQuery(query));
     }
+  }
+
+  private static IncompleteKeys.Page truncatePage(IncompleteKeys.Page page, int keyCount) {
+    return page.keys().size() <= keyCount
+        ? page
+        : new IncompleteKeys.Page(
+            page.keys().subList(0, keyCount),
+            page.expectedLengths().subList(0, keyCount),
+            page.keys().get(keyCount));
   }
 
   private void finishCheck(CheckerMessage.FinishCheck finish) {

@@ -335,8 +335,7 @@ final class SimulatedDatabase {
     if (hasOccurred(DatabaseDefect.HANGS)) {
       return new Reply(Outcome.INDETERMINATE, operations, primaryIndex);
     }
-    Outcome outcome =
-        isWorkload && simulator.drawBoolean(0.03) ? Outcome.INDETERMINATE : Outcome.OK;
+    Outcome outcome = simulator.drawBoolean(0.03) ? Outcome.INDETERMINATE : Outcome.OK;
     if (isDefectDue && defect == DatabaseDefect.ANOMALY) {
       outcome = Outcome.FAIL;
     }

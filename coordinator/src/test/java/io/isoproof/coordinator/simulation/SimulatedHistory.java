@@ -4,6 +4,8 @@ import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.LiveCheck;
+import io.isoproof.coordinator.supervisor.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerQueries;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
@@ -14,22 +16,25 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** What the workers of a run have recorded, and the real checker's view of it. */
 final class SimulatedHistory {
   private static final CheckOptions OPTIONS =
       CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION).withThreadCount(1);
 
-  /** The transactions so far, with the control records that a majority has. */
+  /** The transactions so far, each in a batch of its own, with the records of their digests. */
   private record Snapshot(InMemoryHistory transactions, List<ControlRecord> getControlRecords)
       implements HistorySource {
     @Override
@@ -58,6 +63,13 @@ final class SimulatedHistory {
     }
 
     @Override
+    public BitSet selectRowsAfter(int blockIndex, Map<Integer, Long> batchCounts) {
+      BitSet rows = new BitSet();
+      rows.set(Math.toIntExact(batchCounts.get(0)), Math.toIntExact(getTransactionCount()));
+      return rows;
+    }
+
+    @Override
     public List<Gap> getGaps() {
       return List.of();
     }
@@ -68,7 +80,10 @@ final class SimulatedHistory {
   private final SimulatedRun run;
   private final NavigableMap<Integer, List<Runnable>> actionsBySweepCount = new TreeMap<>();
   private final List<Runnable> confirmationActions = new ArrayList<>();
+  private final List<ControlRecord> digestRecords = new ArrayList<>();
   private int sweepCount;
+  private CheckerMessage.Query lastQuery;
+  private CheckerMessage lastAnswer;
   private CheckResult lastResult;
   private int checkedCount;
 
@@ -119,6 +134,25 @@ final class SimulatedHistory {
             null));
   }
 
+  /** Gives the last transaction the lists that {@code digest} denotes. */
+  void addDigest(Map<Integer, Long> batchCounts, ListDigest digest) {
+    String json = new DigestRecord(transactions.getLast().id(), batchCounts, digest).encodeJson();
+    digestRecords.add(new ControlRecord(0, digestRecords.size(), json));
+  }
+
+  /** A run's checkers share the answer, which saves time. */
+  CheckerMessage answerQuery(CheckerMessage.Query query) {
+    if (!query.equals(lastQuery)) {
+      try (LiveCheck check = openCheck()) {
+        lastAnswer =
+            CheckerQueries.answerQuery(
+                query, check, Map.of(0, (long) transactions.size()), run.configuration);
+      }
+      lastQuery = query;
+    }
+    return lastAnswer;
+  }
+
   /** Starts a check of what is recorded now. The caller closes it. */
   LiveCheck openCheck() {
     return new LiveCheck(createSnapshot(), OPTIONS);
@@ -133,12 +167,6 @@ final class SimulatedHistory {
   }
 
   private HistorySource createSnapshot() {
-    List<String> records = run.recorders.getEncodedRecords();
-    return new Snapshot(
-        new InMemoryHistory(transactions),
-        IntStream.range(0, records.size())
-            .mapToObj(
-                index -> new ControlRecord(ControlRecord.FIRST_STREAM, index, records.get(index)))
-            .toList());
+    return new Snapshot(new InMemoryHistory(transactions), List.copyOf(digestRecords));
   }
 }

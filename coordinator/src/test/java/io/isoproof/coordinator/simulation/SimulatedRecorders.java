@@ -156,10 +156,6 @@ final class SimulatedRecorders {
     return records;
   }
 
-  List<String> getEncodedRecords() {
-    return encodedRecords;
-  }
-
   ControlClient.Takeover grantEpoch(Simulator simulator) {
     List.copyOf(minorityRecords.subList(0, simulator.drawInteger(0, minorityRecords.size())))
         .forEach(this::addRecord);

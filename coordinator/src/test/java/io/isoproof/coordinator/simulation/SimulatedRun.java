@@ -76,6 +76,9 @@ final class SimulatedRun {
   /** About how many retired keys the sweep reads on every node. */
   int recentKeyCount = SimulatedWorker.MAX_KEY_COUNT;
 
+  /** How many incomplete keys of a cluster a checker lists at once. */
+  int pageKeyCount = SimulatedWorker.MAX_KEY_COUNT;
+
   /** Whether the plugin declares log lines that show a crash. */
   boolean hasCrashPatterns;
 

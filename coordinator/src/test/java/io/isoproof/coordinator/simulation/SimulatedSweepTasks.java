@@ -3,6 +3,8 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
+import io.isoproof.history.digest.ListDigest;
+import io.isoproof.history.digest.ListSum;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
@@ -16,7 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The tasks that a worker process runs outside the workload. It records lists, never digests. */
+/** The tasks that a worker process runs outside the workload. */
 record SimulatedSweepTasks(SimulatedWorker worker) {
   /** Small, so that every share of the recent keys has some. */
   private static final int CHUNK_KEY_COUNT = 4;
@@ -47,7 +49,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     Optional<SimulatedDatabase.Reply> reply = readKeys(read.nodeIndex(), keys);
     reply.ifPresent(
         answer ->
-            worker.recordTransaction(answer, joinsCycles ? SweepKind.ROUTED : SweepKind.PINNED));
+            worker.recordTransaction(
+                recordDigests(read.keys(), answer),
+                joinsCycles ? SweepKind.ROUTED : SweepKind.PINNED));
     return reply
         .filter(answer -> answer.outcome() == Outcome.OK)
         .map(
@@ -67,6 +71,34 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
                 Collections.nCopies(keys.size(), TaskResult.UNREAD),
                 read.keys() instanceof KeySelection.Older older ? older.ranges() : List.of(),
                 "timed out"));
+  }
+
+  /** Records each expected digest that {@code reply} matches, and returns the other reads. */
+  private SimulatedDatabase.Reply recordDigests(KeySelection keys, SimulatedDatabase.Reply reply) {
+    if (!(keys instanceof KeySelection.Older older)
+        || older.digests() == null
+        || reply.outcome() != Outcome.OK) {
+      return reply;
+    }
+    List<MicroOperation> reads = new ArrayList<>(reply.operations());
+    for (ListDigest digest : older.digests().digests()) {
+      ListSum sum = new ListSum();
+      for (MicroOperation read : reads) {
+        if (digest.includesKey(read.key())) {
+          sum.addList(
+              read.key(),
+              ((MicroOperation.Read) read).values().stream().mapToLong(Long::longValue).toArray());
+        }
+      }
+      if (sum.matchesDigest(digest)) {
+        reads.removeIf(read -> digest.includesKey(read.key()));
+        worker.recordTransaction(
+            new SimulatedDatabase.Reply(Outcome.OK, List.of(), reply.nodeIndex()),
+            SweepKind.PINNED);
+        worker.run.history.addDigest(older.digests().batchCounts(), digest);
+      }
+    }
+    return new SimulatedDatabase.Reply(Outcome.OK, reads, reply.nodeIndex());
   }
 
   private List<Long> listKeys(KeySelection selection) {

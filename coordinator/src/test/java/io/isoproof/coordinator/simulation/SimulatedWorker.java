@@ -33,7 +33,7 @@ final class SimulatedWorker extends SimulatedProcess {
   final int streamId;
   final SimulatedDatabase database;
   final KeySpace keySpace;
-  private final SimulatedRun run;
+  final SimulatedRun run;
   private final TransactionGenerator generator;
   private final SplittableRandom random;
   private final Consumer<Object> output;
