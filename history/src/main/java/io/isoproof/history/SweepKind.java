@@ -14,8 +14,8 @@ public enum SweepKind {
   ROUTED,
 
   /**
-   * Reads of one node's own copy, of older keys, or of the marker. They return committed data, but no consistency model applies to
-   * them, so they reveal version orders and are part of no cycle.
+   * Reads of one node's own copy, of older keys, or of the marker. They return committed data, but
+   * no consistency model applies to them, so they reveal version orders and are part of no cycle.
    */
   PINNED;
 

@@ -2,7 +2,6 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.isoproof.history.digest.KeyRanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +16,6 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(WorkerRequest.Stop.class),
   @JsonSubTypes.Type(WorkerRequest.Read.class),
   @JsonSubTypes.Type(WorkerRequest.AppendAndRead.class),
-  @JsonSubTypes.Type(WorkerRequest.Probe.class),
-  @JsonSubTypes.Type(WorkerRequest.Sweep.class),
-  @JsonSubTypes.Type(WorkerRequest.ReadRanges.class),
-  @JsonSubTypes.Type(WorkerRequest.Reread.class),
-  @JsonSubTypes.Type(WorkerRequest.Confirm.class),
   @JsonSubTypes.Type(WorkerRequest.Exit.class)
 })
 public sealed interface WorkerRequest {
@@ -68,48 +62,6 @@ public sealed interface WorkerRequest {
    * commits.
    */
   record AppendAndRead(long taskId, List<Long> keys) implements WorkerRequest {}
-
-  /** Runs transactions until one that appends commits. */
-  record Probe(long taskId) implements WorkerRequest {}
-
-  /**
-   * Reads one share of all keys: the recent ones on each of {@code nodeIndexes}, and each other key
-   * on one node. Any process can sweep any share.
-   *
-   * @param invocationTotal at least the highest {@link WorkerStatus#invocationTotal()} that any
-   *     process had seen when it generated its last append: the recorders' total after the probe
-   * @param recentTotal a key is recent unless it had retired at this invocation total
-   * @param retry whether each key has been read before, so that only the recent ones are read
-   * @param undigestibleKeys null to record every list. Otherwise the older keys of this share whose
-   *     lists are recorded, by {@link #findShare}; digests stand for the rest
-   */
-  record Sweep(
-      long taskId,
-      int shareIndex,
-      int shareCount,
-      long invocationTotal,
-      long recentTotal,
-      List<Integer> nodeIndexes,
-      boolean retry,
-      @Nullable List<Long> undigestibleKeys)
-      implements WorkerRequest {
-    /** Returns the share that digests the range of {@code key}. */
-    public static int findShare(long key, int shareCount) {
-      return KeyRanges.findRange(key) % shareCount;
-    }
-  }
-
-  /**
-   * Records the list of each key in {@code ranges}, from {@code nodeIndex} if that node answers.
-   */
-  record ReadRanges(long taskId, int nodeIndex, long invocationTotal, List<Integer> ranges)
-      implements WorkerRequest {}
-
-  /** Reads {@code keys} once more on one node, as far as that node answers. */
-  record Reread(long taskId, int nodeIndex, List<Long> keys) implements WorkerRequest {}
-
-  /** For each of {@code keys}, commits a transaction that appends to it and then reads it. */
-  record Confirm(long taskId, List<Long> keys) implements WorkerRequest {}
 
   /** Abandons all tasks, waits until every completion is recorded, and exits. */
   record Exit() implements WorkerRequest {}

@@ -46,7 +46,6 @@ public record WorkerStatus(
     /** No task runs, and every completion is recorded. */
     IDLE,
     RUNNING,
-    PROBING,
     SWEEPING
   }
 }

@@ -47,7 +47,7 @@ class ActivityTrackerTest {
     addStatus(4, Phase.RUNNING, 9, 2, true);
     addStatus(20, Phase.RUNNING, 12, 5, false);
     addStatus(21, Phase.IDLE, 13, 6, false);
-    addStatus(22, Phase.PROBING, 14, 7, false);
+    addStatus(22, Phase.SWEEPING, 14, 7, false);
     assertThat(records)
         .flatMap(WorkerActivity::periods)
         .containsExactly(

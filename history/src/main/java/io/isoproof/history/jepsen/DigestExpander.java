@@ -35,18 +35,12 @@ final class DigestExpander implements AutoCloseable {
   private static final long MAX_BUFFERED_VALUE_COUNT = 2 << 20;
 
   private final Map<Long, Expansion> expansionsByRank = new HashMap<>();
-  private final long maxBufferedValueCount;
   private @Nullable BlockStore store;
 
   /** A digest, and the blocks of the store that have lists of its range. */
   private record Expansion(DigestRead read, IntList blockIndexes) {}
 
   DigestExpander(HistorySource history) {
-    this(history, MAX_BUFFERED_VALUE_COUNT);
-  }
-
-  DigestExpander(HistorySource history, long maxBufferedValueCount) {
-    this.maxBufferedValueCount = maxBufferedValueCount;
     DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0))
         .forEach((batchCounts, reads) -> storeLists(history, batchCounts, reads));
   }
@@ -116,7 +110,7 @@ final class DigestExpander implements AutoCloseable {
             history, batchCounts, key -> firstKeys.contains(KeyRanges.findFirstKey(key)));
     for (int index = 0; index < history.getBlockCount(); index++) {
       longestReads.addBlock(index);
-      if (longestReads.countValues() > maxBufferedValueCount
+      if (longestReads.countValues() > MAX_BUFFERED_VALUE_COUNT
           || index == history.getBlockCount() - 1) {
         writeRanges(longestReads.takeLists(), blocksByRange);
       }

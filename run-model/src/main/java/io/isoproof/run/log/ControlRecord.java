@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.isoproof.history.digest.RangeDigest;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.TargetRole;
@@ -218,8 +217,8 @@ public sealed interface ControlRecord
   record SweepEnded(long timeMillis, long durationMillis, @Nullable String failure)
       implements ControlRecord {}
 
-  /** Digests of the final sweep. Each replaces any earlier one of its range. */
-  record RangesDigested(long timeMillis, List<RangeDigest> digests) implements ControlRecord {}
+  /** Occurs only in stored histories. The checker reads its digests itself. */
+  record RangesDigested(long timeMillis) implements ControlRecord {}
 
   /** Cancels the intent of a fault that was logged ahead of its start, and never started. */
   record IntentWithdrawn(long timeMillis, int faultId) implements ControlRecord {}

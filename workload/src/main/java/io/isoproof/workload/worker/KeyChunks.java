@@ -13,32 +13,31 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Divides a {@link KeySelection} into the units of work of a session. */
+/** Divides a {@link KeySelection} lazily into the units of work of a session. */
 record KeyChunks(KeySpace keySpace, int chunkSize) {
   /**
-   * Keys that one session reads. They are listed on demand, because all keys of a run are many.
+   * Keys that one session reads.
    *
    * @param ranges the ranges of a {@link KeySelection.Older} that have keys here
    * @param digests has the expected digest of exactly these keys, or is null to record their lists
    */
-  record Chunk(Supplier<LongList> keys, List<Integer> ranges, @Nullable ExpectedDigests digests) {}
+  record Chunk(LongList keys, List<Integer> ranges, @Nullable ExpectedDigests digests) {}
 
-  List<Chunk> listChunks(KeySelection selection) {
+  Stream<Chunk> streamChunks(KeySelection selection) {
     return switch (selection) {
-      case KeySelection.Marker marker -> List.of(createChunk(List.of(marker.key()), List.of()));
+      case KeySelection.Marker marker -> Stream.of(createChunk(List.of(marker.key()), List.of()));
       case KeySelection.Listed listed ->
-          splitKeys(listed.keys().stream()).map(keys -> createChunk(keys, List.of())).toList();
-      case KeySelection.Recent recent -> listRecentChunks(recent);
-      case KeySelection.Older older -> listOlderChunks(older);
+          splitKeys(listed.keys().stream()).map(keys -> createChunk(keys, List.of()));
+      case KeySelection.Recent recent -> streamRecentChunks(recent);
+      case KeySelection.Older older -> streamOlderChunks(older);
     };
   }
 
-  private List<Chunk> listRecentChunks(KeySelection.Recent recent) {
+  private Stream<Chunk> streamRecentChunks(KeySelection.Recent recent) {
     SweepShare share =
         new SweepShare(
             keySpace,
@@ -50,12 +49,11 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
             chunkSize);
     return Stream.generate(share::pollChunk)
         .takeWhile(keys -> !keys.isEmpty())
-        .map(keys -> createChunk(keys, List.of()))
-        .toList();
+        .map(keys -> createChunk(keys, List.of()));
   }
 
   /** The keys that digests leave out come first, so that the checker analyzes them meanwhile. */
-  private List<Chunk> listOlderChunks(KeySelection.Older older) {
+  private Stream<Chunk> streamOlderChunks(KeySelection.Older older) {
     ExpectedDigests expected =
         older.digests() == null ? new ExpectedDigests(Map.of(), List.of()) : older.digests();
     Map<Integer, ListDigest> digestsByRange =
@@ -68,28 +66,24 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
             .filter(key -> keySpace.hasRetired(key, older.retiredTotal()));
     RangeKeys rangeKeys = new RangeKeys(keySpace, older.retiredTotal(), false);
     return Stream.concat(
-            splitKeys(excludedKeys)
-                .map(
-                    keys ->
-                        createChunk(
-                            keys, keys.stream().map(KeyRanges::findRange).distinct().toList())),
-            older.ranges().stream()
-                .map(
-                    range ->
-                        createRangeChunk(
-                            rangeKeys, range, digestsByRange.get(range), expected.batchCounts())))
-        .toList();
+        splitKeys(excludedKeys)
+            .map(
+                keys ->
+                    createChunk(keys, keys.stream().map(KeyRanges::findRange).distinct().toList())),
+        older.ranges().stream()
+            .map(
+                range ->
+                    createRangeChunk(
+                        rangeKeys, range, digestsByRange.get(range), expected.batchCounts())));
   }
 
   private static Chunk createRangeChunk(
       RangeKeys rangeKeys, int range, @Nullable ListDigest digest, Map<Integer, Long> batchCounts) {
     if (digest == null) {
-      return new Chunk(() -> rangeKeys.listKeys(range), List.of(range), null);
+      return new Chunk(rangeKeys.listKeys(range), List.of(range), null);
     }
     return new Chunk(
-        () ->
-            LongArrayList.toList(
-                rangeKeys.listKeys(range).longStream().filter(digest::includesKey)),
+        LongArrayList.toList(rangeKeys.listKeys(range).longStream().filter(digest::includesKey)),
         List.of(range),
         new ExpectedDigests(batchCounts, List.of(digest)));
   }
@@ -99,6 +93,6 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
   }
 
   private static Chunk createChunk(List<Long> keys, List<Integer> ranges) {
-    return new Chunk(() -> new LongArrayList(keys), ranges, null);
+    return new Chunk(new LongArrayList(keys), ranges, null);
   }
 }

@@ -79,7 +79,7 @@ final class NodeReader {
     OpenChunk(ReadProgress progress, Chunk chunk) {
       this.progress = progress;
       this.chunk = chunk;
-      keys = chunk.keys().get();
+      keys = chunk.keys();
     }
   }
 

@@ -6,21 +6,21 @@ import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.worker.KeyChunks.Chunk;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The remaining chunks of one {@link NodeRead}, and what the others returned. Thread-safe. */
 final class ReadProgress {
   private final NodeRead read;
-  private final Queue<Chunk> unstartedChunks;
+  private final Iterator<Chunk> unstartedChunks;
   private final Set<Chunk> unfinishedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** The keys whose list lengths the result has. */
@@ -32,8 +32,7 @@ final class ReadProgress {
 
   ReadProgress(NodeRead read, KeyChunks chunks) {
     this.read = read;
-    unstartedChunks = new ArrayDeque<>(chunks.listChunks(read.keys()));
-    unfinishedChunks.addAll(unstartedChunks);
+    unstartedChunks = chunks.streamChunks(read.keys()).iterator();
     measuredKeys =
         switch (read.keys()) {
           case KeySelection.Marker marker -> List.of(marker.key());
@@ -52,7 +51,12 @@ final class ReadProgress {
   }
 
   synchronized @Nullable Chunk pollChunk() {
-    return unstartedChunks.poll();
+    if (!unstartedChunks.hasNext()) {
+      return null;
+    }
+    Chunk chunk = unstartedChunks.next();
+    unfinishedChunks.add(chunk);
+    return chunk;
   }
 
   synchronized void addReads(int answeringNodeIndex, List<MicroOperation> reads) {
@@ -70,19 +74,19 @@ final class ReadProgress {
     unfinishedChunks.remove(chunk);
   }
 
+  /** Call this once, after the sessions have ended. */
   synchronized ReadResult createResult(@Nullable String lastError) {
-    boolean isComplete = unfinishedChunks.isEmpty();
+    boolean isComplete = unfinishedChunks.isEmpty() && !unstartedChunks.hasNext();
+    Set<Integer> unreadRanges = new TreeSet<>();
+    unfinishedChunks.forEach(chunk -> unreadRanges.addAll(chunk.ranges()));
+    unstartedChunks.forEachRemaining(chunk -> unreadRanges.addAll(chunk.ranges()));
     ReadResult.Status completeStatus =
         routed ? ReadResult.Status.ROUTED : ReadResult.Status.ANSWERED;
     return new ReadResult(
         isComplete ? completeStatus : ReadResult.Status.UNANSWERED,
         keyCount,
         measuredKeys.stream().map(key -> listLengths.getOrDefault(key, TaskResult.UNREAD)).toList(),
-        unfinishedChunks.stream()
-            .flatMap(chunk -> chunk.ranges().stream())
-            .distinct()
-            .sorted()
-            .toList(),
+        List.copyOf(unreadRanges),
         isComplete ? null : lastError);
   }
 }

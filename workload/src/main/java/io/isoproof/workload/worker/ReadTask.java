@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -42,7 +43,7 @@ final class ReadTask {
         Math.ceilDiv(countSessions(context.parameters), Math.max(1, targets.size()));
     Iterator<NodeReader.Target> assignments =
         Collections.nCopies(sessionsPerNode, targets.values()).stream()
-            .flatMap(copy -> copy.stream())
+            .flatMap(Collection::stream)
             .iterator();
     SessionThreads.runSessions(
         context,

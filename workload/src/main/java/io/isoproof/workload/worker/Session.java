@@ -135,36 +135,6 @@ final class Session {
     return guard.callWithTimeout(() -> context.database.openClient(target, context.timeout));
   }
 
-  /**
-   * Records and runs {@code reads} for the sweep, pinned to a node if the plugin can do that.
-   * Returns the node that answered, or empty if they failed. The session must run nothing else.
-   *
-   * @param recordsPinned false to leave a pinned read, which is part of no cycle, unrecorded
-   */
-  Optional<Node> tryRead(int nodeIndex, List<MicroOperation> reads, boolean recordsPinned)
-      throws InterruptedException {
-    prefersPinnedClient = true;
-    if (node.index() != nodeIndex) {
-      closeClient();
-      node = getNode(nodeIndex);
-      // A database's session guarantees do not extend to another client.
-      processId = context.allocateProcessId(workerIndex);
-    }
-    if (!tryConnect()) {
-      return Optional.empty();
-    }
-    Outcome outcome =
-        recordsPinned || wasReadRouted()
-            ? runInvocation(context.log.addInvocation(reads, readKind))
-            : runImmediately(new Invocation(reads, readKind), (_, _) -> {});
-    return outcome == Outcome.OK ? Optional.of(lastContactedNode) : Optional.empty();
-  }
-
-  /** Returns whether the plugin declined to pin the last {@link #tryRead}. */
-  boolean wasReadRouted() {
-    return readKind == SweepKind.ROUTED;
-  }
-
   /** Records and runs one transaction, and returns whether it committed. Switches node if not. */
   boolean tryCommit(List<MicroOperation> operations, SweepKind sweepKind)
       throws InterruptedException {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Turns requests, which may be repeated, into a sequence of tasks that each run once. Thread-safe.
  */
 final class TaskQueue {
-  /** The workload, a probe, or a step of the sweep. */
+  /** The workload, or a step of the sweep. */
   static final class Task {
     private final WorkerRequest request;
     private final Phase phase;
@@ -50,11 +50,6 @@ final class TaskQueue {
       }
       case WorkerRequest.Read read -> addTask(request, Phase.SWEEPING, read.taskId());
       case WorkerRequest.AppendAndRead append -> addTask(request, Phase.SWEEPING, append.taskId());
-      case WorkerRequest.Probe probe -> addTask(request, Phase.PROBING, probe.taskId());
-      case WorkerRequest.Sweep sweep -> addTask(request, Phase.SWEEPING, sweep.taskId());
-      case WorkerRequest.ReadRanges ranges -> addTask(request, Phase.SWEEPING, ranges.taskId());
-      case WorkerRequest.Reread reread -> addTask(request, Phase.SWEEPING, reread.taskId());
-      case WorkerRequest.Confirm confirm -> addTask(request, Phase.SWEEPING, confirm.taskId());
       case WorkerRequest.Stop _ -> cancelTasks(Phase.values());
       case WorkerRequest.Exit _ -> {
         exitRequested = true;

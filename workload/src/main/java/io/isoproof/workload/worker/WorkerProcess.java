@@ -114,7 +114,8 @@ public final class WorkerProcess implements AutoCloseable {
     try {
       for (TaskQueue.Task task = tasks.awaitTask(); task != null; task = tasks.awaitTask()) {
         TaskResult result = runTask(task);
-        if (isReadOnly(task.getRequest())) {
+        if (task.getRequest() instanceof WorkerRequest.Read) {
+          // No verdict on durability needs a measured end of these transactions.
           context.log.awaitAllRecorded();
         } else {
           recordClockSamples();
@@ -142,14 +143,6 @@ public final class WorkerProcess implements AutoCloseable {
     context.log.awaitAllRecorded();
   }
 
-  /** No verdict on durability needs a measured end of these tasks' transactions. */
-  private static boolean isReadOnly(WorkerRequest request) {
-    return request instanceof WorkerRequest.Read
-        || request instanceof WorkerRequest.Sweep
-        || request instanceof WorkerRequest.ReadRanges
-        || request instanceof WorkerRequest.Reread;
-  }
-
   private @Nullable TaskResult runTask(TaskQueue.Task task) throws InterruptedException {
     return switch (task.getRequest()) {
       case WorkerRequest.Read read -> {
@@ -165,23 +158,6 @@ public final class WorkerProcess implements AutoCloseable {
       case WorkerRequest.AppendAndRead(long taskId, List<Long> keys) -> {
         recordClockSamples();
         yield TaskResult.of(taskId, WriteProbes.confirmKeys(context, keys, task::isCancelled));
-      }
-      case WorkerRequest.Sweep sweep -> {
-        awaitClockSample();
-        yield new Sweeper(context, task::isCancelled).readShare(sweep);
-      }
-      case WorkerRequest.ReadRanges ranges ->
-          new Sweeper(context, task::isCancelled).readRanges(ranges);
-      case WorkerRequest.Reread reread ->
-          new Sweeper(context, task::isCancelled).rereadKeys(reread);
-      case WorkerRequest.Confirm confirm -> {
-        recordClockSamples();
-        yield TaskResult.of(
-            confirm.taskId(), WriteProbes.confirmKeys(context, confirm.keys(), task::isCancelled));
-      }
-      case WorkerRequest.Probe probe -> {
-        WriteProbes.commitAppend(context, task::isCancelled);
-        yield TaskResult.of(probe.taskId());
       }
       case WorkerRequest.Start start -> {
         startTracking(start);
