@@ -111,7 +111,7 @@ class FleetRunTest {
       run.requestStop();
 
       assertThat(run.awaitExit(4).standardOutput())
-          .contains("Failed log-patterns: n1", "PANIC: torn page");
+          .contains("log-patterns failed: n1", "PANIC: torn page");
       assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
           .contains("failures=\"1\"");
     }
