@@ -1,10 +1,10 @@
 package io.isoproof.checker;
 
-import io.isoproof.checker.storage.MappedPageLimiter;
-import io.isoproof.checker.storage.MappedPageLimiter.Retention;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.checker.storage.Storage;
+import io.isoproof.history.storage.MappedPageLimiter;
+import io.isoproof.history.storage.MappedPageLimiter.Retention;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.function.Consumer;

@@ -62,7 +62,7 @@ final class ProofCollector {
 
   /** Returns proofs of {@code types} from a history that is still growing. */
   List<Proof> collectInterimProofs(Set<AnomalyType> types) {
-    factory.clearKeyCache();
+    factory.clearCaches();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : types) {
@@ -83,7 +83,7 @@ final class ProofCollector {
    * @param conflicts the result of {@link Inference#linkCommittedWriters}
    */
   List<Proof> collectFinalProofs(boolean hasGaps, List<Finding> conflicts) {
-    factory.clearKeyCache();
+    factory.clearCaches();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {

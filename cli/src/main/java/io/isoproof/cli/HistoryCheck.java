@@ -67,10 +67,11 @@ record HistoryCheck(
   }
 
   private void printReport(CheckReport report) {
-    output.print(
-        format == OutputFormat.JSON
-            ? ResultsJson.formatReport(report)
-            : TextReport.formatReport(report, outputDirectory));
+    if (format == OutputFormat.JSON) {
+      ResultsJson.printReport(report, output);
+    } else {
+      output.print(TextReport.formatReport(report, outputDirectory));
+    }
     output.flush();
   }
 }

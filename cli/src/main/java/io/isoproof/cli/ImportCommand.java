@@ -39,7 +39,7 @@ final class ImportCommand implements Runnable {
       throw new BadInputException(directory + " already holds a history; choose another directory");
     }
     JepsenOptions options =
-        inputOptions.createOptions().limitMemory(Runtime.getRuntime().maxMemory());
+        inputOptions.createOptions().limitThreads(Runtime.getRuntime().maxMemory());
     try (JepsenHistory history = HistoryInput.readJepsenHistory(file, options)) {
       JepsenImporter.importHistory(history, directory, options.threadCount());
       System.err.printf(

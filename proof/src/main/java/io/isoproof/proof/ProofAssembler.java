@@ -3,21 +3,21 @@ package io.isoproof.proof;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.Outcome;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
  * Turns a claim into a proof by copying transactions and clock evidence from a history. It caches
- * every transaction that it reads, so an instance should be short-lived. One thread owns it.
+ * every transaction that it reads, so an instance should be short-lived. Any thread may use it.
  */
 public final class ProofAssembler {
   private final HistorySource history;
-  private final Map<Long, ProofTransaction> transactions = new HashMap<>();
+  private final Map<Long, ProofTransaction> transactions = new ConcurrentHashMap<>();
 
   public ProofAssembler(HistorySource history) {
     this.history = history;

@@ -1,12 +1,19 @@
 package io.isoproof.proof;
 
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
 import io.isoproof.proof.Edge.ProcessOrder;
 import io.isoproof.proof.Edge.ReadWrite;
 import io.isoproof.proof.Edge.RealtimeOrder;
 import io.isoproof.proof.Edge.SnapshotWriteWrite;
 import io.isoproof.proof.Edge.WriteRead;
 import io.isoproof.proof.Edge.WriteWrite;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A claim with a history in which it holds, and similar histories in which it does not. The
@@ -174,11 +181,11 @@ public record Example(
             "a72 a71; r721"),
         new Example(
             "incompatible-order",
-            new Claim.ReorderedCommittedAppends(READ_OF_2, 0, "1", "2"),
-            "info a71 a72; a81; r721",
-            "fail a71 a72; a81; r721",
-            "a71 a72; a81; r712",
-            "info a71 a72; a81; r72"),
+            new Claim.ReorderedCommittedAppends(READ_OF_1, 0, "1", "2"),
+            "info a71 a81 a82; r82; r71",
+            "fail a71 a81 a82; r82; r71",
+            "info a71 a81 a82; r812; r71",
+            "info a71 a81 a82; r82; r7"),
         new Example(
             "incompatible-order",
             new Claim.ConflictingAppends(READ_OF_2, 0, "1", new ReadReference(3, 0), 1, "2"),
@@ -211,6 +218,33 @@ public record Example(
             "r71 a72; r712 a73",
             "r71 a72; r71 a83",
             "r71 a72; fail r71 a73"));
+  }
+
+  /**
+   * Returns a G2 cycle in which transaction i misses the append of transaction i + 1. The first is
+   * as wide as the cycle is long.
+   */
+  public static Proof createLongCycle(int length) {
+    List<RecordedTransaction> transactions = new ArrayList<>();
+    List<Edge> edges = new ArrayList<>();
+    for (int rank = 0; rank < length; rank++) {
+      int next = (rank + 1) % length;
+      List<MicroOperation> operations =
+          new ArrayList<>(
+              List.of(
+                  new MicroOperation.Read(next, List.of()), new MicroOperation.Append(rank, 1)));
+      if (rank == 0) {
+        operations.add(new MicroOperation.Read(-1, LongStream.range(0, length).boxed().toList()));
+        LongStream.range(2, length)
+            .forEach(value -> operations.add(new MicroOperation.Append(1, value)));
+      }
+      transactions.add(
+          new RecordedTransaction(
+              "0:" + rank, rank, Outcome.OK, false, operations, Timing.of(0, 1), null, null, null));
+      edges.add(new ReadWrite(rank, next, Integer.toString(next), "1", 0));
+    }
+    return new ProofAssembler(new InMemoryHistory(transactions))
+        .assembleProof(new Claim.Cycle(edges), _ -> COMMIT_WITNESS);
   }
 
   public Proof createProof() {

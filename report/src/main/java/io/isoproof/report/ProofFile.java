@@ -1,15 +1,16 @@
 package io.isoproof.report;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 public record ProofFile(String path, Proof proof) {
   public static final String DIRECTORY = "proofs";
   public static final String PERMITTED_DIRECTORY = "permitted-proofs";
+
+  private static final JsonMapper MAPPER = new JsonMapper();
 
   static List<ProofFile> assignPaths(
       String directory, Map<AnomalyType, List<Proof>> proofsByType, Set<String> reservedPaths) {
@@ -45,19 +48,26 @@ public record ProofFile(String path, Proof proof) {
         : command;
   }
 
+  /** Returns the SHA-256 of the file without its white space. */
   public String computeDigest() {
-    return computeDigest(ProofJson.toJsonTree(proof));
+    try {
+      return JsonDocuments.computeDigest(
+          output -> MAPPER.writeValue(output, ProofJson.toJsonTree(proof)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
-  /** Returns the SHA-256 of {@code document} without its white space. */
-  public static String computeDigest(JsonNode document) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256")
-                  .digest(document.toString().getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+  /** Returns the {@link #computeDigest} of the JSON value that {@code file} starts with. */
+  public static String computeDigest(Path file) throws IOException {
+    return JsonDocuments.computeDigest(
+        output -> {
+          try (JsonParser parser = MAPPER.createParser(file.toFile());
+              JsonGenerator generator = MAPPER.createGenerator(output)) {
+            if (parser.nextToken() != null) {
+              generator.copyCurrentStructure(parser);
+            }
+          }
+        });
   }
 }

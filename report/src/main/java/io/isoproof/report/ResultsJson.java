@@ -10,12 +10,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
+import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +32,7 @@ import java.util.Map;
 public final class ResultsJson {
   public static final String FILE_NAME = "results.json";
   public static final String PROOF_FILES_FIELD = "proof-files";
+  public static final String ANOMALIES_FIELD = "anomalies";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -46,6 +52,21 @@ public final class ResultsJson {
   private ResultsJson() {}
 
   public static String formatReport(CheckReport report) {
+    StringWriter text = new StringWriter();
+    printReport(report, text);
+    return text.toString();
+  }
+
+  /** Writes the text of {@link #formatReport} without holding all of it. */
+  public static void printReport(CheckReport report, Writer output) {
+    try {
+      createContent(report).writeTo(output);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public static JsonDocuments.Content createContent(CheckReport report) {
     CheckResult result = report.result();
     ObjectNode root = MAPPER.createObjectNode();
     root.set("valid?", encodeVerdict(result.verdict()));
@@ -73,7 +94,7 @@ public final class ResultsJson {
     report.runLog().findRunStart().ifPresent(start -> addRun(root, start, report.runLog()));
     ObjectNode digests = root.putObject(PROOF_FILES_FIELD);
     report.listAllProofFiles().forEach(file -> digests.put(file.path(), file.computeDigest()));
-    ObjectNode anomalies = root.putObject("anomalies");
+    ObjectNode anomalies = root.putObject(ANOMALIES_FIELD);
     for (ProofFile file : report.listProofFiles()) {
       for (int clusterIndex : report.listClusterIndexes(file.proof())) {
         root.withArray("/clusters/" + clusterIndex + "/proofs").add(file.path());
@@ -82,7 +103,7 @@ public final class ResultsJson {
           .withArrayProperty(file.proof().type().toString())
           .add(ProofJson.toJsonTree(file.proof()));
     }
-    return root.toPrettyString() + "\n";
+    return JsonDocuments.indentDocument(root);
   }
 
   private static void addRun(ObjectNode root, CoordinatorStarted start, RunLog runLog) {

@@ -8,6 +8,7 @@ import io.isoproof.benchmarks.check.CheckBenchmark;
 import io.isoproof.systemtests.IsoproofProcess.Result;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,47 @@ class MemoryLimitTest {
     assertThat(PEAK_MEMORY.matcher(output).results().map(peak -> Integer.parseInt(peak.group(1))))
         .singleElement(INTEGER)
         .isBetween(64, 512);
+  }
+
+  @ExtendedTest
+  @Test
+  void proofOfALongCycleIsWrittenAndReplaced() throws Exception {
+    int length = 40_000;
+    Path history =
+        writeHistory(
+            length, index -> "[:append %d 1] [:r %d []]".formatted(index, (index + 1) % length));
+
+    for (String format : List.of("text", "json")) {
+      Result result =
+          IsoproofProcess.runCommand(
+              directory,
+              "check",
+              history,
+              "-c=serializable",
+              "--memory=512m",
+              "-d=output",
+              "--output=" + format);
+
+      assertThat(result.exitCode()).as(result.standardError()).isEqualTo(1);
+      assertThat(directory.resolve("output/proofs").toFile().list())
+          .containsExactly("G2-item-1.json");
+    }
+    assertThat(IsoproofProcess.runCommand(directory, "verify", "output/proofs").exitCode())
+        .isZero();
+  }
+
+  @ExtendedTest
+  @Test
+  void divergentReadsOfOneKeyTakeNoHeap() throws Exception {
+    Path history =
+        writeHistory(3_000_000, index -> "[:append 0 " + index + "] [:r 0 [" + index + "]]");
+
+    Result result =
+        IsoproofProcess.runCommand(
+            directory, "check", history, "-c=read-uncommitted", "--memory=512m");
+
+    assertThat(result.exitCode()).as(result.standardError()).isEqualTo(1);
+    assertThat(result.standardOutput()).contains("forbidden anomalies: incompatible-order.");
   }
 
   @Test
@@ -85,6 +128,20 @@ class MemoryLimitTest {
     try (IsoproofProcess process = IsoproofProcess.startProcess(directory, builder)) {
       assertInputError(process.awaitResult(), "scratch file in disk", "No space left on device");
     }
+  }
+
+  private Path writeHistory(int transactionCount, IntFunction<String> operations)
+      throws IOException {
+    Path history = directory.resolve("history.edn");
+    try (Writer writer = Files.newBufferedWriter(history)) {
+      for (int index = 0; index < transactionCount; index++) {
+        for (String type : List.of("invoke", "ok")) {
+          writer.write(
+              "{:type :" + type + ", :process 0, :value [" + operations.apply(index) + "]}\n");
+        }
+      }
+    }
+    return history;
   }
 
   private static void assertInputError(Result result, String... expectedTexts) {

@@ -31,6 +31,9 @@ public final class ProofFactory {
   private final int segmentLength;
   private KeyCache keys;
 
+  /** Shared, so that proofs that quote one long read hold one copy of it. */
+  private ProofAssembler assembler;
+
   public ProofFactory(
       HistorySource history,
       Inference inference,
@@ -45,11 +48,16 @@ public final class ProofFactory {
     this.timeline = timeline;
     this.pool = pool;
     keys = new KeyCache(inference);
+    assembler = new ProofAssembler(this.history);
   }
 
-  /** Forgets the loaded keys. Call this before the other methods once inference has continued. */
-  public void clearKeyCache() {
+  /**
+   * Forgets the loaded keys and quoted transactions. Call this before the other methods once
+   * inference has continued.
+   */
+  public void clearCaches() {
     keys = new KeyCache(inference);
+    assembler = new ProofAssembler(history);
   }
 
   /** Returns a verified proof for each result of {@link Inference#linkCommittedWriters}. */
@@ -185,9 +193,7 @@ public final class ProofFactory {
                             finder.findWitnessBefore(
                                 rank, lostWrite.read().transaction(), /* requiresSweep= */ false))
             : rank -> finder.findWitness(rank, prefersSweep);
-    Proof proof =
-        new ProofAssembler(history)
-            .assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());
+    Proof proof = assembler.assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());
 
     try {
       ProofVerifier.verifyProof(proof);

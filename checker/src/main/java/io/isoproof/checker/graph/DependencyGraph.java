@@ -1,7 +1,7 @@
 package io.isoproof.checker.graph;
 
-import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.ReadAhead;
+import io.isoproof.history.storage.MappedPageLimiter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -117,9 +117,7 @@ public final class Inference {
     int shardCount =
         settings.orderScope().includes(OrderScope.PROCESS) ? ProcessOrder.SHARD_COUNT : 0;
     processShards =
-        IntStream.range(0, shardCount)
-            .mapToObj(shard -> new ProcessOrder(shard, storage.summaryPool()))
-            .toList();
+        IntStream.range(0, shardCount).mapToObj(shard -> new ProcessOrder(shard, storage)).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.isoproof.checker.storage;
 
+import io.isoproof.history.storage.MappedPageLimiter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -17,6 +18,7 @@ public final class OffHeapLongMap {
   private static final long SEGMENT_SLOTS = 1 << SEGMENT_SHIFT;
 
   private final MemoryPool pool;
+  private final MappedPageLimiter pageLimiter;
   private long[] segments = LongArrays.EMPTY_ARRAY;
   private long capacity;
   private long size;
@@ -26,8 +28,9 @@ public final class OffHeapLongMap {
     void accept(long key, long value);
   }
 
-  public OffHeapLongMap(MemoryPool pool) {
+  public OffHeapLongMap(MemoryPool pool, MappedPageLimiter pageLimiter) {
     this.pool = pool;
+    this.pageLimiter = pageLimiter;
   }
 
   /** Returns the value of {@code key}, or {@link #ABSENT}. */
@@ -58,7 +61,8 @@ public final class OffHeapLongMap {
     }
   }
 
-  private static void scanSegment(long address, long byteCount, EntryConsumer consumer) {
+  private void scanSegment(long address, long byteCount, EntryConsumer consumer) {
+    pageLimiter.limitMappedPages();
     for (long slot = address; slot < address + byteCount; slot += SLOT_BYTES) {
       if (getValue(slot) != ABSENT) {
         consumer.accept(NativeMemory.getLong(slot), getValue(slot));
@@ -116,8 +120,9 @@ public final class OffHeapLongMap {
       long usedBytes = 0;
       for (; index < count && usedBytes + byteCount <= extent.byteCount(); usedBytes += byteCount) {
         addresses[index++] = extent.address() + usedBytes;
+        NativeMemory.clearBytes(extent.address() + usedBytes, byteCount);
+        pageLimiter.limitMappedPages();
       }
-      NativeMemory.clearBytes(extent.address(), usedBytes);
       pool.releaseRange(extent.address() + usedBytes, extent.byteCount() - usedBytes);
     }
     return addresses;

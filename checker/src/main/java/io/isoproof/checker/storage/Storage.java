@@ -1,5 +1,7 @@
 package io.isoproof.checker.storage;
 
+import io.isoproof.history.storage.MappedPageLimiter;
+
 /**
  * The off-heap memory of one check. Any thread may use an instance.
  *

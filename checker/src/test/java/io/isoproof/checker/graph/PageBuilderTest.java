@@ -3,11 +3,11 @@ package io.isoproof.checker.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.checker.storage.BumpAllocator;
-import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.checker.storage.PackedColumnWriter;
 import io.isoproof.checker.storage.ReadAhead;
+import io.isoproof.history.storage.MappedPageLimiter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,8 @@ package io.isoproof.checker.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.checker.storage.MappedPageLimiter.Retention;
+import io.isoproof.history.storage.MappedPageLimiter;
+import io.isoproof.history.storage.MappedPageLimiter.Retention;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

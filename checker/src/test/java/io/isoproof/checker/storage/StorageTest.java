@@ -2,6 +2,7 @@ package io.isoproof.checker.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.storage.MappedPageLimiter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +62,7 @@ class StorageTest {
     Map<Long, Long> expected = new HashMap<>();
     Map<Long, Long> actual = new HashMap<>();
     try (MemoryPool pool = new MemoryPool(10_000, directory)) {
-      OffHeapLongMap map = new OffHeapLongMap(pool);
+      OffHeapLongMap map = new OffHeapLongMap(pool, new MappedPageLimiter(0));
       for (long index = 0; index < 20_000; index++) {
         map.put((index % 15_000) << 40, index + 1);
         expected.put((index % 15_000) << 40, index + 1);
@@ -71,6 +72,21 @@ class StorageTest {
       assertThat(actual).isEqualTo(expected);
       assertThat(map.get(0)).isEqualTo(15_001);
       assertThat(map.get(1)).isEqualTo(OffHeapLongMap.ABSENT);
+    }
+  }
+
+  @Test
+  void groupedMapKeepsDenseAndSparseKeys() {
+    Map<Long, Long> expected = new HashMap<>();
+    SplittableRandom random = new SplittableRandom(1);
+    try (MemoryPool pool = new MemoryPool(10_000, directory)) {
+      GroupedLongMap map = new GroupedLongMap(pool, new MappedPageLimiter(0));
+      for (int index = 0; index < 50_000; index++) {
+        long key = random.nextLong(-2000, 2000) << random.nextInt(12);
+        assertThat(map.get(key)).isEqualTo(expected.getOrDefault(key, OffHeapLongMap.ABSENT));
+        expected.put(key, random.nextLong(1, 1L << 56));
+        map.put(key, expected.get(key));
+      }
     }
   }
 

@@ -34,7 +34,7 @@ final class HistoryLoader {
     this.reader = new ChunkReader(text, chunkBytes);
     this.store = store;
     this.scratch = new ScratchSpace(options.scratchDirectory());
-    this.names = new NameTable(scratch);
+    this.names = new NameTable(scratch, options.maxMappedBytes());
     this.pairer = new Pairer(names);
   }
 
@@ -47,6 +47,7 @@ final class HistoryLoader {
         executor.execute(() -> runWorker(format, sequencer));
       }
     }
+    names.unloadPages();
     return switch (failure.get()) {
       case null ->
           new JepsenHistory(

@@ -69,7 +69,7 @@ public final class JepsenHistory implements HistorySource {
 
   static JepsenHistory readStream(InputStream input, JepsenOptions options, int chunkBytes)
       throws IOException {
-    JepsenOptions limited = options.limitMemory(Runtime.getRuntime().maxMemory());
+    JepsenOptions limited = options.limitThreads(Runtime.getRuntime().maxMemory());
     try (input;
         InputStream text = InputDecoder.openText(input)) {
       BlockStore store = new BlockStore(new ScratchSpace(options.scratchDirectory()));

@@ -5,11 +5,13 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.storage.MappedPageLimiter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Assigns 64-bit codes to keys, elements and processes that are not integers. The codes are the
@@ -21,7 +23,10 @@ final class NameTable {
 
   private static final int INITIAL_BYTES = 64;
 
+  private static final int COPIED_BYTES_PER_MEASUREMENT = 1 << 20;
+
   private final ScratchSpace scratch;
+  private final MappedPageLimiter pageLimiter;
 
   /** The names in UTF-8. Name i is the range from {@code offsets[i]} to {@code offsets[i + 1]}. */
   private MemorySegment text;
@@ -34,7 +39,12 @@ final class NameTable {
   private int nameCount;
 
   NameTable(ScratchSpace scratch) {
+    this(scratch, Long.MAX_VALUE);
+  }
+
+  NameTable(ScratchSpace scratch, long maxMappedBytes) {
     this.scratch = scratch;
+    pageLimiter = new MappedPageLimiter(maxMappedBytes);
     text = scratch.allocateMemory(INITIAL_BYTES);
     offsets = scratch.allocateMemory(INITIAL_BYTES);
     slots = scratch.allocateMemory(INITIAL_BYTES);
@@ -70,12 +80,18 @@ final class NameTable {
         .toList();
   }
 
+  /** Removes the mapped files from the resident set, until names are accessed again. */
+  void unloadPages() {
+    Stream.of(text, offsets, slots).filter(MemorySegment::isMapped).forEach(MemorySegment::unload);
+  }
+
   void clear() {
     slots.fill((byte) 0);
     nameCount = 0;
   }
 
   private long internBytes(byte[] name) {
+    pageLimiter.limitMappedPages();
     long hash = computeHash(name);
     for (long slot = hash; getSlot(slot) != 0; slot++) {
       int index = (int) getSlot(slot) - 1;
@@ -106,6 +122,7 @@ final class NameTable {
   }
 
   private byte[] getBytes(int index) {
+    pageLimiter.limitMappedPages();
     long start = offsets.getAtIndex(JAVA_LONG_UNALIGNED, index);
     long end = offsets.getAtIndex(JAVA_LONG_UNALIGNED, index + 1L);
     return text.asSlice(start, end - start).toArray(JAVA_BYTE);
@@ -129,19 +146,43 @@ final class NameTable {
 
   private void growSlots() {
     MemorySegment oldSlots = slots;
-    slots = scratch.allocateMemory(2 * oldSlots.byteSize());
+    slots = allocateMemory(2 * oldSlots.byteSize());
     for (long offset = 0; offset < oldSlots.byteSize(); offset += Long.BYTES) {
       long entry = oldSlots.get(JAVA_LONG_UNALIGNED, offset);
       if (entry != 0) {
         insertEntry(entry);
       }
+      if (offset % COPIED_BYTES_PER_MEASUREMENT == 0) {
+        pageLimiter.limitMappedPages();
+      }
     }
+    pageLimiter.removeMapping(oldSlots);
   }
 
   private MemorySegment ensureCapacity(MemorySegment segment, long byteCount) {
-    return byteCount <= segment.byteSize()
-        ? segment
-        : scratch.allocateMemory(2 * byteCount).copyFrom(segment);
+    if (byteCount <= segment.byteSize()) {
+      return segment;
+    }
+    MemorySegment larger = allocateMemory(2 * byteCount);
+    for (long offset = 0; offset < segment.byteSize(); offset += COPIED_BYTES_PER_MEASUREMENT) {
+      MemorySegment.copy(
+          segment,
+          offset,
+          larger,
+          offset,
+          Math.min(COPIED_BYTES_PER_MEASUREMENT, segment.byteSize() - offset));
+      pageLimiter.limitMappedPages();
+    }
+    pageLimiter.removeMapping(segment);
+    return larger;
+  }
+
+  private MemorySegment allocateMemory(long byteCount) {
+    MemorySegment segment = scratch.allocateMemory(byteCount);
+    if (segment.isMapped()) {
+      pageLimiter.addMapping(segment, MappedPageLimiter.Retention.UNLOAD_FIRST);
+    }
+    return segment;
   }
 
   /** Returns an unsigned 32-bit hash. */

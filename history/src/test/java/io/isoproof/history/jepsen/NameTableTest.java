@@ -15,7 +15,7 @@ class NameTableTest {
 
   @Test
   void keepsCodesDistinctAndStableAsItGrows(@TempDir Path directory) {
-    NameTable table = new NameTable(new ScratchSpace(directory));
+    NameTable table = new NameTable(new ScratchSpace(directory), 0);
     List<String> names =
         IntStream.range(0, NAME_COUNT).mapToObj(index -> ":élément-" + index).toList();
     long[] expectedCodes =

@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param transactions in the proof's order
  * @param steps for a cycle, one step for each edge in order, followed by those for commit witnesses
+ * @param isComplete false if a cycle is so long that its last edges and their transactions are
+ *     omitted
  */
 public record Explanation(
     AnomalyType type,
     List<LabelledTransaction> transactions,
     List<Step> steps,
-    Sentence conclusion) {
+    Sentence conclusion,
+    boolean isComplete) {
 
   /** A transaction with its label, such as {@code T1}, and its abbreviated micro-operations. */
   public record LabelledTransaction(

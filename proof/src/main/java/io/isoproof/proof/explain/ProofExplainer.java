@@ -16,6 +16,9 @@ import java.util.List;
 
 /** Explains a verified proof in sentences. The explaining thread owns an instance. */
 public final class ProofExplainer {
+  private static final int MAX_EXPLAINED_EDGE_COUNT = 1000;
+  private static final int MAX_LISTED_APPEND_COUNT = 8;
+
   private final Proof proof;
   private final ProofFormatter formatter;
   private final EdgeExplainer edgeExplainer;
@@ -34,9 +37,16 @@ public final class ProofExplainer {
 
   private Explanation buildExplanation() {
     Sentence conclusion = explainClaim();
-    proof.commitWitnesses().forEach(this::explainCommitWitness);
+    boolean isComplete =
+        !(proof.claim() instanceof Claim.Cycle cycle)
+            || cycle.edges().size() <= MAX_EXPLAINED_EDGE_COUNT;
+    proof.commitWitnesses().stream()
+        .filter(witness -> isComplete || formatter.isLabelled(witness.transaction()))
+        .toList()
+        .forEach(this::explainCommitWitness);
     List<LabelledTransaction> transactions =
         proof.transactions().stream()
+            .filter(transaction -> isComplete || formatter.isLabelled(transaction.rank()))
             .map(
                 transaction ->
                     new LabelledTransaction(
@@ -44,7 +54,7 @@ public final class ProofExplainer {
                         transaction,
                         formatter.formatOperations(transaction)))
             .toList();
-    return new Explanation(proof.type(), transactions, List.copyOf(steps), conclusion);
+    return new Explanation(proof.type(), transactions, List.copyOf(steps), conclusion, isComplete);
   }
 
   /** Adds the claim's steps and returns its conclusion. */
@@ -70,7 +80,16 @@ public final class ProofExplainer {
   }
 
   private Sentence explainCycle(Claim.Cycle claim) {
-    claim.edges().forEach(edge -> steps.add(edgeExplainer.explainEdge(edge)));
+    claim.edges().stream()
+        .limit(MAX_EXPLAINED_EDGE_COUNT)
+        .forEach(edge -> steps.add(edgeExplainer.explainEdge(edge)));
+    if (claim.edges().size() > MAX_EXPLAINED_EDGE_COUNT) {
+      addStep(
+          "{} precedes {} through the remaining {} edges of the proof.",
+          formatter.formatLabel(claim.edges().get(MAX_EXPLAINED_EDGE_COUNT).from()),
+          formatter.formatLabel(claim.edges().getFirst().from()),
+          claim.edges().size() - MAX_EXPLAINED_EDGE_COUNT);
+    }
     return fromTemplate(
         "So {} precedes itself: no order of these transactions explains the results.",
         formatter.formatLabel(claim.edges().getFirst().from()));
@@ -108,7 +127,9 @@ public final class ProofExplainer {
     String key = formatter.getKey(read);
     int previousIndex = reader.findPreviousRead(key, read.operation());
     List<String> appends = reader.listAppends(key, previousIndex + 1, read.operation());
-    String[] witnesses = appends.toArray(String[]::new);
+    int omittedCount = Math.max(0, appends.size() - MAX_LISTED_APPEND_COUNT);
+    List<String> listedAppends = appends.subList(omittedCount, appends.size());
+    String[] witnesses = listedAppends.toArray(String[]::new);
     if (previousIndex >= 0) {
       ReadReference previousRead = new ReadReference(reader.rank(), previousIndex);
       List<String> expected = new ArrayList<>(formatter.getElements(previousRead));
@@ -116,7 +137,13 @@ public final class ProofExplainer {
       witnesses = findFirstDifference(expected, formatter.getElements(read));
       addReadStep(previousRead, witnesses);
     }
-    appends.forEach(element -> addStep("{}.", citeAppend(reader.rank(), read, element)));
+    if (omittedCount > 0) {
+      addStep(
+          "{} made {} appends to this key before the following ones.",
+          formatter.formatLabel(reader.rank()),
+          omittedCount);
+    }
+    listedAppends.forEach(element -> addStep("{}.", citeAppend(reader.rank(), read, element)));
     addStep("Then {}.", formatter.citeRead(read, witnesses));
     return fromTemplate(
         previousIndex >= 0

@@ -21,11 +21,14 @@ import java.util.Set;
  */
 final class ProofFormatter {
   private static final int MAX_UNABBREVIATED_COUNT = 8;
+  private static final int MAX_UNCITED_OPERATION_COUNT = 64;
   private static final int TRAILING_ELEMENT_COUNT = 3;
 
   private final List<ProofTransaction> transactions;
   private final Map<Long, Integer> indexesByRank = new HashMap<>();
   private final Map<String, Set<String>> citedElements = new HashMap<>();
+  private final Set<ReadReference> citedReads = new HashSet<>();
+  private final Set<Long> labelledRanks = new HashSet<>();
 
   ProofFormatter(Proof proof) {
     transactions = proof.transactions();
@@ -45,7 +48,12 @@ final class ProofFormatter {
     return requireNonNull(getRead(read).elements());
   }
 
+  boolean isLabelled(long rank) {
+    return labelledRanks.contains(rank);
+  }
+
   Span formatLabel(long rank) {
+    labelledRanks.add(rank);
     return new Span(Span.Kind.TRANSACTION, "T" + (getIndex(rank) + 1));
   }
 
@@ -63,6 +71,7 @@ final class ProofFormatter {
   /** Returns a clause such as "T1 read key 7 as [1, 3]". */
   Sentence citeRead(ReadReference read, String... witnesses) {
     addCitation(getKey(read), List.of(witnesses));
+    citedReads.add(read);
     return fromTemplate(
         "{} read key {} as {}",
         formatLabel(read.transaction()),
@@ -70,20 +79,37 @@ final class ProofFormatter {
         formatList(getElements(read), List.of(witnesses)));
   }
 
-  /** Formats the micro-operations; in a large transaction, only those on cited keys. */
+  /**
+   * Formats the micro-operations; in a large transaction, only the cited ones and the first others
+   * on cited keys.
+   */
   List<Sentence> formatOperations(ProofTransaction transaction) {
+    List<Operation> operations = transaction.operations();
     List<Sentence> sentences = new ArrayList<>();
-    for (Operation operation : transaction.operations()) {
-      if (transaction.operations().size() <= MAX_UNABBREVIATED_COUNT
-          || citedElements.containsKey(operation.key())) {
-        sentences.add(formatOperation(operation));
+    boolean omitsCitedKey = false;
+    for (int index = 0; index < operations.size(); index++) {
+      boolean hasCitedKey = citedElements.containsKey(operations.get(index).key());
+      if (operations.size() <= MAX_UNABBREVIATED_COUNT
+          || (hasCitedKey
+              && (sentences.size() < MAX_UNCITED_OPERATION_COUNT || isCited(transaction, index)))) {
+        sentences.add(formatOperation(operations.get(index)));
+      } else {
+        omitsCitedKey |= hasCitedKey;
       }
     }
-    int omittedCount = transaction.operations().size() - sentences.size();
+    int omittedCount = operations.size() - sentences.size();
     if (omittedCount > 0) {
-      sentences.add(fromTemplate("{} more on other keys", omittedCount));
+      sentences.add(
+          fromTemplate(omitsCitedKey ? "{} more" : "{} more on other keys", omittedCount));
     }
     return sentences;
+  }
+
+  private boolean isCited(ProofTransaction transaction, int index) {
+    return transaction.operations().get(index)
+            instanceof Operation.Append(String key, String element)
+        ? citedElements.getOrDefault(key, Set.of()).contains(element)
+        : citedReads.contains(new ReadReference(transaction.rank(), index));
   }
 
   private Sentence formatOperation(Operation operation) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.IntNode;
@@ -14,12 +15,10 @@ import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -34,19 +33,23 @@ public final class ProofJson {
   private static final List<String> OUTCOMES = List.of("ok", "fail", "indeterminate");
   private static final JsonMapper MAPPER = ProofMapper.createMapper();
 
+  private static final ObjectMapper TREE_MAPPER = LazyListSerializer.createMapper();
+
   private ProofJson() {}
 
   /**
    * Returns the content of the file for {@code proof}, which can also be embedded in other JSON.
+   * Its long arrays can be written but not inspected.
    */
   public static ObjectNode toJsonTree(Proof proof) {
     ObjectNode document = MAPPER.createObjectNode().put("format", FORMAT).put("version", VERSION);
-    document.setAll(MAPPER.<ObjectNode>valueToTree(proof));
+    document.setAll(TREE_MAPPER.<ObjectNode>valueToTree(proof));
     return document.put("digest", computeDigest(document));
   }
 
   public static void writeProof(Proof proof, Path file) throws IOException {
-    Files.write(file, (toJsonTree(proof).toPrettyString() + "\n").getBytes(UTF_8));
+    JsonDocuments.writeContent(
+        JsonDocuments.indentDocument(toJsonTree(proof)), Files.newOutputStream(file));
   }
 
   /** Reads {@code file} as {@link #parseProof} does. */
@@ -81,15 +84,14 @@ public final class ProofJson {
 
   static String computeDigest(ObjectNode documentWithoutDigest) {
     try {
-      String canonicalJson =
-          MAPPER
-              .writer()
-              .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
-              .writeValueAsString(documentWithoutDigest);
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(canonicalJson.getBytes(UTF_8)));
-    } catch (JsonProcessingException | NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
+      return JsonDocuments.computeDigest(
+          output ->
+              MAPPER
+                  .writer()
+                  .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                  .writeValue(output, documentWithoutDigest));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

@@ -38,6 +38,18 @@ class ProofExplainerTest {
         .containsExactly(new Arrow("T1", "T2", "realtime"), new Arrow("T2", "T1", "rw"));
   }
 
+  @Test
+  void abbreviatesALongCycleAndAWideTransaction() {
+    Explanation explanation = ProofExplainer.explainProof(Example.createLongCycle(1500));
+
+    assertThat(explanation.isComplete()).isFalse();
+    assertThat(explanation.transactions()).hasSize(1001);
+    assertThat(explanation.transactions().getFirst().operations().getLast().toPlainText())
+        .isEqualTo("1437 more");
+    assertThat(explanation.steps().getLast().sentence().toPlainText())
+        .isEqualTo("T1001 precedes T1 through the remaining 500 edges of the proof.");
+  }
+
   @ParameterizedTest
   @MethodSource(Example.SOURCE)
   void mentionsEveryTransactionAndMarksAWitness(Example example) {

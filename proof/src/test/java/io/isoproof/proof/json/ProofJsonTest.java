@@ -38,6 +38,11 @@ class ProofJsonTest {
   }
 
   @Test
+  void readsLongArraysThatItWrote() throws IOException {
+    assertRoundTrip(Example.createLongCycle(300));
+  }
+
+  @Test
   void preservesEveryKindOfClockEvidence() throws IOException {
     List<ClockWitness> witnesses =
         List.of(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.explain.Explanation;
 import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.ProofFile;
@@ -46,11 +47,15 @@ final class AnomalyRenderer {
     List<String> rendered = new ArrayList<>();
     int usedBytes = 0;
     for (ProofFile file : files) {
+      Explanation explanation = ProofExplainer.explainProof(file.proof());
+      if (!explanation.isComplete()) {
+        break;
+      }
       List<Integer> clusterIndexes = report.listClusterIndexes(file.proof());
       AnomalyView view =
           new AnomalyView(
               file,
-              ProofExplainer.explainProof(file.proof()),
+              explanation,
               file.formatVerifyCommand(outputDirectory, report.historyPath()),
               axis,
               clusterIndexes,

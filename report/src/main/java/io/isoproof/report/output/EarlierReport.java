@@ -1,8 +1,10 @@
 package io.isoproof.report.output;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.JunitXml;
 import io.isoproof.report.ProofFile;
@@ -66,7 +68,12 @@ record EarlierReport(Path directory, JsonNode results) {
   }
 
   private boolean hasDigest(String path, String digest) throws IOException {
-    return ProofFile.computeDigest(readDocument(directory.resolve(path))).equals(digest);
+    Path file = directory.resolve(path);
+    try {
+      return Files.isRegularFile(file) && ProofFile.computeDigest(file).equals(digest);
+    } catch (JsonProcessingException _) {
+      return false;
+    }
   }
 
   private List<String> listPaths() throws IOException {
@@ -81,12 +88,28 @@ record EarlierReport(Path directory, JsonNode results) {
     return paths;
   }
 
-  /** Returns a missing node unless {@code file} is a JSON file. */
+  /** Returns a missing node unless {@code file} is a JSON file. It omits the embedded proofs. */
   private static JsonNode readDocument(Path file) throws IOException {
     try {
-      return Files.isRegularFile(file) ? MAPPER.readTree(file.toFile()) : MAPPER.missingNode();
+      return Files.isRegularFile(file) ? readWithoutProofs(file) : MAPPER.missingNode();
     } catch (JsonProcessingException _) {
       return MAPPER.missingNode();
     }
+  }
+
+  private static JsonNode readWithoutProofs(Path file) throws IOException {
+    ObjectNode results = MAPPER.createObjectNode();
+    try (JsonParser parser = MAPPER.createParser(file.toFile())) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        if (name.equals(ResultsJson.ANOMALIES_FIELD)) {
+          parser.skipChildren();
+        } else {
+          results.set(name, parser.readValueAsTree());
+        }
+      }
+    }
+    return results;
   }
 }

@@ -1,6 +1,7 @@
 package io.isoproof.report.output;
 
 import io.isoproof.history.HistorySource;
+import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.JunitXml;
@@ -59,8 +60,8 @@ public final class ReportDirectory {
     EarlierReport.readReport(directory).deleteFiles();
     CompletableFuture<String> html =
         CompletableFuture.supplyAsync(() -> HtmlReport.formatReport(report, history, directory));
-    CompletableFuture<String> json =
-        CompletableFuture.supplyAsync(() -> ResultsJson.formatReport(report));
+    CompletableFuture<JsonDocuments.Content> json =
+        CompletableFuture.supplyAsync(() -> ResultsJson.createContent(report));
     writeProofs(report.listAllProofFiles(), directory);
     TextFiles.replaceFile(directory.resolve(HtmlReport.FILE_NAME), html.join());
     TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));

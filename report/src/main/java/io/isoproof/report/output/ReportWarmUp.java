@@ -7,6 +7,7 @@ import io.isoproof.report.JunitXml;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextReport;
 import io.isoproof.report.html.HtmlReport;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -23,6 +24,6 @@ public final class ReportWarmUp {
     HtmlReport.formatReport(report, plottedHistory, directory);
     TextReport.formatReport(report, directory);
     JunitXml.formatReport(report);
-    ResultsJson.formatReport(report);
+    ResultsJson.printReport(report, Writer.nullWriter());
   }
 }

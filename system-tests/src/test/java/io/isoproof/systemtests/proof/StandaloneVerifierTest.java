@@ -110,6 +110,29 @@ class StandaloneVerifierTest {
         .contains("G-single-item-realtime", "G-single-item", "incompatible-order");
   }
 
+  @ParameterizedTest
+  @CsvSource({"reordered-committed-appends, 2 1", "conflicting-appends, 1 2"})
+  void agreesOnTheOrderOfCommittedAppends(String expectedKind, String firstRead) throws Exception {
+    Files.writeString(
+        directory.resolve("history.edn"),
+        """
+        {:type :invoke, :process 0, :value [[:append :x 1] [:append :x 2]]}
+        {:type :info, :process 0, :value [[:append :x 1] [:append :x 2]]}
+        {:type :invoke, :process 1, :value [[:r :x nil]]}
+        {:type :ok, :process 1, :value [[:r :x [%s]]]}
+        {:type :invoke, :process 1, :value [[:r :x nil]], :isoproof :sweep}
+        {:type :ok, :process 1, :value [[:r :x [2 1]]], :isoproof :sweep}
+        """
+            .formatted(firstRead));
+    IsoproofProcess.runCommand(
+        directory, "check", "history.edn", "-c=read-uncommitted", "--directory=output");
+
+    assertThat(verifyProofs()).containsExactly("incompatible-order");
+    assertThat(directory.resolve("output/proofs/incompatible-order-1.json"))
+        .content()
+        .contains(expectedKind);
+  }
+
   @Test
   void bothAcceptACycleOfTenThousandTransactions() throws Exception {
     int length = 10_000;

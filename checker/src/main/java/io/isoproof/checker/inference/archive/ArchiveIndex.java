@@ -35,7 +35,7 @@ public final class ArchiveIndex {
   public ArchiveIndex(Storage storage, boolean tracksIrregularKeys) {
     this.tracksIrregularKeys = tracksIrregularKeys;
     irregularKeys = new FinishingList(storage);
-    handles = new OffHeapLongMap(storage.indexPool());
+    handles = new OffHeapLongMap(storage.indexPool(), storage.pageLimiter());
     finishingList = new FinishingList(storage);
   }
 

@@ -7,17 +7,31 @@ import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 
 /**
  * Finds dirty updates, intermediate reads and reordered appends in a key's version order. One
  * thread owns an instance.
  */
 public final class AppendOrderRules {
+  /** A predecessor is nearly always this close, and then needs no index. */
+  private static final int MAX_SCANNED_LENGTH = 16;
+
   private final FindingSampler findings;
   private final LongSet sequences = new LongOpenHashSet();
 
+  /** The sequences of the intermediate appends among the first {@link #indexedLength} elements. */
+  private LongSet indexedSequences = LongSets.EMPTY_SET;
+
+  private int indexedLength;
+
   AppendOrderRules(FindingSampler findings) {
     this.findings = findings;
+  }
+
+  /** Call this before {@link #checkElement} gets another key. */
+  void beginKey() {
+    indexedLength = 0;
   }
 
   /** Checks the element at {@code index} of the version order against those before it. */
@@ -86,13 +100,21 @@ public final class AppendOrderRules {
     return !state.interleaved && !Append.isIntermediate(previous);
   }
 
-  private static boolean hasPredecessorBefore(KeyState state, long append, int index) {
-    for (int earlier = index - 1; earlier >= 0; earlier--) {
+  private boolean hasPredecessorBefore(KeyState state, long append, int index) {
+    for (int earlier = index - 1; earlier >= Math.max(0, index - MAX_SCANNED_LENGTH); earlier--) {
       if (isSuccessor(state.getAppendAt(earlier), append)) {
         return true;
       }
     }
-    return false;
+    if (indexedLength == 0) {
+      indexedSequences = new LongOpenHashSet();
+    }
+    for (; indexedLength < index; indexedLength++) {
+      if (Append.isIntermediate(state.getAppendAt(indexedLength))) {
+        indexedSequences.add(Append.getSequence(state.getAppendAt(indexedLength)));
+      }
+    }
+    return indexedSequences.contains(Append.getSequence(append) - 1);
   }
 
   private static boolean isSuccessor(long previous, long append) {

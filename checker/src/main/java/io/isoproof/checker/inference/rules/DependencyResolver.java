@@ -34,6 +34,7 @@ public final class DependencyResolver {
 
   /** Resolves the version order up to the first element whose writer may be in a later block. */
   void resolveKnownWriters(KeyState state) {
+    rules.beginKey();
     int oldLength = state.resolvedLength;
     while (state.resolvedLength < state.length
         && state.getAppendAt(state.resolvedLength) != Append.UNKNOWN) {
@@ -44,6 +45,7 @@ public final class DependencyResolver {
 
   /** Resolves the whole version order, at the end of the history. */
   public void resolveAllElements(KeyState state) {
+    rules.beginKey();
     while (state.resolvedLength < state.length) {
       resolveNextElement(state);
     }

@@ -1,7 +1,6 @@
 package io.isoproof.checker.inference.rules;
 
 import io.isoproof.checker.inference.finding.FindingSampler;
-import io.isoproof.checker.inference.grouping.ElementPools;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
 import io.isoproof.checker.inference.grouping.OperationHeader;
 import io.isoproof.checker.inference.key.Append;
@@ -12,6 +11,7 @@ import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 
 /**
@@ -27,6 +27,11 @@ public final class GroupAnalyzer {
 
   /** The elements that the current transaction has appended to the key so far. */
   private final LongArrayList ownAppends = new LongArrayList();
+
+  /** The elements that it has read from the key before {@link #firstUnindexedOperation}. */
+  private LongSet ownReadValues = LongSets.EMPTY_SET;
+
+  private int firstUnindexedOperation;
 
   public GroupAnalyzer(
       FindingSampler findings, ElementRecorder recorder, DependencyResolver resolver) {
@@ -76,6 +81,8 @@ public final class GroupAnalyzer {
       lastAppend--;
     }
     ownAppends.clear();
+    firstUnindexedOperation = from;
+    ownReadValues = LongSets.EMPTY_SET;
     int ordinal = 0;
     int previousRead = NONE;
     boolean isConsistent = true;
@@ -101,7 +108,7 @@ public final class GroupAnalyzer {
             Append.pack(
                 rank, OperationHeader.getOutcome(header), ordinal++, operation < lastAppend);
         if (recorder.recordAppend(state, argument, append)
-            && isReadIn(block, from, operation, argument)) {
+            && isReadIn(block, operation, argument)) {
           findings.addFinding(AnomalyType.FUTURE_READ, state, rank, 0, argument);
         }
       }
@@ -163,13 +170,20 @@ public final class GroupAnalyzer {
                 previousStart + previousLength));
   }
 
-  private static boolean isReadIn(GroupedBlock block, int from, int to, long value) {
-    for (int operation = from; operation < to; operation++) {
-      if (OperationHeader.isRead(block.getHeader(operation))
-          && ElementPools.containsValue(block.elements, block.getArgument(operation), value)) {
-        return true;
+  /**
+   * Returns whether a read of the current transaction before operation {@code to} has {@code
+   * value}.
+   */
+  private boolean isReadIn(GroupedBlock block, int to, long value) {
+    for (; firstUnindexedOperation < to; firstUnindexedOperation++) {
+      if (OperationHeader.isRead(block.getHeader(firstUnindexedOperation))) {
+        long range = block.getArgument(firstUnindexedOperation);
+        ownReadValues = ownReadValues.isEmpty() ? new LongOpenHashSet() : ownReadValues;
+        for (int index = 0; index < TransactionBlock.getReadLength(range); index++) {
+          ownReadValues.add(block.elements[TransactionBlock.getReadOffset(range) + index]);
+        }
       }
     }
-    return false;
+    return ownReadValues.contains(value);
   }
 }

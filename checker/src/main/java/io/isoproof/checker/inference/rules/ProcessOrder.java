@@ -4,8 +4,8 @@ import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.inference.grouping.BlockGrouper;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
-import io.isoproof.checker.storage.MemoryPool;
-import io.isoproof.checker.storage.OffHeapLongMap;
+import io.isoproof.checker.storage.GroupedLongMap;
+import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -24,11 +24,11 @@ public final class ProcessOrder {
   private final int shard;
 
   /** The rank of each process's last ok transaction, plus 1. Every timeout adds a process. */
-  private final OffHeapLongMap endRanks;
+  private final GroupedLongMap endRanks;
 
-  public ProcessOrder(int shard, MemoryPool pool) {
+  public ProcessOrder(int shard, Storage storage) {
     this.shard = shard;
-    endRanks = new OffHeapLongMap(pool);
+    endRanks = new GroupedLongMap(storage.summaryPool(), storage.pageLimiter());
   }
 
   /** Adds the edges within a block, and stores in {@code target} what the other edges need. */
@@ -77,6 +77,6 @@ public final class ProcessOrder {
   }
 
   private boolean ownsProcess(long process) {
-    return BlockGrouper.findPartition(process, SHARD_COUNT) == shard;
+    return BlockGrouper.findPartition(GroupedLongMap.getGroup(process), SHARD_COUNT) == shard;
   }
 }

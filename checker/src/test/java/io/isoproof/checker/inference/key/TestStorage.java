@@ -1,9 +1,9 @@
 package io.isoproof.checker.inference.key;
 
-import io.isoproof.checker.storage.MappedPageLimiter;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.checker.storage.Storage;
+import io.isoproof.history.storage.MappedPageLimiter;
 import java.nio.file.Path;
 
 /** Creates storage that never needs a scratch file. */

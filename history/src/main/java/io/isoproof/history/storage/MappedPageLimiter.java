@@ -1,4 +1,4 @@
-package io.isoproof.checker.storage;
+package io.isoproof.history.storage;
 
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -66,6 +66,13 @@ public final class MappedPageLimiter {
     }
   }
 
+  /** Unloads and forgets {@code segment}, if it was added with a retention other than KEEP. */
+  public void removeMapping(MemorySegment segment) {
+    if (mappings.removeIf(mapping -> mapping.segment().equals(segment))) {
+      segment.unload();
+    }
+  }
+
   /**
    * Unloads pages if they fill half of the limit, which leaves the other half for the accesses
    * between two calls. While a measurement is overdue, callers wait, so that they map no more.
@@ -93,7 +100,7 @@ public final class MappedPageLimiter {
   }
 
   /** Returns the part of this process's resident set that files back, or 0 without procfs. */
-  static long measureFileBackedBytes() {
+  public static long measureFileBackedBytes() {
     try (InputStream input = new FileInputStream("/proc/self/status")) {
       String status = new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
       return parseBytes(status, RESIDENT_FIELD) - parseBytes(status, ANONYMOUS_FIELD);
