@@ -8,6 +8,7 @@ import io.isoproof.api.MicroOperation.Append;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.Transaction;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -149,12 +150,25 @@ class PostgreSqlTest {
             health: {log-patterns: ['ERROR: +could not serialize']}
             """)) {
       run.awaitCommits();
-      TestRun.sendSignal("SEGV", run.findProcesses("postgres: isoproof isoproof"));
+      List<ProcessHandle> backends = findBackends(run.getDirectory().resolve("nodes/n1/data"));
+      assertThat(backends).isNotEmpty();
+      TestRun.sendSignal("SEGV", backends);
       run.stopAfterCoverage();
 
       assertThat(run.awaitExit(4).standardOutput())
           .contains("node-exits", "signal 11", "log-patterns", "could not serialize");
     }
+  }
+
+  /** A process title overwrites the environment, by which a run's other processes are found. */
+  private static List<ProcessHandle> findBackends(Path dataDirectory) throws IOException {
+    long pid =
+        Long.parseLong(Files.readAllLines(dataDirectory.resolve("postmaster.pid")).getFirst());
+    return ProcessHandle.of(pid)
+        .orElseThrow()
+        .children()
+        .filter(child -> TestRun.readProcessFile(child, "cmdline").contains("isoproof isoproof"))
+        .toList();
   }
 
   private LoopbackCluster startServer(int nodeCount) throws Exception {
