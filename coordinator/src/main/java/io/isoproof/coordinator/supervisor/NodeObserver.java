@@ -43,6 +43,12 @@ final class NodeObserver {
     /** Whether the timeline cannot be finished before the next report. */
     boolean awaitsReport;
 
+    /**
+     * Whether this coordinator has yet to log whether it observes the node. What it read of its
+     * predecessor's last records may differ from what the sealed history has.
+     */
+    boolean inherited;
+
     Observation(Placement.Location location) {
       node = location.name();
       agent = location.agent();
@@ -72,6 +78,7 @@ final class NodeObserver {
         logChange(observation, NodeState.UNOBSERVED, 0, "has not been ready", false);
       }
       NodeState state = timeline.getState(location.name());
+      observation.inherited = predecessorLog.findRunStart().isPresent();
       observation.reportClockMillis = context.getClockMillis();
       observation.mayRun = state != NodeState.STOPPED;
       observation.seenElapsedMillis =
@@ -108,7 +115,7 @@ final class NodeObserver {
       observation.mayRun =
           process.state() != ProcessStatus.State.STOPPED
               && process.state() != ProcessStatus.State.EXITED;
-      if (timeline.getState(process.name()) == NodeState.UNOBSERVED) {
+      if (observation.inherited || timeline.getState(process.name()) == NodeState.UNOBSERVED) {
         timeline
             .findObservedState(process.name())
             .ifPresent(
@@ -175,7 +182,8 @@ final class NodeObserver {
   }
 
   private void logSilence(Observation observation) {
-    if (observation.mayRun && timeline.getState(observation.node) != NodeState.UNOBSERVED) {
+    if (observation.mayRun
+        && (observation.inherited || timeline.getState(observation.node) != NodeState.UNOBSERVED)) {
       logChange(
           observation,
           NodeState.UNOBSERVED,
@@ -215,6 +223,7 @@ final class NodeObserver {
               reason,
               false,
               dataLost);
+      observation.inherited = false;
       timeline.addChange(change);
       context.log().appendRecord(change);
     }
