@@ -49,7 +49,8 @@ and birth time would not show that it was emptied.
 
 The cost: until the mark, an exit counts as a failed start, and fails the check only with the code of a program error.
 
-## Not built
+## The final stop
 
-The final stop is not judged. Its result would have to precede the seal, so every verdict would wait for the slowest shutdown. And when
-all nodes stop at once, one may rightly exit with an error because its peers have gone.
+Its result must precede the seal, so judging it makes the verdict wait for the slowest shutdown. It is judged only where the nodes stop
+before the seal anyway, which is with `log-patterns`. Ignoring it there too was the first choice, and the simulator's oracle rejected that:
+the run had seen a panic, and passed.

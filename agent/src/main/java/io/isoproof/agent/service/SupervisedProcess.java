@@ -168,7 +168,6 @@ final class SupervisedProcess {
     updateRecord(addEvent(getRecord().withState(State.STOPPED), Kind.STOPPED, description));
   }
 
-  /** A node that outlives {@code timeout} has not failed, because its plugin did not set that. */
   synchronized void stopProcess(Duration timeout) throws IOException {
     if (getRecord().describesNode()) {
       detectExit();
@@ -179,9 +178,26 @@ final class SupervisedProcess {
     }
     ProcessControl.StopResult result =
         control.stopProcess(getRecord().request().role(), timeout, () -> {});
-    if (wasRunning && result.abnormalExitCode().isPresent()) {
-      recordExit(getRecord(), Kind.STOP_FAILED, result.abnormalExitCode());
+    if (wasRunning && getRecord().describesNode()) {
+      recordStopResult(result, timeout);
     }
+  }
+
+  /** Journals a failed stop, and describes any. Only the plugin's own timeout can be exceeded. */
+  private String recordStopResult(ProcessControl.StopResult result, Duration timeout) {
+    if (result.timedOut()) {
+      String description =
+          "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
+      if (timeout.compareTo(control.getStopTimeout()) >= 0) {
+        updateRecord(addEvent(getRecord(), Kind.STOP_TIMED_OUT, description));
+      }
+      return description;
+    }
+    if (result.abnormalExitCode().isEmpty()) {
+      return "stopped cleanly";
+    }
+    recordExit(getRecord(), Kind.STOP_FAILED, result.abnormalExitCode());
+    return "crashed during its shutdown, with code " + result.abnormalExitCode().getAsInt();
   }
 
   /**
@@ -277,19 +293,8 @@ final class SupervisedProcess {
       return describeOverlap();
     }
     Duration timeout = control.getStopTimeout();
-    ProcessControl.StopResult result =
-        control.stopProcess(getRecord().request().role(), timeout, onExitRequested);
-    if (result.timedOut()) {
-      String description =
-          "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
-      updateRecord(addEvent(getRecord(), Kind.STOP_TIMED_OUT, description));
-      return description;
-    }
-    if (result.abnormalExitCode().isEmpty()) {
-      return "stopped cleanly";
-    }
-    recordExit(getRecord(), Kind.STOP_FAILED, result.abnormalExitCode());
-    return "crashed during its shutdown, with code " + result.abnormalExitCode().getAsInt();
+    return recordStopResult(
+        control.stopProcess(getRecord().request().role(), timeout, onExitRequested), timeout);
   }
 
   synchronized String applyPause(long faultId) throws IOException {

@@ -245,6 +245,14 @@ class AgentServiceTest {
     assertThat(getNodeStatus().events().getLast().description()).contains("within 7.0 s");
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, STOPPED", "7, STOP_TIMED_OUT"})
+  void stopFailsOnlyAfterThePluginsTimeout(int seconds, Kind expectedLastKind) throws IOException {
+    node.stopResult = new ProcessControl.StopResult(true, OptionalInt.empty());
+    service.handleRequest(link, new AgentRequest.StopProcess("n1", Duration.ofSeconds(seconds)));
+    assertThat(listEventKinds()).endsWith(expectedLastKind);
+  }
+
   @Test
   void resumedNodeIsReadyAgain() throws IOException {
     markReady();

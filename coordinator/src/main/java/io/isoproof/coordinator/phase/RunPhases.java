@@ -74,13 +74,13 @@ final class RunPhases {
     }
     workload.awaitHeals(context::isMachineLost);
     supervisors.faults.getFaultLog().reportOpenFaultsAsStuck();
-    supervisors.nodes.finishTimeline();
     if (!context.getConfiguration().health().logPatterns().isEmpty()
         && !context.getConfiguration().database().leaveRunning()
         && !sweepPrevented) {
       phases.awaitDurableLog(); // Otherwise a successor would need the nodes for the sweep.
       supervisors.nodes.stopNodes(); // What they log in their shutdown counts too.
     }
+    supervisors.nodes.finishTimeline();
     supervisors.logs.finishReading(supervisors::isNodeExempt);
   }
 

@@ -61,6 +61,9 @@ final class NodeObserver {
   private final JournalReader journal;
   private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
 
+  /** Whether the run's final stop has begun, which is no interruption. */
+  private boolean stopping;
+
   /** After the seal has begun, the nodes' end is not a part of the run. */
   private boolean finished;
 
@@ -103,18 +106,22 @@ final class NodeObserver {
         continue;
       }
       for (ProcessEvent event : process.events()) {
-        journal.logEvent(
-            agent,
-            process.name(),
-            event,
-            () -> applyEvent(observation, event, report.clockMillis()));
+        if (!(stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown())) {
+          journal.logEvent(
+              agent,
+              process.name(),
+              event,
+              () -> applyEvent(observation, event, report.clockMillis()));
+        }
       }
       observation.reportClockMillis = context.getClockMillis();
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
       observation.awaitsReport = false;
-      observation.mayRun =
-          process.state() != ProcessStatus.State.STOPPED
-              && process.state() != ProcessStatus.State.EXITED;
+      if (!stopping) {
+        observation.mayRun =
+            process.state() != ProcessStatus.State.STOPPED
+                && process.state() != ProcessStatus.State.EXITED;
+      }
       if (observation.inherited || timeline.getState(process.name()) == NodeState.UNOBSERVED) {
         timeline
             .findObservedState(process.name())
@@ -229,11 +236,21 @@ final class NodeObserver {
     }
   }
 
+  /** From now on a stop is planned, and only its failure enters the timeline. */
+  void expectStops() {
+    stopping = true;
+  }
+
+  void finishTimeline() {
+    awaitReports();
+    finished = true;
+  }
+
   /**
-   * Takes a last report of each node that may run, which is one round trip. A silent agent gets the
+   * Takes a new report of each node that may run, which is one round trip. A silent agent gets the
    * time in which it is restarted, or its machine is found lost.
    */
-  void finishTimeline() {
+  void awaitReports() {
     if (finished) {
       return;
     }
@@ -259,6 +276,5 @@ final class NodeObserver {
                                     < timeout.toMillis()),
             timeout);
     observations.stream().filter(observation -> observation.awaitsReport).forEach(this::logSilence);
-    finished = true;
   }
 }

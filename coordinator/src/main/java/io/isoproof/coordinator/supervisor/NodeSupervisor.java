@@ -56,6 +56,8 @@ public final class NodeSupervisor {
 
   /** Stops the nodes for good, and waits until each has exited or its agent is gone. */
   public void stopNodes() {
+    observer.awaitReports();
+    observer.expectStops();
     stopped = true;
     Duration timeout = context.database().getStopTimeout();
     List<CompletableFuture<Void>> replies = new ArrayList<>();
