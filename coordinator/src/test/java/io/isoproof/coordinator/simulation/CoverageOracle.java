@@ -23,10 +23,16 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
   private static final int MIN_APPEND_COUNT = 10;
 
   void checkCoverage() {
-    ExpectedCoverage expected = new ExpectedCoverage(truth);
-    run.databases.forEach(database -> checkCommits(database, expected));
-    checkFaults(outcome.run().coverage(), expected.listPlannedFaults());
-    checkDuration(outcome.run().duration());
+    if (run.hasClockPaused) {
+      require(
+          truth.log.getCoordinatorStarts().size() > 1,
+          "the plan's clock pauses without a takeover");
+    } else {
+      ExpectedCoverage expected = new ExpectedCoverage(truth);
+      run.databases.forEach(database -> checkCommits(database, expected));
+      checkFaults(outcome.run().coverage(), expected.listPlannedFaults());
+      checkDuration(outcome.run().duration());
+    }
     RunOutcome.Kind kind = applyTable(outcome.run());
     require(kind == outcome.kind(), "the run's own figures give %s, not %s", kind, outcome.kind());
   }

@@ -25,6 +25,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     checkLostMachines();
     truth.nodes.forEach(this::checkTimeline);
     truth.log.getSkippedFaults().forEach(this::checkSkip);
+    truth.log.getStuckFaults().forEach(fault -> fault.stuckParts().forEach(this::checkStuckPart));
     for (int id = 1; id <= truth.schedule.size(); id++) {
       checkFault(id, truth.schedule.get(id - 1));
     }
@@ -85,6 +86,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               : Math.min(truth.observer.workloadEndMillis, toVirtualMillis(interval.endMillis()));
       require(
           interval.state() != NodeState.UP
+              || run.hasClockPaused
               || truth
                       .getSamples(node)
                       .running()
@@ -133,6 +135,22 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               || truth.hasFailure(truth::disturbsCoordinator)
               || !truth.log.isClusterStarted(node.database().clusterIndex);
     };
+  }
+
+  private void checkStuckPart(FaultRecord.StuckPart part) {
+    SimulatedMachine machine = run.fleet.getMachine(part.agent());
+    ExpectedFindings expected = new ExpectedFindings(truth);
+    require(
+        part.lost()
+            ? truth.isLost(machine) != Certainty.NO || truth.hasLostDisk(machine)
+            : expected.keepsFault(machine) != Certainty.NO
+                || truth.nodes.stream()
+                    .anyMatch(
+                        node ->
+                            node.machine().equals(machine)
+                                && expected.isStuck(node) != Certainty.NO),
+        "nothing explains %s",
+        part);
   }
 
   private void checkSkip(FaultSkipped skip) {

@@ -20,6 +20,9 @@ record ExpectedCoverage(RunTruth truth) {
   record PlannedFault(FaultKind kind, Certainty effective) {}
 
   Certainty hasShortfall() {
+    if (truth.run.hasClockPaused) {
+      return Certainty.MAYBE;
+    }
     Certainty shortfall =
         Certainty.matchAny(truth.run.databases.stream(), this::lacksCommits).or(lacksFaults());
     return truth.run.isStoppedByUser() && !isStopLongAfterStart()
@@ -63,6 +66,13 @@ record ExpectedCoverage(RunTruth truth) {
             .filter(fault -> concerns(fault, database))
             .mapToLong(ScheduledFault::durationMillis)
             .sum();
+    // A fault lasts until its nodes are ready again.
+    if (faultMillis > 0
+        && (database.recoveryMillis > 0
+            || database.brokenMillis >= 0
+            || !truth.failures.isEmpty())) {
+      faultMillis = durationMillis;
+    }
     return (durationMillis - Math.min(faultMillis, durationMillis / 2)) / 2 - TOLERANCE_MILLIS;
   }
 
@@ -138,6 +148,9 @@ record ExpectedCoverage(RunTruth truth) {
 
   /** Returns whether workers ran for longer than {@code limitMillis} without a commit. */
   Certainty exceedsOutage(SimulatedDatabase database, long limitMillis) {
+    if (truth.run.hasClockPaused) {
+      return Certainty.MAYBE;
+    }
     RunObserver.ClusterSamples samples = truth.observer.getSamples(database);
     long outageMillis =
         samples.commits().measureLongestMillis(getStartMillis(), getEndMillis(), false);

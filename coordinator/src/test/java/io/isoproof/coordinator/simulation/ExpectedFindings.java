@@ -80,18 +80,30 @@ record ExpectedFindings(RunTruth truth) {
   private Certainty forbidsPass(SimulatedDatabase database) {
     Node node = truth.getDefectiveNode(database);
     boolean isJudged = sweeps() && truth.run.configuration.health().convergence();
-    return Certainty.of(
-        (sweeps()
-                && (database.hasOccurred(DatabaseDefect.LOST_WRITE)
-                    || database.hasOccurred(DatabaseDefect.LOSES_WRITES_IN_REBOOT)))
-            || (isJudged
-                && isDiverged(node)
-                && truth.isLost(node.machine()) == NO
-                && !mayBeExempt(node)));
+    boolean hasLoss =
+        database.hasOccurred(DatabaseDefect.LOST_WRITE)
+            || database.hasOccurred(DatabaseDefect.LOSES_WRITES_IN_REBOOT);
+    boolean isUnconverged =
+        hidesAppends(database)
+            || (isDiverged(node) && (!truth.mayBeExempt(node) || wasSeenToLag(node)));
+    return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
   }
 
-  private boolean mayBeExempt(Node node) {
-    return truth.hasLostDisk(node.machine());
+  /** Returns whether appends are missing, and none of them appears on its own. */
+  private boolean hidesAppends(SimulatedDatabase database) {
+    // Each takeover adds a probe, which may reveal a key.
+    return database.pinsReads
+        && database.publishDelayMillis == 0
+        && database.countHiddenKeys()
+            >= truth.log.getCoordinatorStarts().size() + (truth.failures.isEmpty() ? 0 : 1);
+  }
+
+  /**
+   * Returns whether the node's rereads lacked an append, and nothing could discard that evidence.
+   */
+  private boolean wasSeenToLag(Node node) {
+    return node.database().reads.countIncompleteReads(node.index()) >= 4
+        && truth.log.getCoordinatorStarts().size() == 1;
   }
 
   Certainty exceedsMaxLost() {
@@ -116,21 +128,66 @@ record ExpectedFindings(RunTruth truth) {
     return matchAny(truth.nodes.stream(), this::lacksEvidence);
   }
 
-  Certainty lacksEvidence(Node node) {
-    SimulatedDatabase database = node.database();
+  private Certainty lacksEvidence(Node node) {
+    HealthSection health = truth.run.configuration.health();
     boolean hasUnreadLog =
-        node.isDefective() && database.hasOccurred(DatabaseDefect.LOSES_LOG_LINES) && followsLogs();
-    boolean isCutShort =
-        truth.hasLateFailure(failure -> failure.hidesAgent(node.machine()))
-            && node.isDefective()
-            && (database.lagMillis > 0 || database.publishDelayMillis > 0 || isDiverged(node));
+        node.isDefective()
+            && node.database().hasOccurred(DatabaseDefect.LOSES_LOG_LINES)
+            && followsLogs();
+    boolean needsAgent = health.nodeExits() || followsLogs();
+    boolean isUnobserved =
+        health.nodeExits()
+            && truth
+                .observer
+                .getSamples(node.machine())
+                .agentAway()
+                .containsAll(truth.endMillis - 15_000, truth.endMillis)
+            && !truth.observer.getSamples(node.machine()).silent().containsAny(0, truth.endMillis)
+            && truth
+                .getSamples(node)
+                .serving()
+                .containsAll(truth.observer.workloadEndMillis, truth.endMillis)
+            && truth.log.getStuckFaults().isEmpty();
     return Certainty.of(
-        hasUnreadLog && isUndisturbed(node),
+        (hasUnreadLog && isUndisturbed(node)) || isUnobserved,
         hasUnreadLog
-            || isCutShort
-            || truth.mayHideAgent(node.machine())
-            || (node.isDefective() && database.hasOccurred(DatabaseDefect.REFUSES_READS))
-            || (node.isDefective() && database.cutOffMachine != null && !truth.failures.isEmpty()));
+            || (needsAgent && truth.mayHideAgent(node.machine()))
+            || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
+  }
+
+  /** Returns whether a finished sweep may be unable to tell whether the node converges. */
+  boolean mayLeaveUnchecked(Node node) {
+    SimulatedDatabase database = node.database();
+    long rereadMillis = truth.run.configuration.timeouts().resolveReread().toMillis();
+    boolean hasSpareKeys =
+        database.countUnpublishedKeys() >= 4
+            && truth.run.pageKeyCount == SimulatedWorker.MAX_KEY_COUNT
+            && truth.failures.isEmpty();
+    boolean needsWrites =
+        database.pinsReads
+            && (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)
+                || database.publishDelayMillis >= (hasSpareKeys ? 3 : 1) * rereadMillis);
+    boolean canLag =
+        database.pinsReads
+            && ((node.isDefective() && database.lagMillis > 0)
+                || database.publishDelayMillis > 0
+                || !truth
+                    .getSamples(node)
+                    .ready()
+                    .containsAll(
+                        truth.observer.workloadEndMillis - RunTruth.DETECTION_MILLIS,
+                        truth.observer.workloadEndMillis));
+    boolean isCutShort =
+        (canLag || isDiverged(node))
+            && !truth.isBroken(node)
+            && (truth.mayBeExempt(node) || isStuck(node) != NO);
+    return needsWrites
+        || isCutShort
+        || hasAnomaly(database) != NO
+        || (truth.isImpaired(node) && truth.mayHideAgent(node.machine()))
+        || (node.isDefective()
+            && (database.cutOffMachine != null || isDiverged(node))
+            && !truth.failures.isEmpty());
   }
 
   private boolean followsLogs() {
@@ -143,29 +200,27 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   Certainty hasStuckFault() {
-    Certainty inEffect =
-        matchAny(
-            truth.run.machinesWithFinalEffects.stream(),
-            machine -> truth.isLost(machine).negate().and(Certainty.of(!isSilent(machine), true)));
-    boolean mayLackHeal =
-        truth.run.fleet.machines.stream().anyMatch(truth::mayHideAgent)
-            || truth.hasFailure(
-                failure -> failure.kind() == FailureKind.FAILING_UNDO && failure.isLong());
     return matchAny(truth.nodes.stream(), this::isStuck)
-        .or(inEffect.and(Certainty.of(mayLackHeal)))
-        .or(Certainty.of(false, mayLackHeal));
+        .or(matchAny(truth.run.fleet.machines.stream(), this::keepsFault));
   }
 
-  private boolean isSilent(SimulatedMachine machine) {
-    return truth
-        .observer
-        .getSamples(machine)
-        .silent()
-        .containsAny(truth.endMillis - 20_000, truth.endMillis);
+  /** Returns whether a fault stays on the machine, although that is not lost. */
+  Certainty keepsFault(SimulatedMachine machine) {
+    boolean mayLackHeal =
+        truth.mayHideAgent(machine)
+            || truth.hasFailure(
+                failure ->
+                    failure.kind() == FailureKind.FAILING_UNDO
+                        && failure.machine().equals(machine));
+    return Certainty.of(
+        truth.run.machinesWithFinalEffects.contains(machine) && truth.isLost(machine) == NO,
+        mayLackHeal
+            && truth.log.getFaults().stream()
+                .anyMatch(fault -> fault.agents().contains(machine.name)));
   }
 
   /** Returns whether a fault's target is not ready again, although its machine is not lost. */
-  private Certainty isStuck(Node node) {
+  Certainty isStuck(Node node) {
     SimulatedDatabase database = node.database();
     boolean lacksQuorum = truth.canCommit(database) != Certainty.YES;
     if (!node.isDefective() || database.brokenMillis < 0) {
@@ -246,8 +301,11 @@ record ExpectedFindings(RunTruth truth) {
   /** Returns whether the node lacks appends for good, or does not serve, and a sweep can tell. */
   private boolean isDiverged(Node node) {
     SimulatedDatabase database = node.database();
+    if (!node.isDefective()) {
+      return false;
+    }
     return truth.isBroken(node)
-        || database.hasOccurred(DatabaseDefect.REFUSES_READS) && database.canReadDefectiveNode()
+        || (database.hasOccurred(DatabaseDefect.REFUSES_READS) && !database.hasUnreadableNode)
         || (database.canReadDefectiveNode() && database.lacksRecentAppend());
   }
 
@@ -255,7 +313,7 @@ record ExpectedFindings(RunTruth truth) {
     Node node = truth.getDefectiveNode(database);
     Certainty completes = truth.canCommit(database);
     if (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS) && database.pinsReads) {
-      return Certainty.of(completes == Certainty.YES && database.countHiddenAppends() > 0, true);
+      return MAYBE;
     }
     if (!isDiverged(node)) {
       boolean hidesAppend =
@@ -271,7 +329,7 @@ record ExpectedFindings(RunTruth truth) {
             && !truth.isImpaired(node)
             && isStuck(node) == NO
             && hasAnomaly(database) == NO
-            && !database.hasOccurred(DatabaseDefect.REFUSES_READS),
+            && !mayLeaveUnchecked(node),
         true);
   }
 }

@@ -92,6 +92,10 @@ final class FailureInjector {
 
     /** Returns whether the agent of {@code other} cannot report. */
     boolean hidesAgent(SimulatedMachine other) {
+      List<SimulatedMachine> coordinators = machine.fleet.coordinatorMachines;
+      if (kind == FailureKind.BROKEN_ROUTE && coordinators.contains(machine)) {
+        return coordinators.contains(other);
+      }
       return machine.equals(other)
           && (silencesMachine()
               || victim == Victim.AGENT

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
@@ -116,7 +117,13 @@ final class RandomSchedule implements AutoCloseable {
     SimulatedRun next =
         new SimulatedRun(
             fleet,
-            SimulatedRun.createConfiguration(seed, 3, 1, ScheduleOptions.NONE),
+            SimulatedRun.createConfiguration(
+                seed,
+                3,
+                1,
+                ScheduleOptions.NONE,
+                1,
+                new SimulatedRun.TestOptions(false, false, HealthSection.DEFAULT, null)),
             DatabaseDefect.NONE);
     next.awaitEnd();
     assertThat(next.findOutcome().map(RunOutcome::kind))

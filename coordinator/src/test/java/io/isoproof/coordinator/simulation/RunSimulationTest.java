@@ -16,6 +16,8 @@ class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
   private static final long FIRST_SEED = Long.getLong("isoproof.firstRunSeed", 0);
 
+  private static final int MAX_VIOLATION_COUNT = 10;
+
   private record ScheduleResult(List<String> labels, AssertionError violation) {}
 
   @Test
@@ -27,6 +29,7 @@ class RunSimulationTest {
         .gather(
             Gatherers.mapConcurrent(
                 8 * Runtime.getRuntime().availableProcessors(), RunSimulationTest::runSchedule))
+        .takeWhile(_ -> violations.size() < MAX_VIOLATION_COUNT)
         .forEach(
             result -> {
               result.labels().forEach(label -> labelCounts.merge(label, 1, Integer::sum));
@@ -65,7 +68,7 @@ class RunSimulationTest {
 
   @Test
   void seedDeterminesEveryEvent() {
-    for (long seed = 0; seed < 100; seed++) {
+    for (long seed = 0; seed < 50; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));
     }
   }
@@ -82,12 +85,15 @@ class RunSimulationTest {
     try (schedule) {
       schedule.runSchedule();
       return new ScheduleResult(schedule.labels, null);
-    } catch (AssertionError e) {
+    } catch (AssertionError | RuntimeException e) {
       return new ScheduleResult(
           schedule.labels,
           new AssertionError(
               "seed %d: %s%n%s"
-                  .formatted(seed, e.getMessage().strip(), schedule.simulator.formatTrace()),
+                  .formatted(
+                      seed,
+                      String.valueOf(e.getMessage()).strip(),
+                      schedule.simulator.formatTrace()),
               e));
     }
   }

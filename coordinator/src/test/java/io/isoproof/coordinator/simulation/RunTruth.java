@@ -146,8 +146,25 @@ final class RunTruth {
    * run waits, so that its faults stay and its nodes are unobserved.
    */
   boolean mayHideAgent(SimulatedMachine machine) {
-    return hasLateFailure(
+    long recoveryMillis =
+        run.databases.stream().mapToLong(database -> database.recoveryMillis).max().orElseThrow();
+    return hasFailure(
+        endMillis - 2 * DETECTION_MILLIS - recoveryMillis,
+        endMillis,
         failure -> failure.isLong() && failure.hidesAgent(machine) && !isLoss(failure));
+  }
+
+  /** Returns whether the machine may have been lost at some time after the workload. */
+  boolean mayHaveBeenLost(SimulatedMachine machine) {
+    RunObserver.MachineSamples samples = observer.getSamples(machine);
+    return samples.silent().containsAny(observer.workloadEndMillis - DETECTION_MILLIS, endMillis)
+        && samples.agentAway().measureLongestMillis(0, endMillis, true)
+            >= agentTimeoutMillis - 2_000;
+  }
+
+  /** Returns whether the sweep need not read the node, whatever its plugin can do. */
+  boolean mayBeExempt(Node node) {
+    return mayHaveBeenLost(node.machine()) || hasLostDisk(node.machine());
   }
 
   /** Returns whether {@code failure} silences its machine until the end of the log. */
@@ -182,7 +199,10 @@ final class RunTruth {
     }
     return Certainty.of(
         streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count() <= 1
-            && !database.isDataReplaced(),
+            && (!healed
+                || (database.hasMarker()
+                    && database.lagMillis
+                        < run.configuration.timeouts().resolveReread().toMillis())),
         true);
   }
 

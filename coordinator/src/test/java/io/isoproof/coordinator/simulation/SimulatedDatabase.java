@@ -85,6 +85,7 @@ final class SimulatedDatabase {
   private boolean dataDeleted;
   private boolean dataReplaced;
   private long publishMillis = -1;
+  private int hiddenKeyCount;
 
   SimulatedDatabase(SimulatedRun run, int clusterIndex, DatabaseDefect defect) {
     this.run = run;
@@ -118,8 +119,8 @@ final class SimulatedDatabase {
     return abortedValueRead;
   }
 
-  boolean isDataReplaced() {
-    return dataReplaced;
+  boolean hasMarker() {
+    return log.stream().anyMatch(entry -> KeySpace.isMarkerKey(entry.key()));
   }
 
   boolean canReadDefectiveNode() {
@@ -135,6 +136,11 @@ final class SimulatedDatabase {
 
   int countHiddenAppends() {
     return hiddenValuesByKey.size();
+  }
+
+  /** Counts the keys with a hidden append at the first read of the sweep. */
+  int countHiddenKeys() {
+    return hiddenKeyCount;
   }
 
   /** Counts the keys to which the workload appended at its end, and that are published late. */
@@ -467,8 +473,11 @@ final class SimulatedDatabase {
     if (!servesReads(client, nodeIndex)) {
       return Optional.empty();
     }
-    if (publishMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+    if (publishMillis < 0
+        && run.getPhase().compareTo(RunPhase.RUNNING) > 0
+        && reads.firstCommitMillis >= 0) {
       publishMillis = simulator.getNowMillis() + publishDelayMillis;
+      hiddenKeyCount = hiddenValuesByKey.size();
     }
     List<MicroOperation> results =
         keys.stream().map(key -> createRead(key, readOwnList(nodeIndex, key))).toList();

@@ -79,6 +79,9 @@ final class SimulatedRun {
   /** How many incomplete keys of a cluster a checker lists at once. */
   int pageKeyCount = SimulatedWorker.MAX_KEY_COUNT;
 
+  /** Whether a successor resumed the plan where it had been left, so that it ends later. */
+  boolean hasClockPaused;
+
   /** Whether the plugin declares log lines that show a crash. */
   boolean hasCrashPatterns;
 
@@ -357,6 +360,7 @@ final class SimulatedRun {
       startMillisByPhase.put(RunPhase.RUNNING, originMillis);
     }
     hasStartedWorker = true;
+    hasClockPaused |= Math.abs(originMillis - getStartMillis(RunPhase.RUNNING)) > 1_000;
   }
 
   void observeEffect(long faultId, SimulatedMachine machine) {

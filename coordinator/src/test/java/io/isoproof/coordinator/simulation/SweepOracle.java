@@ -88,9 +88,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
           case FAILED ->
               database.hasDefectOccurred()
                   && (node.isDefective() || database.defect == DatabaseDefect.HIDES_LAST_APPENDS);
-          case LAGGING, NOT_CHECKED ->
-              new ExpectedFindings(truth).lacksEvidence(node) != Certainty.NO
-                  || database.hasDefectOccurred();
+          case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
           case EXEMPT -> mayBeExempt(node);
         };
     require(
@@ -104,8 +102,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
   private boolean mayBeExempt(Node node) {
     return !database.pinsReads
         || (node.isDefective() && database.hasUnreadableNode)
-        || truth.isLost(node.machine()) != Certainty.NO
-        || truth.hasLostDisk(node.machine())
+        || truth.mayBeExempt(node)
         || truth.log.getStuckFaults().stream()
             .anyMatch(fault -> fault.listStuckNodes().contains(node.name()));
   }

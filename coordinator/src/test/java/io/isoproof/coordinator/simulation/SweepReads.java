@@ -19,6 +19,10 @@ final class SweepReads {
 
   private final Map<Long, List<Long>> acknowledgedValuesByKey = new HashMap<>();
   private long probedKey;
+
+  /** By node index and key. */
+  private final Map<List<Long>, Integer> incompleteCounts = new HashMap<>();
+
   private final List<Map<Long, List<Long>>> lastListsByNode =
       Stream.<Map<Long, List<Long>>>generate(HashMap::new)
           .limit(SimulatedDatabase.NODE_COUNT)
@@ -32,6 +36,9 @@ final class SweepReads {
     if (!KeySpace.isMarkerKey(key)) {
       firstReadMillis = firstReadMillis < 0 ? timeMillis : firstReadMillis;
       lastListsByNode.get(nodeIndex).put(key, values);
+      if (!values.containsAll(acknowledgedValuesByKey.getOrDefault(key, List.of()))) {
+        incompleteCounts.merge(List.of((long) nodeIndex, key), 1, Integer::sum);
+      }
     }
   }
 
@@ -74,5 +81,14 @@ final class SweepReads {
             read ->
                 !read.getValue()
                     .containsAll(acknowledgedValuesByKey.getOrDefault(read.getKey(), List.of())));
+  }
+
+  /** Returns the most reads of one key on the node that lacked an acknowledged append. */
+  int countIncompleteReads(int nodeIndex) {
+    return incompleteCounts.entrySet().stream()
+        .filter(entry -> entry.getKey().getFirst() == nodeIndex)
+        .mapToInt(Map.Entry::getValue)
+        .max()
+        .orElse(0);
   }
 }
