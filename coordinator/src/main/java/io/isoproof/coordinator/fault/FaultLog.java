@@ -167,6 +167,7 @@ public final class FaultLog {
     openFaults.forEach(
         fault ->
             fault.processTimers(
+                intervalMillis,
                 clustersWithFault.contains(fault.getRecord().specification().cluster())
                     ? 0
                     : intervalMillis,

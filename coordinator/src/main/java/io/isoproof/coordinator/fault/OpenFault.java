@@ -34,6 +34,7 @@ final class OpenFault {
   private final SortedMap<String, String> applyProblems = new TreeMap<>();
   private final LatenessTracker lateness;
   private long healStartMillis;
+  private long healingMillis;
   private long retryMillis = Long.MIN_VALUE;
   private Runnable onIntentDurable = () -> {};
   private boolean intentDurable;
@@ -188,8 +189,12 @@ final class OpenFault {
     return progress.isSettled(exempt);
   }
 
-  /** Acts on expired timers. The parameters are those of {@link HealProgress#checkNodes}. */
-  void processTimers(long faultFreeMillis, Set<String> heldNodes) {
+  /**
+   * Acts on expired timers. The other parameters are those of {@link HealProgress#checkNodes}.
+   *
+   * @param intervalMillis the time since the previous call, without a stall of the coordinator
+   */
+  void processTimers(long intervalMillis, long faultFreeMillis, Set<String> heldNodes) {
     long nowMillis = effects.getClockMillis();
     if (nowMillis < healStartMillis) {
       return;
@@ -198,7 +203,8 @@ final class OpenFault {
       retryMillis = nowMillis + RETRY_INTERVAL_MILLIS;
       progress.getUnhealedAgents().forEach(this::requestHeal);
     }
-    progress.checkAgents(nowMillis - healStartMillis);
+    healingMillis += Math.min(intervalMillis, nowMillis - healStartMillis);
+    progress.checkAgents(healingMillis);
     if (healRequested) {
       progress.checkNodes(faultFreeMillis, heldNodes);
     }

@@ -32,6 +32,10 @@ public final class LogMonitor {
 
   private final RunContext context;
   private final boolean hasCrashPatterns;
+
+  /** Whether a predecessor read the logs to their end and began the seal. */
+  private final boolean finished;
+
   private final Set<MatchKey> loggedMatches = new HashSet<>();
   private final Map<String, LogStatus> statusesByNode = new HashMap<>();
   private final Set<String> pendingAgents = new TreeSet<>();
@@ -39,6 +43,7 @@ public final class LogMonitor {
 
   public LogMonitor(RunContext context, RunLog predecessorLog) {
     this.context = context;
+    finished = predecessorLog.findLogsRead().isPresent() && !context.log().canWorkersRecord();
     hasCrashPatterns =
         context.getConfiguration().health().nodeExits()
             && !context.database().getCrashLogPatterns().isEmpty();
@@ -67,7 +72,8 @@ public final class LogMonitor {
    * @param isNodeExempt whether a node is lost or stuck, so that its logs may remain unread
    */
   public void finishReading(Predicate<String> isNodeExempt) {
-    if (!hasCrashPatterns && context.getConfiguration().health().logPatterns().isEmpty()) {
+    if (finished
+        || (!hasCrashPatterns && context.getConfiguration().health().logPatterns().isEmpty())) {
       return;
     }
     context.getPlacement().nodes().forEach(node -> pendingAgents.add(node.agent()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -93,6 +94,24 @@ class FaultLogTest {
     assertThat(fault.latenessMillis()).isEqualTo(400);
   }
 
+  @Test
+  void stallOfTheCoordinatorDoesNotCountTowardTheHealTimeout() {
+    startFault("a");
+    effects.acknowledgements.remove().run();
+    confirmEffect("a", 0, 0);
+    effects.expectsHeal = true;
+
+    effects.clockMillis += Duration.ofMinutes(10).toMillis();
+    faultLog.processTimers();
+    assertThat(faultLog.listOpenFaults().getFirst().state()).isEqualTo(FaultState.APPLIED);
+
+    for (int second = 0; second < 60; second++) {
+      effects.clockMillis += 1_000;
+      faultLog.processTimers();
+    }
+    assertThat(faultLog.listOpenFaults().getFirst().state()).isEqualTo(FaultState.STUCK);
+  }
+
   private void confirmEffect(String agent, long latenessMillis, long confirmationMillis) {
     effects.clockMillis = START_MILLIS + latenessMillis;
     effects
@@ -106,6 +125,7 @@ class FaultLogTest {
     final Queue<Runnable> acknowledgements = new ArrayDeque<>();
     final Map<String, Consumer<Reply>> applyRequests = new HashMap<>();
     long clockMillis;
+    boolean expectsHeal;
 
     RunLog readLog() {
       return RunLog.decodeRecords(records.stream().map(ControlRecord::encodeJson).toList());
@@ -170,7 +190,7 @@ class FaultLogTest {
 
     @Override
     public void healFault(String agent, FaultRecord fault, Consumer<Reply> onReply) {
-      throw new AssertionError("Unexpected heal request to " + agent);
+      assertThat(expectsHeal).as("a heal request to %s is expected", agent).isTrue();
     }
   }
 }
