@@ -12,18 +12,19 @@ import org.junit.jupiter.api.io.TempDir;
 class MultipleClustersTest {
   @TempDir private Path directory;
 
-  /** On 2 cores, the three clusters' transactions take longer than the 50 ms of staleness. */
-  @ExtendedTest
+  /** On a slow machine, transactions take longer than the 50 ms of staleness until it warms up. */
   @Test
   void everyOutputNamesTheClusterWithStaleReads() throws Exception {
     String testFile =
         """
-    duration: 6s
+    duration: 5m
     database: {nodes: 1, clusters: 3, cluster-options: {c2: {bug: stale-read}}}
     workload: {workers: 24, rate: 1500, live-keys: 16}
     faults: none
     """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
+      run.awaitCoverage();
+      run.stopAfterProof("G-single-item-realtime");
       assertThat(run.awaitExit(1).standardOutput()).contains("In cluster c2:");
       JsonNode results = run.readResults();
       assertThat(results.get("anomaly-types"))
@@ -32,13 +33,16 @@ class MultipleClustersTest {
       assertThat(results.get("clusters"))
           .extracting(cluster -> cluster.has("proofs"))
           .containsExactly(false, true, false);
+      assertThat(results.get("clusters").findValuesAsText("outcome"))
+          .containsExactly("undecided", "invalid", "undecided");
       assertThat(run.readLog().listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()))
           .hasSize(3)
           .allMatch(node -> node.readKeyCount() > 0);
       assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
-          .contains("In cluster c2:");
+          .contains(
+              "In cluster c2:", "name=\"cluster c2\"><failure", "name=\"cluster c3\"><skipped");
       assertThat(Files.readString(run.getDirectory().resolve("report.html")))
-          .contains("<strong>cluster c2</strong>");
+          .contains("<strong>cluster c2</strong>", "<tr id=\"cluster-c3\">");
     }
   }
 }

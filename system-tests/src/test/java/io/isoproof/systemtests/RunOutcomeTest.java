@@ -29,7 +29,7 @@ class RunOutcomeTest {
       TestRun.sendSignal("KILL", run.findProcesses("NodeMain"));
 
       assertThat(run.awaitExit(4).standardOutput())
-          .contains(": unhealthy", "Failed node-exits: n1");
+          .contains(": unhealthy", "node-exits failed: n1");
       verifyOutcome(run, 4, Verdict.VALID);
     }
   }

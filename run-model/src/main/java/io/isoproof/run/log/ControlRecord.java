@@ -235,13 +235,8 @@ public sealed interface ControlRecord
    * What an export carries instead of its run's log, if that log limits the verdict on durability.
    *
    * @param sweepFailure a sentence on why the history cannot be valid
-   * @param lossDoubt a sentence on why a lost write would prove no defect
-   * @param dataChanged whether {@code lossDoubt} applies to every anomaly. An export has no wall
-   *     times with which to tell those from before an interruption.
    */
-  record DurabilityUndecided(
-      @Nullable String sweepFailure, @Nullable String lossDoubt, boolean dataChanged)
-      implements ControlRecord {}
+  record DurabilityUndecided(@Nullable String sweepFailure) implements ControlRecord {}
 
   default String encodeJson() {
     try {

@@ -80,7 +80,7 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         .filter(Objects::nonNull)
         .findFirst()
         .map(ClusterOutcome::describeSweepFailure)
-        .map(failure -> new ControlRecord.DurabilityUndecided(failure, null, false))
+        .map(ControlRecord.DurabilityUndecided::new)
         .or(log::findUndecidedDurability);
   }
 }

@@ -106,7 +106,7 @@ final class RecorderDisks {
         healMillisByFault.merge(
             record.get("id").asInt(), record.get("healedAtMillis").asLong(), Math::min);
       }
-      if (record.has("specification")) {
+      if (record.path("type").asText().equals("FaultRecord")) {
         faultsByRecorder.get(name).put(record.get("id").asInt(), record);
       }
     }
