@@ -58,6 +58,7 @@ final class NodeObserver {
   private final RunContext context;
   private final NodeTimeline timeline;
   private final LongSupplier elapsedMillis;
+  private final long inheritedElapsedMillis;
   private final JournalReader journal;
   private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
 
@@ -71,6 +72,10 @@ final class NodeObserver {
     this.context = context;
     this.elapsedMillis = elapsedMillis;
     timeline = predecessorLog.getNodeTimeline().copyTimeline();
+    inheritedElapsedMillis =
+        predecessorLog.getSamples().isEmpty()
+            ? 0
+            : predecessorLog.getSamples().getLast().elapsedMillis();
     journal = new JournalReader(context.log());
     finished = !context.log().canWorkersRecord();
     for (Placement.Location location : context.getPlacement().nodes()) {
@@ -87,9 +92,7 @@ final class NodeObserver {
       observation.seenElapsedMillis =
           state == NodeState.UNOBSERVED
               ? timeline.listIntervals(location.name()).getLast().startMillis()
-              : predecessorLog.getSamples().isEmpty()
-                  ? 0
-                  : predecessorLog.getSamples().getLast().elapsedMillis();
+              : inheritedElapsedMillis;
     }
     context.fleet().addReportListener(this::processReport);
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::detectSilence);
@@ -100,9 +103,13 @@ final class NodeObserver {
   }
 
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
+    // A successor cannot date an event before it has resumed the clock. The agent repeats it.
+    if (finished || elapsedMillis.getAsLong() < inheritedElapsedMillis) {
+      return;
+    }
     for (ProcessStatus process : report.status().processes()) {
       Observation observation = observationsByNode.get(process.name());
-      if (finished || observation == null || !observation.agent.equals(agent.getName())) {
+      if (observation == null || !observation.agent.equals(agent.getName())) {
         continue;
       }
       for (ProcessEvent event : process.events()) {

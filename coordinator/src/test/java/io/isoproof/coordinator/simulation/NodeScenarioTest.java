@@ -75,6 +75,15 @@ class NodeScenarioTest {
   }
 
   @Test
+  void exitDuringATakeoverHasItsTrueTime() {
+    scheduleAction(10, () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.HANG, 60_000));
+    scheduleAction(15, this::crashNode);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.UNHEALTHY).listFailures().getFirst().elapsedMillis())
+        .isBetween(14_000L, 16_000L);
+  }
+
+  @Test
   void agentThatHangsUntilTheEndLeavesItsNodeUnchecked() {
     scheduleAction(29, () -> machine.getAgent().hung = true);
 
