@@ -428,16 +428,13 @@ public final class ClusterSweep {
         node.clearLag();
       }
     }
-    if (lists.countMissingAppends() < missingCount) {
+    long count = lists.countMissingAppends();
+    if (count < missingCount) {
       // Except in the first pass, appends have appeared on their own.
       revealedKey = missingCount == Long.MAX_VALUE ? revealedKey : null;
-      restartRereadTimeout();
+      missingCount = count;
+      rereadDeadlineMillis = context.getClockMillis() + timeouts.resolveReread().toMillis();
     }
-  }
-
-  private void restartRereadTimeout() {
-    missingCount = lists.countMissingAppends();
-    rereadDeadlineMillis = context.getClockMillis() + timeouts.resolveReread().toMillis();
   }
 
   private String describeLag(List<Long> keys, boolean isOverdue) {
@@ -484,8 +481,10 @@ public final class ClusterSweep {
           } else if (isOverdue) {
             finishWithStatus(Status.FAILED, describeLag(missingKeys, true));
           } else {
+            // The other keys now have all the remaining time to appear on their own.
             enterState(State.CONVERGE);
-            restartRereadTimeout();
+            missingCount = lists.countMissingAppends();
+            rereadDeadlineMillis = recoveryDeadlineMillis;
           }
         });
   }

@@ -245,22 +245,24 @@ class SweepScenarioTest {
         .isLessThan(2 * run.configuration.timeouts().agent().toMillis());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appendsThatOnlyAWriteRevealsDoNotPass(boolean hasTakeover) {
+  @Test
+  void appendsThatOnlyAWriteRevealsFailEveryNode() {
     startRun(DatabaseDefect.HIDES_LAST_APPENDS);
-    if (hasTakeover) {
-      // The successor finds nothing missing.
-      run.scheduleInPhase(
-          RunPhase.SWEEPING,
-          0,
-          () -> runWhen(() -> run.database.countHiddenAppends() == 0, this::crashCoordinator));
-    }
+
+    assertStatuses(awaitOutcome(Kind.UNHEALTHY), Status.FAILED, Status.FAILED, Status.FAILED);
+  }
+
+  @Test
+  void successorThatFindsNothingMissingAfterAConfirmationDoesNotPass() {
+    startRun(DatabaseDefect.HIDES_LAST_APPENDS);
+    run.scheduleInPhase(
+        RunPhase.SWEEPING,
+        0,
+        () -> runWhen(() -> run.database.countHiddenAppends() == 0, this::crashCoordinator));
 
     ClusterSwept result = awaitOutcome(Kind.UNKNOWN);
 
-    assertThat(run.database.countHiddenAppends()).isZero();
-    assertThat(run.readLog().getCoordinatorStarts()).hasSize(hasTakeover ? 2 : 1);
+    assertThat(run.readLog().getCoordinatorStarts()).hasSize(2);
     assertStatuses(result, Status.NOT_CHECKED, Status.NOT_CHECKED, Status.NOT_CHECKED);
   }
 
