@@ -479,7 +479,10 @@ public final class ClusterSweep {
                 nextListedKey == null ? Status.PASSED : Status.NOT_CHECKED,
                 "lacks the same appends as the other nodes");
           } else if (isOverdue) {
-            finishWithStatus(Status.FAILED, describeLag(missingKeys, true));
+            listActiveNodes()
+                .forEach(node -> node.setStatus(Status.FAILED, describeLag(missingKeys, true)));
+            logEvidence();
+            continueListing();
           } else {
             // The other keys now have all the remaining time to appear on their own.
             enterState(State.CONVERGE);
