@@ -244,7 +244,7 @@ public final class ClusterSweep {
       if (supervisors.nodes().isNodeLost(node.name)) {
         node.deactivate(Status.EXEMPT, "is lost");
       } else if (node.pollReadiness() && unreadableNames.contains(node.name)) {
-        node.clearLag();
+        node.clearStatus();
         node.deactivate(Status.EXEMPT, "cannot be read by design");
       }
     }
@@ -256,6 +256,13 @@ public final class ClusterSweep {
     if (stuckNodes.size() < listActiveNodes().size()) {
       stuckNodes.forEach(node -> node.deactivate(Status.EXEMPT, "has a stuck fault"));
     }
+  }
+
+  private boolean hasReturned(SweptNode node) {
+    return node.isExempted()
+        && !supervisors.nodes().isNodeLost(node.name)
+        && !supervisors.faults().isNodeStuck(node.name)
+        && !unreadableNames.contains(node.name);
   }
 
   private void pollHeals() {
@@ -297,6 +304,7 @@ public final class ClusterSweep {
     IntStream.range(0, shareCount)
         .forEach(index -> keys.add(plan.selectRecentKeys(total, index, shareCount)));
     reads.replaceReads(keys, plan.listOlderRanges(), (_, _, _) -> true);
+    nodes.forEach(node -> node.readKeyCount = 0);
     keyCount = plan.keySpace.countKeys(total);
     enterState(State.READ);
     readStartMillis = OptionalLong.of(stateStartMillis);
@@ -408,6 +416,13 @@ public final class ClusterSweep {
     } else if (listingHasNewPage && listingCount++ < MAX_LISTING_COUNT) {
       listingHasNewPage = false;
       requestPage(KeySpace.computeFirstKey(clusterIndex));
+    } else if (nodes.stream().anyMatch(this::hasReturned)) {
+      // A pass needs evidence from every node that is not exempt in the end.
+      nodes.stream().filter(this::hasReturned).forEach(SweptNode::reactivate);
+      rereadPageHashes.clear();
+      listingCount = 1;
+      recoveryDeadlineMillis = Long.MAX_VALUE;
+      enterState(State.HEAL);
     } else if (revealedKey == null) {
       finishWithStatus(Status.PASSED, "lacks no append");
     } else {
@@ -425,7 +440,7 @@ public final class ClusterSweep {
         boolean hasFailed = isOverdue && !node.isSilent();
         node.setStatus(hasFailed ? Status.FAILED : Status.LAGGING, describeLag(keys, hasFailed));
       } else if (!node.isSilent()) {
-        node.clearLag();
+        node.clearStatus();
       }
     }
     long count = lists.countMissingAppends();

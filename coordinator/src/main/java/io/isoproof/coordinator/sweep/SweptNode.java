@@ -29,6 +29,7 @@ final class SweptNode {
   private Status status = Status.NOT_CHECKED;
   private String detail = "was not checked to the end";
   private boolean active = true;
+  private boolean exempted;
   private boolean routed;
   private boolean answeredInPass;
   private boolean failedInPass;
@@ -117,16 +118,30 @@ final class SweptNode {
     }
   }
 
-  void clearLag() {
+  void clearStatus() {
     setStatus(Status.NOT_CHECKED, "was not checked to the end");
   }
 
   /** Ends the reads on this node. An outage does not excuse a node that was seen to lag. */
   void deactivate(Status newStatus, String reason) {
     active = false;
+    exempted = newStatus == Status.EXEMPT;
     setStatus(
         isLagging() && newStatus != Status.FAILED ? status : newStatus,
         isLagging() ? detail + ", and then " + reason : reason);
+  }
+
+  /** Returns whether the reads on this node ended because of an exemption, which can end too. */
+  boolean isExempted() {
+    return exempted;
+  }
+
+  void reactivate() {
+    active = true;
+    exempted = false;
+    if (status == Status.EXEMPT) {
+      clearStatus();
+    }
   }
 
   NodeResult createResult(long keyCount) {

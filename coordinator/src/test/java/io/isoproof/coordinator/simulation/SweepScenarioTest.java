@@ -246,6 +246,17 @@ class SweepScenarioTest {
   }
 
   @Test
+  void nodeWhoseMachineReturnsDuringTheSweepIsRead() {
+    startRun(DatabaseDefect.NONE);
+    run.database.publishDelayMillis = 30_000;
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 20_000, () -> failNodeMachine("n3", FailureKind.PARTITION, 25_000));
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(run.readLog().getMachines().listReturnedMachines()).hasSize(1);
+  }
+
+  @Test
   void appendsThatOnlyAWriteRevealsFailEveryNode() {
     startRun(DatabaseDefect.HIDES_LAST_APPENDS);
 
