@@ -82,14 +82,16 @@ class LostWriteTest {
 
   @Test
   @ExtendedTest
-  void writesBeforeAnOutageOfAllProcessesAreMissedButNotProvenLost() throws Exception {
+  void writesBeforeAnOutageOfAllProcessesAreProvenLost() throws Exception {
     try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
       run.awaitCommits();
       TestRun.killMarkedProcesses(run.getDirectory());
 
-      assertThat(run.runCommand("heal").standardOutput()).contains("A write is lost or delayed");
-      assertThat(run.runCommand("check").exitCode()).isEqualTo(2);
-      assertThat(checkExport(run)).isEqualTo(2);
+      assertThat(run.runCommand("heal").exitCode()).isZero();
+
+      verifyLostWrite(run);
+      assertThat(run.runCommand("check").exitCode()).isEqualTo(1);
+      assertThat(checkExport(run)).isEqualTo(1);
     }
   }
 
@@ -149,7 +151,7 @@ class LostWriteTest {
 
       IsoproofProcess.Result check = run.runCommand("check");
       assertThat(check.exitCode()).as("%s", check).isEqualTo(2);
-      assertThat(check.standardOutput()).contains("rereads");
+      assertThat(check.standardOutput()).contains("the run ended before");
 
       endLag(NODE_NAMES);
       assertThat(run.runCommand("heal").exitCode()).isZero();

@@ -54,22 +54,24 @@ final class SweepPhase {
     if (phases.getPhase() == RunPhase.SEALING && !sweeps.isEmpty()) {
       phases.setPhase(RunPhase.HEALING);
     }
-    long startMillis = context.getClockMillis();
     awaitState(State.MARKER);
     timer.endPhase("heal");
     awaitState(State.READ);
     timer.endPhase("settle");
-    awaitState(State.LIST);
+    context.printMessage("the final sweep took " + Quantities.formatMillis(awaitState(State.LIST)));
     timer.endPhase("sweep");
-    awaitState(State.DONE);
-    timer.endPhase("rereads");
     context.printMessage(
-        "the final sweep took " + Quantities.formatMillis(context.getClockMillis() - startMillis));
+        "the search for missing appends took " + Quantities.formatMillis(awaitState(State.DONE)));
+    timer.endPhase("rereads");
     return sweeps.stream().anyMatch(ClusterSweep::wasPrevented);
   }
 
-  /** Advances every cluster until the slowest has reached {@code state}. */
-  private void awaitState(State state) {
+  /**
+   * Advances every cluster until the slowest has reached {@code state}, and returns the
+   * milliseconds.
+   */
+  private long awaitState(State state) {
+    long startMillis = context.getClockMillis();
     context
         .loop()
         .runUntil(
@@ -84,5 +86,6 @@ final class SweepPhase {
               return sweeps.stream().allMatch(sweep -> sweep.hasReached(state));
             },
             TIMEOUT);
+    return context.getClockMillis() - startMillis;
   }
 }

@@ -174,6 +174,15 @@ public final class ClusterSweep {
       }
       findFailure().ifPresentOrElse(this::finishSweep, this::takeStep);
     }
+    if (state == State.DONE && nodes.stream().anyMatch(this::hasReturned)) {
+      // A pass needs evidence from every node that is not exempt in the end.
+      nodes.stream().filter(this::hasReturned).forEach(SweptNode::reactivate);
+      rereadPageHashes.clear();
+      listingCount = 1;
+      recoveryDeadlineMillis = Long.MAX_VALUE;
+      enterState(State.HEAL);
+      logEvidence();
+    }
     tasks.pollTasks();
   }
 
@@ -416,13 +425,6 @@ public final class ClusterSweep {
     } else if (listingHasNewPage && listingCount++ < MAX_LISTING_COUNT) {
       listingHasNewPage = false;
       requestPage(KeySpace.computeFirstKey(clusterIndex));
-    } else if (nodes.stream().anyMatch(this::hasReturned)) {
-      // A pass needs evidence from every node that is not exempt in the end.
-      nodes.stream().filter(this::hasReturned).forEach(SweptNode::reactivate);
-      rereadPageHashes.clear();
-      listingCount = 1;
-      recoveryDeadlineMillis = Long.MAX_VALUE;
-      enterState(State.HEAL);
     } else if (revealedKey == null) {
       finishWithStatus(Status.PASSED, "lacks no append");
     } else {
