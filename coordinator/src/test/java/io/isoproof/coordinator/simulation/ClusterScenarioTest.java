@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
@@ -36,7 +37,14 @@ class ClusterScenarioTest {
     run =
         new SimulatedRun(
             fleet,
-            SimulatedRun.createConfiguration(1, 30, CLUSTER_COUNT, faults, CLUSTER_COUNT),
+            SimulatedRun.createConfiguration(
+                1,
+                30,
+                CLUSTER_COUNT,
+                faults,
+                CLUSTER_COUNT,
+                new SimulatedRun.TestOptions(
+                    true, false, HealthSection.DEFAULT, /* maxLostCount= */ 3)),
             defect);
   }
 

@@ -87,6 +87,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
       require(
           interval.state() != NodeState.UP
               || run.hasClockPaused
+              || truth.healed
               || truth
                       .getSamples(node)
                       .running()
@@ -114,9 +115,14 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   /** A reboot does not interrupt a node that is down already. */
   private boolean isHeldNear(Node node, InjectedFailure failure) {
     return !truth
-        .getSamples(node)
-        .serving()
-        .containsAll(failure.startMillis() - TOLERANCE_MILLIS, failure.startMillis());
+            .getSamples(node)
+            .serving()
+            .containsAll(failure.startMillis() - TOLERANCE_MILLIS, failure.startMillis())
+        || run.effectMillisByFaultId.values().stream()
+            .anyMatch(
+                millis ->
+                    millis <= failure.startMillis()
+                        && millis >= failure.startMillis() - 2 * SimulatedFleet.TICK_MILLIS);
   }
 
   private boolean isExplained(Node node, NodeState state) {

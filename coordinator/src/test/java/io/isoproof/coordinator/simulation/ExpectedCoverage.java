@@ -52,14 +52,15 @@ record ExpectedCoverage(RunTruth truth) {
     long startMillis = getStartMillis();
     long durationMillis = getEndMillis() - startMillis;
     boolean endsEarly =
-        !commits.containsAny(startMillis + computeEarlyEndMillis(database), getEndMillis());
+        !commits.containsAny(startMillis + computeMinorityMillis(database), getEndMillis());
     return Certainty.of(
         endsEarly && !truth.run.isStoppedByUser(),
-        commits.measureMillis(startMillis, getEndMillis()) < 0.65 * durationMillis);
+        durationMillis - commits.measureMillis(startMillis, getEndMillis())
+            > computeMinorityMillis(database) + 1_000);
   }
 
-  /** Commits that end by this time miss half of the time that no fault excuses. */
-  private long computeEarlyEndMillis(SimulatedDatabase database) {
+  /** Returns a time that is clearly below half of the time that no fault excuses. */
+  private long computeMinorityMillis(SimulatedDatabase database) {
     long durationMillis = getEndMillis() - getStartMillis();
     long faultMillis =
         truth.schedule.stream()

@@ -102,8 +102,8 @@ record ExpectedFindings(RunTruth truth) {
    * Returns whether the node's rereads lacked an append, and nothing could discard that evidence.
    */
   private boolean wasSeenToLag(Node node) {
-    return node.database().reads.countIncompleteReads(node.index()) >= 4
-        && truth.log.getCoordinatorStarts().size() == 1;
+    return node.database().reads.countIncompleteReads(node.index())
+        >= 5 * truth.log.getCoordinatorStarts().size();
   }
 
   Certainty exceedsMaxLost() {
@@ -183,7 +183,7 @@ record ExpectedFindings(RunTruth truth) {
             && (truth.mayBeExempt(node) || isStuck(node) != NO);
     return needsWrites
         || isCutShort
-        || hasAnomaly(database) != NO
+        || (hasAnomaly(database) != NO && database.defect != DatabaseDefect.DIVERGED_REPLICA)
         || (truth.isImpaired(node) && truth.mayHideAgent(node.machine()))
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))

@@ -160,6 +160,36 @@ final class FailureInjector {
     scheduleAtRandom(() -> injectMachineFailure(machine, FailureKind.CRASH, durationMillis));
   }
 
+  /** Schedules a failure of the last node's machine or agent, which may hide its defect. */
+  void scheduleFailureNearDefect(SimulatedDatabase database) {
+    FailureKind kind =
+        simulator.drawElement(
+            List.of(
+                FailureKind.CRASH,
+                FailureKind.HANG,
+                FailureKind.PARTITION,
+                FailureKind.BROKEN_ROUTE));
+    boolean hitsAgent = kind != FailureKind.BROKEN_ROUTE && simulator.drawBoolean(0.3);
+    int durationMillis = drawDuration();
+    Runnable action =
+        () -> {
+          SimulatedNode node = database.getNode(SimulatedDatabase.DEFECTIVE_NODE_INDEX);
+          if (node != null && hitsAgent) {
+            injectProcessFailure(Victim.AGENT, node.machine.getAgent(), kind, durationMillis);
+          } else if (node != null) {
+            injectMachineFailure(node.machine, kind, durationMillis);
+          }
+        };
+    if (simulator.drawBoolean(0.6)) {
+      scheduleInSweep(action);
+    } else {
+      run.scheduleInPhase(
+          RunPhase.RUNNING,
+          Math.max(0, database.defectDelayMillis + simulator.drawInteger(-2_000, 7_000)),
+          action);
+    }
+  }
+
   /** Schedules a takeover, or the death of the whole harness, at some step of the sweep. */
   void scheduleTakeoverInSweep() {
     Victim victim = simulator.drawBoolean(0.7) ? Victim.COORDINATOR : Victim.HARNESS;
@@ -197,7 +227,8 @@ final class FailureInjector {
   private void scheduleInSweep(Runnable action) {
     Runnable delayed = () -> simulator.scheduleAction(simulator.drawInteger(0, 600), action);
     if (simulator.drawBoolean(0.25)) {
-      run.history.scheduleAfterConfirmation(delayed);
+      run.history.scheduleAfterConfirmations(
+          simulator.drawInteger(1, simulator.drawBoolean(0.5) ? 1 : 12), delayed);
     } else {
       int maxCount = simulator.drawElement(List.of(4, 12, 60)) * run.databases.size();
       run.history.scheduleAfterSweepTransactions(simulator.drawInteger(1, maxCount), delayed);
@@ -211,10 +242,16 @@ final class FailureInjector {
       return;
     }
     List<? extends SimulatedProcess> candidates = listCandidates(victim);
-    if (candidates.isEmpty() || (kind == FailureKind.PARTITION && isLocal())) {
+    if (!candidates.isEmpty()) {
+      injectProcessFailure(victim, simulator.drawElement(candidates), kind, durationMillis);
+    }
+  }
+
+  private void injectProcessFailure(
+      Victim victim, SimulatedProcess process, FailureKind kind, int durationMillis) {
+    if (kind == FailureKind.PARTITION && isLocal()) {
       return;
     }
-    SimulatedProcess process = simulator.drawElement(candidates);
     Consumer<Boolean> toggle =
         switch (kind) {
           case CRASH ->

@@ -81,6 +81,15 @@ final class RandomSchedule implements AutoCloseable {
         .anyMatch(database -> database.defect == DatabaseDefect.LOSES_WRITES_IN_REBOOT)) {
       injector.scheduleReboot();
     }
+    SimulatedDatabase database = simulator.drawElement(run.databases);
+    if ((database.defect != DatabaseDefect.NONE || database.lagMillis > 0)
+        && simulator.drawBoolean(0.25)) {
+      injector.scheduleFailureNearDefect(database);
+      if (simulator.drawBoolean(0.3)) {
+        injector.scheduleTakeoverInSweep();
+      }
+      return;
+    }
     int draw = simulator.drawInteger(0, 99);
     if (draw < 15) {
       injector.scheduleMachineLoss(null);

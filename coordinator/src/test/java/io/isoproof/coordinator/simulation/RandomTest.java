@@ -16,6 +16,14 @@ import java.util.stream.Stream;
 
 /** Draws a test file, a plugin and a database for each cluster, and starts their run. */
 record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
+  /** These take the sweep through its later steps, so they are drawn more often. */
+  private static final List<DatabaseDefect> SWEEP_DEFECTS =
+      List.of(
+          DatabaseDefect.LOST_WRITE,
+          DatabaseDefect.LOST_WRITE,
+          DatabaseDefect.STALLED_REPLICA,
+          DatabaseDefect.HIDES_LAST_APPENDS);
+
   SimulatedRun startRun(long seed) {
     int durationSeconds = simulator.drawInteger(16, 24);
     List<DatabaseDefect> defects = drawDefects();
@@ -61,9 +69,10 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
             () ->
                 !simulator.drawBoolean(probability)
                     ? DatabaseDefect.NONE
-                    : simulator.drawBoolean(0.15)
-                        ? DatabaseDefect.LOST_WRITE
-                        : simulator.drawElement(List.of(DatabaseDefect.values())))
+                    : simulator.drawElement(
+                        simulator.drawBoolean(0.35)
+                            ? SWEEP_DEFECTS
+                            : List.of(DatabaseDefect.values())))
         .limit(clusterCount)
         .toList();
   }

@@ -514,6 +514,8 @@ final class SimulatedDatabase {
   }
 
   private MicroOperation createRead(long key, List<Long> values) {
+    Invariants.require(
+        !dataReplaced || KeySpace.isMarkerKey(key), "the harness sweeps another run's data");
     abortedValueRead |=
         abortedEntries.stream()
             .anyMatch(entry -> entry.key() == key && values.contains(entry.value()));

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -78,8 +77,9 @@ final class SimulatedHistory {
   final List<ActivityRecorded> activities = new ArrayList<>();
   final List<RecordedTransaction> transactions = new ArrayList<>();
   private final SimulatedRun run;
-  private final NavigableMap<Integer, List<Runnable>> actionsBySweepCount = new TreeMap<>();
-  private final List<Runnable> confirmationActions = new ArrayList<>();
+  private final Map<Integer, List<Runnable>> actionsBySweepCount = new TreeMap<>();
+  private final Map<Integer, List<Runnable>> actionsByConfirmationCount = new TreeMap<>();
+  private int confirmationCount;
   private final List<ControlRecord> digestRecords = new ArrayList<>();
   private int sweepCount;
   private CheckerMessage.Query lastQuery;
@@ -96,9 +96,9 @@ final class SimulatedHistory {
     actionsBySweepCount.computeIfAbsent(count, _ -> new ArrayList<>()).add(action);
   }
 
-  /** Runs {@code action} after the sweep's first transaction that appends and reads. */
-  void scheduleAfterConfirmation(Runnable action) {
-    confirmationActions.add(action);
+  /** Runs {@code action} after {@code count} transactions of the sweep that append and read. */
+  void scheduleAfterConfirmations(int count, Runnable action) {
+    actionsByConfirmationCount.computeIfAbsent(count, _ -> new ArrayList<>()).add(action);
   }
 
   private void runScheduledActions(SweepKind sweepKind) {
@@ -106,8 +106,9 @@ final class SimulatedHistory {
       actionsBySweepCount.getOrDefault(++sweepCount, List.of()).forEach(Runnable::run);
     }
     if (sweepKind == SweepKind.CONCLUSIVE) {
-      confirmationActions.forEach(Runnable::run);
-      confirmationActions.clear();
+      actionsByConfirmationCount
+          .getOrDefault(++confirmationCount, List.of())
+          .forEach(Runnable::run);
     }
   }
 

@@ -11,8 +11,8 @@ import io.isoproof.run.schedule.TargetRole;
 record TimingOracle(SimulatedRun run, RunTruth truth) {
   private static final long START_MILLIS = 11_000;
 
-  /** From the end of the workload to a cluster's result, with a short lag and a confirmation. */
-  private static final long SWEEP_MILLIS = 12_000;
+  /** From the end of the workload to a cluster's result, with a short lag. */
+  private static final long SWEEP_MILLIS = 10_000;
 
   private static final long VERDICT_MILLIS = 7_000;
 
@@ -37,7 +37,10 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
       lastSweptMillis = Math.max(lastSweptMillis, sweptMillis);
       if (isPrompt(database)) {
         requireDuration(
-            "the sweep of a prompt cluster", workloadEndMillis, sweptMillis, SWEEP_MILLIS);
+            "the sweep of a prompt cluster",
+            workloadEndMillis,
+            sweptMillis,
+            (database.hasDefectOccurred() ? 2 : 1) * SWEEP_MILLIS);
       }
     }
     if (run.configuration.durability() && run.databases.stream().allMatch(this::isPrompt)) {
