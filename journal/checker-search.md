@@ -54,3 +54,10 @@ Two public ArangoDB histories that Elle accepts, one under snapshot isolation an
 both, a transaction reads a key and appends to it, another appends to it too, and no read orders the two. The first missed the
 second's append, so under first-committer-wins it committed before the second started, and that edge closes a cycle.
 `readerWithUnreadAppendCommitsBeforeOtherUnreadAppenders` is the smallest such history.
+
+## The first short cycle
+
+In a run with stale reads and a later loss of all data, every reported cycle spanned the loss. Its rw edges lead back to the first
+transactions, so the search for examples spent each page's budget on them. Keeping the live check's candidates was rejected, because
+a cold check would then give another result. The search now also bisects for the shortest prefix of the history that has a cycle
+within two pages, below the end of all other examples. In that run, it adds the ranks 847 and 933 to examples that end at 4,880 or later.

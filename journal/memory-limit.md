@@ -78,3 +78,24 @@ machine). But `standard` itself went from 5.6 to 1.9 s through other work, so mo
 
 `long-lists`, `sparse-keys`, `few-keys` and `permanent-keys` take 50 to 70 s of CPU there, but 25 to 37 s when few cores are free.
 The untested guess is that they take branches that the start-up cache's training lacks, so that 32 threads return to profiled code.
+
+## Tables and proofs that grow with the input
+
+Single runs under `--memory 512m`, on a machine with a load of 30 to 80.
+
+| Input | Option | Peak | CPU |
+|---|---|---|---|
+| 20 million transactions, each with its own process | A hash table of processes, unloaded only between tasks (before) | 564 MiB | 87 s |
+| | That table, measured at each access | 402 MiB | 410 s: two page faults for each process |
+| | Groups of 64 consecutive processes share an array (chosen) | 387 MiB | 67 s |
+| 5 million string elements | The name table stays mapped (before) | 881 MiB | 79 s |
+| | It has a `MappedPageLimiter` (chosen) | 360 MiB | 130 s |
+
+Names have no locality, so the second limit costs a page fault for each new name. Without `--memory`, nothing is unloaded.
+
+A cycle of 40,000 transactions exhausted the heap after its verdict: its JSON existed as several trees and strings at once, and its
+explanation as text and as HTML. Long arrays are now converted while they are written, and an explanation stops after 1,000 edges.
+Proofs that quote the same long read share one copy.
+
+A walk of a million transactions along one list took 242 s, because each segment of 1,024 indexed the whole list again. Segments now
+use the key's own hash table.

@@ -103,6 +103,13 @@ record AnomalyPolicy(
     return hasVerdict(types -> isWidestType(type, types));
   }
 
+  /** Returns the forbidden cycle types that no other forbidden type includes. */
+  List<AnomalyType> listWidestCycleTypes() {
+    return forbiddenTypes.stream()
+        .filter(type -> type.isCycle() && isWidestType(type, forbiddenTypes))
+        .toList();
+  }
+
   /** Tests the forbidden types of the overall verdict and of each model's. */
   private boolean hasVerdict(Predicate<Set<AnomalyType>> filter) {
     return filter.test(forbiddenTypes) || forbiddenTypesByModel.values().stream().anyMatch(filter);

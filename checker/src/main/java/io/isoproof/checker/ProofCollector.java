@@ -28,6 +28,9 @@ final class ProofCollector {
   /** The most transactions in an example of a type that includes one with an example. */
   private static final int MAX_OPTIONAL_WALK_LENGTH = 256;
 
+  /** How many ranks before all other examples a cycle must end to be added. */
+  private static final int MIN_EARLIER_RANKS = 256;
+
   private final AnomalyPolicy policy;
   private final Inference inference;
   private final CycleSearch search;
@@ -93,6 +96,7 @@ final class ProofCollector {
         findings.addAll(selectFindings(type));
       }
     }
+    cycles.addAll(selectEarlierCycles(cycles));
     // Where all examples of their type count, one conflict suffices for the verdicts of other
     // models.
     int conflictCount =
@@ -116,6 +120,22 @@ final class ProofCollector {
       }
     }
     return factory.proveCycles(cycles);
+  }
+
+  /**
+   * Returns the first short forbidden cycles, unless one of {@code examples} ends about as early.
+   */
+  private List<CycleCandidate> selectEarlierCycles(List<CycleCandidate> examples) {
+    long endRank =
+        examples.stream()
+            .filter(cycle -> policy.forbiddenTypes().contains(cycle.type()))
+            .mapToLong(cycle -> cycle.ranks().longStream().max().orElseThrow() - MIN_EARLIER_RANKS)
+            .min()
+            .orElse(0);
+    return policy.listWidestCycleTypes().stream()
+        .flatMap(type -> search.findEarliestCycle(type, endRank).stream())
+        .filter(cycle -> cycle.ranks().size() <= MAX_OPTIONAL_WALK_LENGTH)
+        .toList();
   }
 
   /** Returns examples of {@code type}, given those of the types before it. */

@@ -4,6 +4,7 @@ import io.isoproof.history.Gap;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
+import io.isoproof.proof.ProofTransaction;
 import io.isoproof.proof.ViolatedModels;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +20,11 @@ import java.util.stream.Stream;
 
 /** Derives verdicts from proofs. */
 final class ResultFactory {
+  private static final Comparator<Proof> BY_LAST_RANK =
+      Comparator.comparingLong(
+          proof ->
+              proof.transactions().stream().mapToLong(ProofTransaction::rank).max().orElseThrow());
+
   private ResultFactory() {}
 
   /**
@@ -80,7 +86,10 @@ final class ResultFactory {
     return proofs.stream().anyMatch(proof -> proof.violates(types));
   }
 
-  /** Prefers the proofs of each type that hold where reads may be dirty, and then short ones. */
+  /**
+   * Prefers the proofs of each type that hold where reads may be dirty, and then short ones. The
+   * one that ends first is always kept.
+   */
   private static Map<AnomalyType, List<Proof>> selectExamples(
       List<Proof> proofs, Predicate<Proof> filter, int count) {
     Set<AnomalyType> alwaysForbidden = ConsistencyModel.READ_UNCOMMITTED.getForbiddenAnomalies();
@@ -96,7 +105,15 @@ final class ResultFactory {
         .collect(Collectors.groupingBy(Proof::type))
         .forEach(
             (type, group) ->
-                examples.put(type, group.stream().limit(count).sorted(bySize).toList()));
+                examples.put(
+                    type,
+                    Stream.concat(
+                            Stream.of(group.getFirst(), Collections.min(group, BY_LAST_RANK)),
+                            group.stream())
+                        .distinct()
+                        .limit(count)
+                        .sorted(bySize)
+                        .toList()));
     return Collections.unmodifiableMap(examples);
   }
 

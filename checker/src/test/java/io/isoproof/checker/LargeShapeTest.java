@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Histories with one long list, on which a quadratic step would take minutes. */
+/** Large histories, on which a quadratic step would take minutes or a budget could hide a cycle. */
 class LargeShapeTest {
   private static final int LENGTH = 300_000;
   private static final Duration MAX_PROCESSOR_TIME = Duration.ofSeconds(20);
@@ -64,6 +64,34 @@ class LargeShapeTest {
         List.of(new MicroOperation.Read(0, VALUES), new MicroOperation.Read(1, List.of(1L, 2L))));
 
     assertThat(findAnomalies()).containsExactly(AnomalyType.G0);
+  }
+
+  @Test
+  void laterLossOfDataHidesNoEarlierCycle() {
+    int keyCount = 6000;
+    int staleKey = 3000;
+    for (int key = 0; key < keyCount; key++) {
+      List<MicroOperation> operations = new ArrayList<>(List.of(new MicroOperation.Append(key, 1)));
+      for (int distance = 1; distance <= Math.min(key, 2); distance++) {
+        operations.add(
+            new MicroOperation.Read(
+                key - distance, key == staleKey && distance == 2 ? List.of() : List.of(1L)));
+      }
+      addTransaction(operations);
+    }
+    for (int key = 0; key < keyCount; key++) {
+      addTransaction(
+          List.of(
+              new MicroOperation.Read(keyCount - 1, List.of(1L)),
+              new MicroOperation.Read(key, List.of())));
+    }
+
+    CheckResult result =
+        Checker.check(
+            new InMemoryHistory(history), CheckOptions.forModels(ConsistencyModel.SERIALIZABLE));
+
+    assertThat(result.proofs().get(AnomalyType.G_SINGLE_ITEM))
+        .anyMatch(proof -> proof.transactions().stream().allMatch(each -> each.rank() <= staleKey));
   }
 
   private void addTransaction(List<MicroOperation> operations) {

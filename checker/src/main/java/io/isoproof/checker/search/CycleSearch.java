@@ -152,6 +152,41 @@ public final class CycleSearch {
   }
 
   /**
+   * Returns the cycle of {@code type} that ends first, among those that lie within two pages and
+   * below {@code endRank}. Long cycles through its transactions can hide it from {@link
+   * #findExamples}, such as those that a later loss of data causes.
+   */
+  public Optional<CycleCandidate> findEarliestCycle(AnomalyType type, long endRank) {
+    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    List<Integer> pageIndexes =
+        listPages(result -> result.isCyclic(searchedType) || result.isUndecided(searchedType))
+            .stream()
+            .filter(page -> graph.getPage(page).getBaseVertex() < endRank)
+            .toList();
+    Optional<CycleCandidate> cycle = Optional.empty();
+    for (int from = 0;
+        cycle.isEmpty() && from < pageIndexes.size();
+        from += pool.getWorkerCount()) {
+      cycle =
+          pool
+              .mapInputs(
+                  pageIndexes.subList(
+                      from, Math.min(pageIndexes.size(), from + pool.getWorkerCount())),
+                  (worker, page) ->
+                      createFinder(worker)
+                          .findEarliestCycle(
+                              type,
+                              page,
+                              Math.min(endRank, (page + 2L) * graph.getPageSize()),
+                              visitsPerPage))
+              .stream()
+              .flatMap(Optional::stream)
+              .findFirst();
+    }
+    return cycle;
+  }
+
+  /**
    * Returns cycles that {@link #findExamples} cannot see. If a cycle of {@code type} exists, then
    * the two methods return one between them, for this type or for one that it includes. G-single is
    * exempt when G-nonadjacent is searched too, unless {@code exact} is set.

@@ -63,6 +63,7 @@ final class DepthFirstSearch {
   private boolean indeterminateOnly;
   private boolean usesRealtime;
   private long root;
+  private long endVertex;
   private long minExcludedVertex;
   private long remainingVisits;
   private Status status = Status.ACYCLIC;
@@ -80,6 +81,17 @@ final class DepthFirstSearch {
   /** Searches ascending {@code pageIndexes}, visiting at most {@code visitBudget} nodes. */
   Status searchPages(
       AnomalyType type, IntList pageIndexes, long visitBudget, CycleListener newListener) {
+    return searchPagesBelow(type, pageIndexes, Long.MAX_VALUE, visitBudget, newListener);
+  }
+
+  /** As {@link #searchPages}, without the roots and stored edges from {@code newEndVertex} on. */
+  Status searchPagesBelow(
+      AnomalyType type,
+      IntList pageIndexes,
+      long newEndVertex,
+      long visitBudget,
+      CycleListener newListener) {
+    endVertex = newEndVertex;
     automaton = new CycleAutomaton(type);
     listener = newListener;
     remainingVisits = visitBudget;
@@ -150,7 +162,7 @@ final class DepthFirstSearch {
   /** Returns whether the search should go on. So do the methods that it calls. */
   private boolean searchFrom(long vertex) {
     root = vertex;
-    boolean proceed = visitNode(packNode(vertex, UNRESTRICTED));
+    boolean proceed = vertex >= endVertex || visitNode(packNode(vertex, UNRESTRICTED));
     while (proceed && !stack.isEmpty()) {
       long entry = stack.popLong();
       long node = entry >>> ACTION_BITS;
@@ -231,7 +243,7 @@ final class DepthFirstSearch {
       return false;
     }
     if (vertex >= root) {
-      return !indeterminateOnly || indeterminateRanks.contains(vertex);
+      return vertex < endVertex && (!indeterminateOnly || indeterminateRanks.contains(vertex));
     }
     if (indeterminateOnly || !indeterminateRanks.contains(vertex)) {
       return false;

@@ -5,6 +5,7 @@ import io.isoproof.checker.graph.Timeline;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -70,6 +72,56 @@ final class ExampleFinder {
   }
 
   /**
+   * Returns a short cycle of a page whose last transaction has the lowest rank, if that is below
+   * {@code endVertex}. The effort is bounded.
+   */
+  Optional<CycleCandidate> findEarliestCycle(
+      AnomalyType type, int pageIndex, long endVertex, long depthFirstBudget) {
+    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    IntList pages = IntList.of(pageIndex);
+    LongPredicate isCyclicBelow =
+        end ->
+            depthFirst.searchPagesBelow(searchedType, pages, end, depthFirstBudget, _ -> false)
+                == DepthFirstSearch.Status.CYCLIC;
+    if (!isCyclicBelow.test(endVertex)) {
+      return Optional.empty();
+    }
+    long acyclicEnd = graph.getPage(pageIndex).getBaseVertex();
+    long cyclicEnd = endVertex;
+    while (acyclicEnd + 1 < cyclicEnd) {
+      long middle = (acyclicEnd + cyclicEnd) / 2;
+      if (isCyclicBelow.test(middle)) {
+        cyclicEnd = middle;
+      } else {
+        acyclicEnd = middle;
+      }
+    }
+    long end = cyclicEnd;
+    LongList vertices = new LongArrayList();
+    depthFirst.searchPagesBelow(
+        searchedType,
+        pages,
+        end,
+        depthFirstBudget,
+        node -> {
+          CycleAutomaton automaton = new CycleAutomaton(type);
+          RankedSubgraph subgraph =
+              RankedSubgraph.create(
+                  graph, timeline, depthFirst.getRoot(), automaton.usesRealtime() ? end - 1 : -1);
+          vertices.addAll(
+              breadthFirst.findCycle(
+                  createInducedSource(subgraph, vertex -> vertex < end),
+                  automaton,
+                  getStartNode(type, node),
+                  2 * (int) (end - graph.getPage(pageIndex).getBaseVertex())));
+          return false;
+        });
+    return vertices.isEmpty()
+        ? Optional.empty()
+        : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
+  }
+
+  /**
    * Returns a cycle with at most one rw edge if the page owns one. This can take quadratic time.
    */
   Optional<CycleCandidate> findSingleCycleExhaustively(AnomalyType type, int pageIndex) {
@@ -96,10 +148,10 @@ final class ExampleFinder {
     RankedSubgraph subgraph =
         RankedSubgraph.create(
             graph, timeline, root, automaton.usesRealtime() ? root + realtimeWindow : -1);
-    long startNode =
-        type.getCycleClass() == CycleClass.G_SINGLE ? node | CycleAutomaton.UNRESTRICTED : node;
+
     LongList vertices =
-        breadthFirst.findCycle(subgraph.createSource(), automaton, startNode, visitBudget);
+        breadthFirst.findCycle(
+            subgraph.createSource(), automaton, getStartNode(type, node), visitBudget);
     remainingVisits -=
         breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
     return vertices.isEmpty() || hasNarrowerCycle(type, subgraph, vertices)
@@ -107,13 +159,17 @@ final class ExampleFinder {
         : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
   }
 
+  private static long getStartNode(AnomalyType type, long node) {
+    return type.getCycleClass() == CycleClass.G_SINGLE ? node | CycleAutomaton.UNRESTRICTED : node;
+  }
+
   private static BreadthFirstSearch.PredecessorSource createInducedSource(
-      RankedSubgraph subgraph, LongSet members) {
+      RankedSubgraph subgraph, LongPredicate isMember) {
     BreadthFirstSearch.PredecessorSource source = subgraph.createSource();
     return (automaton, node, predecessors) -> {
       source.listPredecessors(automaton, node, predecessors);
       predecessors.removeIf(
-          (long predecessor) -> !members.contains(CycleAutomaton.getVertex(predecessor)));
+          (long predecessor) -> !isMember.test(CycleAutomaton.getVertex(predecessor)));
     };
   }
 
@@ -131,7 +187,7 @@ final class ExampleFinder {
                         node ->
                             !breadthFirst
                                 .findCycle(
-                                    createInducedSource(subgraph, members),
+                                    createInducedSource(subgraph, members::contains),
                                     automaton,
                                     node,
                                     Integer.MAX_VALUE)
