@@ -35,10 +35,10 @@ class HarnessFailureTest {
           status -> status.elapsedMillis() > 65_000 && status.faults().isEmpty());
       run.awaitCommits();
       run.requestStop();
-      // The outage prevents the only database fault, and that is the only shortfall.
+      // The outage takes most of the run and prevents its only database fault. The sweep finishes.
       assertThat(run.awaitExit(2).standardOutput())
           .containsPattern(
-              ": unknown\n  Only 0 of 1 planned database faults .* 'isoproof doctor'. .*\n");
+              ": unknown\n  (The database had no running worker .* windows. )?Only 0 of 1 planned database faults .* 'isoproof doctor'. The history has no forbidden anomaly.\n");
       run.verifyHistoryIsWhole();
       RunLog log = run.readLog();
       assertThat(log.getSamples())

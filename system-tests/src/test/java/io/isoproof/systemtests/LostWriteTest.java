@@ -133,8 +133,8 @@ class LostWriteTest {
       List<ProcessHandle> checkers = run.findProcesses("Main follow");
       TestRun.sendSignal("STOP", checkers);
       run.requestStop();
-      awaitProgress(run, "the final sweep took");
-      Thread.sleep(3_000);
+      awaitProgress(run, " sweeping\n");
+      Thread.sleep(5_000);
       endLag(NODE_NAMES);
       TestRun.sendSignal("CONT", checkers);
 

@@ -168,7 +168,15 @@ class RunCommandTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void defaultRunAppliesAndHealsEachKindOfFault(int seed) throws Exception {
     try (TestRun run =
-        new TestRun(directory.resolve("run"), "", "--duration=30s", "--seed=" + seed)) {
+        new TestRun(directory.resolve("run"), "", "--duration=5m", "--seed=" + seed)) {
+      // On a slow machine, a fault is skipped while a node recovers, so this can take over 30 s.
+      for (String kind : List.of("crash", "restart", "pause", "partition")) {
+        run.awaitStatus(
+            "a " + kind + " is healed",
+            status ->
+                status.elapsedMillis() > 30_000 && run.readProgress().contains(" healed: " + kind));
+      }
+      run.requestStop();
       run.awaitExit(0);
       assertThat(run.readLog().getFaults())
           .filteredOn(RunCommandTest::isHealedAfterEffect)

@@ -9,6 +9,7 @@ import io.isoproof.api.support.EmbeddedSecret;
 import io.isoproof.api.support.LineSplitter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -115,6 +116,15 @@ public final class SecretRedactor {
 
   private OutputStream createRedactingStream(OutputStream destination) {
     PrintStream output = new PrintStream(destination, true, UTF_8);
-    return new LineSplitter(line -> output.println(redactSecrets(line)));
+    return new FilterOutputStream(new LineSplitter(line -> output.println(redactSecrets(line)))) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        try {
+          out.write(bytes, offset, length);
+        } catch (IOException e) {
+          output.println("[redacted: " + e.getMessage() + "]");
+        }
+      }
+    };
   }
 }

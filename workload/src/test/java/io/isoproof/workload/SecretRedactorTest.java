@@ -45,4 +45,17 @@ class SecretRedactorTest {
     assertThat(file).hasContent("first, line\nkey: [redacted]\n!");
     assertThat(directory.toFile().list()).containsExactly("node.log");
   }
+
+  @Test
+  void overlongLineIsOmittedAndLaterLinesAreKept(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.log"),
+            "start\n" + "first line".repeat(2_000_000) + "\nend second\n");
+
+    redactor.redactFile(file);
+
+    assertThat(file)
+        .hasContent("start\n[redacted: a line is longer than 16777216 bytes]\nend [redacted]\n");
+  }
 }

@@ -8,8 +8,8 @@ import java.io.OutputStream;
 import java.util.function.Consumer;
 
 /**
- * Passes each line of UTF-8 text to a consumer, without its line feed. Owned by one thread at a
- * time.
+ * Passes each line of UTF-8 text to a consumer, without its line feed. An overlong line is
+ * discarded, with an exception after which writing can continue. Owned by one thread at a time.
  */
 public final class LineSplitter extends OutputStream {
   private static final int MAX_LINE_BYTES = 16 << 20;
@@ -17,6 +17,9 @@ public final class LineSplitter extends OutputStream {
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
 
   private final Consumer<String> consumer;
+
+  /** Whether the rest of an overlong line is still to come. */
+  private boolean discardsLine;
 
   public LineSplitter(Consumer<String> consumer) {
 
@@ -33,14 +36,20 @@ public final class LineSplitter extends OutputStream {
     int start = offset;
     for (int index = offset; index < offset + length; index++) {
       if (bytes[index] == '\n') {
-        line.write(bytes, start, index - start);
-        emitLine();
+        if (!discardsLine) {
+          line.write(bytes, start, index - start);
+          emitLine();
+        }
+        discardsLine = false;
         start = index + 1;
       }
     }
-    line.write(bytes, start, offset + length - start);
+    if (!discardsLine) {
+      line.write(bytes, start, offset + length - start);
+    }
     if (line.size() > MAX_LINE_BYTES) {
       line.reset();
+      discardsLine = true;
       throw new IOException("a line is longer than " + MAX_LINE_BYTES + " bytes");
     }
   }

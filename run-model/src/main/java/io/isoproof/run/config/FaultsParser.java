@@ -97,7 +97,8 @@ final class FaultsParser {
   private ScheduledFault parseScheduledFault(YamlValue entry, Duration defaultDuration) {
     YamlMapping fault = entry.asMapping(SCHEDULED_FAULT_KEYS);
     Duration start = fault.requireValue("at").parseText(Quantities::parseDuration);
-    if (start.compareTo(runDuration) >= 0) {
+    FaultSpecification specification = parseFault(fault);
+    if (start.compareTo(runDuration) >= 0 && specification.role() == TargetRole.DATABASE) {
       throw fault.createError(
           "at",
           "the fault would never start, because the run's duration is %s. Raise the duration, or move or remove the fault."
@@ -106,7 +107,7 @@ final class FaultsParser {
     return new ScheduledFault(
         start.toMillis(),
         fault.getDuration("duration", defaultDuration).toMillis(),
-        parseFault(fault),
+        specification,
         fault.getBoolean("skippable", false));
   }
 
