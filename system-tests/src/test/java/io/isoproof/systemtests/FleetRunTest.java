@@ -362,7 +362,7 @@ class FleetRunTest {
 
   @ExtendedTest
   @Test
-  void dataThatANodeLosesWhenItsAgentIsTerminatedProvesNothing() throws Exception {
+  void nodeWhoseDirectoryWasDeletedStaysDownAndProvesNothing() throws Exception {
     try (TestRun run = startRun("run", "--set=timeouts.reread=1s")) {
       run.awaitCommits();
       String runId = run.awaitStatus("a status exists", _ -> true).runId();
@@ -372,14 +372,17 @@ class FleetRunTest {
       IsoproofProcess.waitUntil(
           "the agent and its node exit",
           () -> TestRun.listMarkedProcesses(resolveAgent(4)).isEmpty());
-      // An in-memory database loses its data in the same way.
       DurableFiles.deleteRecursively(resolveAgent(4).resolve(runId, "nodes"));
       startAgent(4);
-      run.awaitCommits();
+      Path log = run.getDirectory().resolve("logs", "run.log");
+      IsoproofProcess.waitUntil(
+          "the node stays down", () -> Files.readString(log).contains("n1 stays down"));
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(4)))
+          .noneMatch(process -> TestRun.readProcessFile(process, "cmdline").contains("NodeMain"));
       run.requestStop();
 
-      assertThat(run.awaitExit(2).standardOutput())
-          .contains("changed after an unplanned interruption");
+      run.awaitExit(2);
+      assertThat(run.readResults().get("interruptions").toString()).contains("n1");
       assertThat(run.readResults().get("anomaly-types")).isEmpty();
     }
   }

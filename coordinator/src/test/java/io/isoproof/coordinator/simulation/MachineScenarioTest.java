@@ -131,6 +131,7 @@ class MachineScenarioTest {
     RunLog log = awaitOutcome(Kind.VALID);
 
     assertThat(listLostAgents(log)).isEmpty();
+    assertThat(log.getMachines().listReturnedMachines()).isEmpty();
     assertThat(log.getWorkerAssignments().getLast().agent()).isEqualTo("worker-2");
   }
 

@@ -59,7 +59,7 @@ public final class QuorumReader implements StateMachine {
   private final Map<Integer, StoredLengths> storedByRecorder = new TreeMap<>();
 
   /** The recorders whose next summary raises the limits without a majority. */
-  private final Set<Integer> salvagedRecorders = new TreeSet<>();
+  private final Set<Integer> recordersAwaitingFinalSummary = new TreeSet<>();
 
   private boolean recordingEnded;
   private volatile boolean cutOff;
@@ -120,7 +120,7 @@ public final class QuorumReader implements StateMachine {
   public void finishUnsealedRun() {
     if (!recordingEnded) {
       recordingEnded = true;
-      IntStream.range(0, recorders.size()).forEach(salvagedRecorders::add);
+      IntStream.range(0, recorders.size()).forEach(recordersAwaitingFinalSummary::add);
     }
   }
 
@@ -175,7 +175,7 @@ public final class QuorumReader implements StateMachine {
         summary.recorder(), new StoredLengths(summary.lengths(), environment.readTimerNanos()));
     if (!recordingEnded) {
       limits.addVotes(summary, votes);
-    } else if (salvagedRecorders.remove(summary.recorder())) {
+    } else if (recordersAwaitingFinalSummary.remove(summary.recorder())) {
       limits.raiseLimits(summary.lengths());
       requiredLengths = limits.getLimits();
     }

@@ -2,7 +2,9 @@ package io.isoproof.systemtests.agent;
 
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
@@ -32,6 +34,22 @@ class AgentReportTest {
       awaitPhase(agent, WorkerStatus.Phase.IDLE);
 
       assertThat(agent.reports).filteredOn(report -> !report.workerStatuses().isEmpty()).hasSize(3);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void agentProbesAClosedPortAndCallsThePluginForTheCoordinator(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.openRun(AgentFixture.RUN_ID, 1, Map.of());
+      AgentDescription own = agent.call(new AgentRequest.Describe());
+
+      assertThat(agent.call(new AgentRequest.ProbeMachine(own.host(), own.firstPort()))).isTrue();
+      assertThat(agent.call(new AgentRequest.CheckReadiness("n1"))).isTrue();
+      assertThat(agent.call(new AgentRequest.SetUpCluster(0))).isTrue();
+      assertThatThrownBy(() -> agent.call(new AgentRequest.CheckReadiness("n2")))
+          .hasMessageContaining("has no node named n2");
     }
   }
 
