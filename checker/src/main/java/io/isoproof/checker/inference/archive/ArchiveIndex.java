@@ -15,11 +15,14 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ArchiveHandle}s of one partition's keys. A work list and two counts identify the keys
+ * The {@link ArchiveHandle}s of one partition's keys. Work lists and two counts identify the keys
  * that need finishing, so only an incomplete sweep causes a scan. One thread at a time modifies an
  * instance.
  */
 public final class ArchiveIndex {
+  /** Bounds the heap of {@link #expectedReadKeys}. */
+  private static final int MAX_EXPECTED_READ_KEY_COUNT = 3_000;
+
   private final OffHeapLongMap handles;
 
   /** Keys with the indeterminate writer of an unread append, or with none if not finalized. */
@@ -29,6 +32,10 @@ public final class ArchiveIndex {
   private final FinishingList irregularKeys;
 
   private final boolean tracksIrregularKeys;
+
+  /** Some of the keys that expect a read: all of them, unless there were too many at one time. */
+  private final LongSet expectedReadKeys = new LongOpenHashSet();
+
   private long unsweptCount;
   private long expectedReadCount;
 
@@ -78,6 +85,11 @@ public final class ArchiveIndex {
     handles.put(key, newEntry);
     countEntry(oldEntry, -1);
     countEntry(newEntry, 1);
+    if (expectsRead(newEntry) && expectedReadKeys.size() < MAX_EXPECTED_READ_KEY_COUNT) {
+      expectedReadKeys.add(key);
+    } else if (expectsRead(oldEntry) && !expectsRead(newEntry)) {
+      expectedReadKeys.remove(key);
+    }
   }
 
   /** Visits each archived key with its handle. */
@@ -98,7 +110,7 @@ public final class ArchiveIndex {
    *     null to add none
    */
   public LongSet listUnfinishedKeys(RankSet observedRanks, @Nullable LongPredicate unsweptFilter) {
-    LongSet keys = new LongOpenHashSet();
+    LongSet keys = new LongOpenHashSet(expectedReadKeys);
     finishingList.forEach(
         (key, writer) -> {
           if (writer == KeyState.NONE || observedRanks.contains(writer)) {
@@ -110,7 +122,8 @@ public final class ArchiveIndex {
             }
           }
         });
-    if (expectedReadCount > 0 || (unsweptFilter != null && unsweptCount > 0)) {
+    if (expectedReadCount > expectedReadKeys.size()
+        || (unsweptFilter != null && unsweptCount > 0)) {
       visitHandles(
           (key, handle) -> {
             if (expectsRead(handle)
@@ -149,8 +162,9 @@ public final class ArchiveIndex {
     return keys;
   }
 
-  private static boolean expectsRead(long handle) {
-    return ArchiveHandle.getFinalization(handle) == Finalization.EXPECTS_READ;
+  private static boolean expectsRead(long entry) {
+    return ArchiveHandle.isArchived(entry)
+        && ArchiveHandle.getFinalization(entry) == Finalization.EXPECTS_READ;
   }
 
   private void countEntry(long entry, int increment) {

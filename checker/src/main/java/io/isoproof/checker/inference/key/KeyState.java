@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -249,7 +250,9 @@ public final class KeyState {
   }
 
   public long[] copyOrder() {
-    return IntStream.range(0, length).mapToLong(elements::getValue).toArray();
+    long[] values = new long[length];
+    Arrays.setAll(values, elements::getValue);
+    return values;
   }
 
   /** Returns whether the key has one version order, in which every writer is known. */
