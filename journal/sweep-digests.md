@@ -1,5 +1,7 @@
 # Digests in the final sweep
 
+The first sections describe the released digests. [The last](#digests-as-compression-of-a-read) describes what replaced them.
+
 ## Problem
 
 The verdict should come 15 s after a night's workload. The sweep alone took 26 to 46 s on a fleet, because it recorded five times, compacted and analyzed 340 million elements that the checker already knew. After 2.5 s to heal and settle, and 3 s after the last read, it has 9.5 s for 14 million keys.
@@ -65,7 +67,7 @@ These were changed together, and not timed one by one.
 - The last check takes 2 to 3 s on one core, against 1.1 s after the slower sweep with lists. It was not profiled.
 - Runs with several clusters record every list, because all keys of a later cluster fall into few ranges.
 
-## Why digests are off by default
+## Why those digests were off by default
 
 They were on above 250,000 keys. A review then found, by reading, three cases in which a run passes with digests and fails with lists:
 
@@ -75,5 +77,40 @@ They were on above 250,000 keys. A review then found, by reading, three cases in
 | A range was first read on two nodes | `DigestCollector` names only the last | Record the rest of the range as lists after a change of node |
 | A read is corrupt only once | The reread is clean | Keep the differing lists on the worker until the digest is matched |
 
-None hides a cycle, or a write that every node lost. But a wrong verdict costs more than 30 s, so `sweep-list-limit` has no default
-limit until all three are solved.
+None hides a cycle, or a write that every node lost. But a wrong verdict costs more than 30 s, so `sweep-list-limit` had no default
+limit.
+
+## Digests as compression of a read
+
+All three cases have one cause: a differing digest was discarded, and a second read replaced it. Now the worker gets the expected digest first. It holds the lists that it has read, and records either the digest or those lists.
+
+The remaining question was how a check learns which lists a digest denotes, once later records exist.
+
+| Option | Outcome |
+|---|---|
+| Expand each digest into rows for every check | Rejected on paper: work for each old key. Only the export does it, through a scratch file |
+| Repeat the whole check on an expanded history if any digest is outdated | Rejected on paper: minutes on one core after one late record, and the live list of incomplete keys needs an answer too |
+| Apply a digest at the rank of its stream lengths | Impossible: blocks of a cold check, and of a second checker, straddle those lengths |
+| Compare it with the running sum of its range, and search the history only if they differ | Chosen. The search starts at the first use of a key that a later record names. For a late read of the oldest key, that is the whole history |
+
+Three decisions make the equivalence exact.
+
+- Empty lists are hashed. The released hash skipped them, so "read as empty" and "not read" had one sum. Now a key that the checker has never seen makes its range differ.
+- A key is left out if its list has an append of an indeterminate or failed transaction, or a part of a transaction's appends. A digest can then be neither a commit witness under dirty reads nor an intermediate read, so no proof quotes one, whichever model a later check uses.
+- The lists of a differing range become transactions of their own, with their own nodes and times. One completion for the range could exceed a batch, and would name one node for reads that two answered.
+
+### Evidence
+
+`DigestEquivalenceTest` records each random run twice, and compares the incomplete keys, the live result, a cold result under other models and another block order, and the text of the export. 5,000 seeds had 20,607 digests, of which 1,835 matched on a stale node, and 2,028 valid, 2,280 invalid and 692 unknown verdicts, with no difference. Its default 600 seeds caught each of nine planted defects, at seeds 0 to 411.
+
+The first version also compared the anomaly types of the cold checks, and seed 172 differed by a G1b. A key with incompatible reads shows further anomalies only along the order that is analyzed first, and the shuffled blocks put the sweep's list before the read that it repeats. The verdicts were equal. The cold comparison now skips the types of such runs.
+
+A synthetic live check on one thread, on a machine with a load of 60 to 80, once each. Times are wall seconds, without JIT warm-up:
+
+| Keys | Computing digests | Listing incomplete keys | Finishing |
+|---|---|---|---|
+| 1.4 million | 1.2 | 2.1 | 1.1 |
+| 14 million | 2.6 | 3.3 | 2.6 |
+| 14 million, with a work list of the keys that expect a read instead of a scan of the index | 2.0 | 2.7 | 2.1 |
+
+A profile of the last row has its time in the visits of active and unfinished keys, and none in a scan of the index. A night on a fleet was not measured again.

@@ -1,6 +1,7 @@
 package io.isoproof.checker.inference;
 
 import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.graph.SweepKinds;
 import io.isoproof.checker.inference.archive.ArchiveHandle;
 import io.isoproof.checker.inference.archive.ArchiveIndex;
 import io.isoproof.checker.inference.archive.KeyArchive;
@@ -22,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,12 +81,11 @@ final class KeyPartition {
       KeyFinisher finisher,
       KeyArchive archive,
       boolean hasReleasedDigests) {
-    Predicate<KeyState> finishKey =
-        state -> {
-          unfinished.digests().applyReads(state, context.graph().getSweepKinds());
-          return finisher.finishKey(state, hasReleasedDigests);
-        };
-    activeKeys.getStates().forEach(finishKey::test);
+    SweepKinds kinds = context.graph().getSweepKinds();
+    for (KeyState state : activeKeys.getStates()) {
+      unfinished.digests().applyReads(state, kinds);
+      finisher.finishKey(state, hasReleasedDigests);
+    }
     visitArchivedKeys(
         index.sortByAddress(unfinished.listKeys(partition, index).toLongArray()),
         archive,
@@ -94,7 +93,8 @@ final class KeyPartition {
           long handle = index.getEntry(state.key);
           boolean wasResolved = state.isResolved();
           archive.revertFinalization(handle, state);
-          if (finishKey.test(state) && !wasResolved) {
+          unfinished.digests().applyReads(state, kinds);
+          if (finisher.finishKey(state, hasReleasedDigests) && !wasResolved) {
             // The auxiliary vertex needs the readers that finishing has resolved.
             index.replaceEntry(state.key, handle, archive.archiveKey(state, true));
           }

@@ -6,9 +6,9 @@ import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.LongestReads;
 import io.isoproof.proof.ProofTransaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -78,9 +78,9 @@ final class HistorySearch {
               reads.getFirst().batchCounts(),
               candidate -> history.formatKey(candidate).equals(key));
       IntStream.range(0, history.getBlockCount()).forEach(longestReads::addBlock);
-      for (Map.Entry<Long, long[]> list : longestReads.takeLists().entrySet()) {
+      for (Long2ObjectMap.Entry<long[]> list : longestReads.takeLists().long2ObjectEntrySet()) {
         Optional<DigestRead> found =
-            reads.stream().filter(read -> read.digest().includesKey(list.getKey())).findFirst();
+            reads.stream().filter(read -> read.digest().includesKey(list.getLongKey())).findFirst();
         if (found.isPresent()
             && Arrays.stream(list.getValue())
                 .mapToObj(history::formatElement)

@@ -4,6 +4,7 @@ import io.isoproof.benchmarks.witness.EventKind;
 import io.isoproof.benchmarks.witness.Fingerprints;
 import io.isoproof.benchmarks.witness.comparison.MultisetDifference.Side;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.DigestRead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +37,10 @@ final class Comparison {
             .toList();
     if (processes.isEmpty()) {
       throw new IllegalArgumentException(collectorDirectory + " has no batch of fingerprints");
+    }
+    if (DigestRead.hasDigests(history)) {
+      throw new IllegalArgumentException(
+          "the history has digests, whose calls cannot be compared; run with sweep-all-nodes: true");
     }
     Comparison comparison = new Comparison(processes, history);
     comparison.computeDifference();
