@@ -50,9 +50,10 @@ class LiveReplayTest {
       replay.replaySweep(Duration.ZERO);
       history.publishUnsettledBlocks();
       assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
+      // The keys of planted anomalies are negative.
       List<Long> incompleteKeys =
           check
-              .listIncompleteKeys(Map.of(0, 0L), Integer.MAX_VALUE)
+              .listIncompleteKeys(Map.of(0, Long.MIN_VALUE), Integer.MAX_VALUE)
               .orElseThrow()
               .get(0)
               .listKeys();
