@@ -78,6 +78,10 @@ final class NodeObserver {
             : predecessorLog.getSamples().getLast().elapsedMillis();
     journal = new JournalReader(context.log());
     finished = !context.log().canWorkersRecord();
+    // A predecessor that needed the nodes no more may have begun their final stop.
+    stopping =
+        predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
+            && predecessorLog.listSweeps().stream().allMatch(sweep -> sweep.failure() == null);
     for (Placement.Location location : context.getPlacement().nodes()) {
       Observation observation = new Observation(location);
       observationsByNode.put(location.name(), observation);

@@ -4,6 +4,8 @@ import static io.isoproof.coordinator.simulation.Invariants.require;
 
 import io.isoproof.checker.Verdict;
 import io.isoproof.coordinator.simulation.ExpectedCoverage.PlannedFault;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.Coverage;
@@ -11,8 +13,9 @@ import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunDuration;
 import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -34,6 +37,18 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
       checkDuration(outcome.run().duration());
     }
     RunOutcome.Kind kind = applyTable(outcome.run());
+    Verdict verdict =
+        switch (kind) {
+          case INVALID -> Verdict.INVALID;
+          case UNKNOWN -> Verdict.UNKNOWN;
+          default -> Verdict.VALID;
+        };
+    require(
+        kind != outcome.kind() || verdict == outcome.result().verdict(),
+        "the outcome %s has the verdict %s",
+        kind,
+        outcome.result().verdict());
+    checkConvergence(outcome.run().health());
     require(kind == outcome.kind(), "the run's own figures give %s, not %s", kind, outcome.kind());
   }
 
@@ -44,17 +59,17 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         "the windows do not match the commits: %s",
         coverage);
     TickSet commits = truth.observer.getSamples(database).commits();
-    long commitCount =
-        truth.observer.countCommits(database) * SimulatedWorker.TRANSACTIONS_PER_TICK;
+    long commitCount = truth.observer.countCommits(database) * run.transactionWeight;
     require(
         coverage.appendOkCount() <= commitCount
-            && (!truth.failures.isEmpty()
-                || hasHarnessFault()
-                || coverage.appendOkCount() >= 0.7 * commitCount - 200),
+            && (!truth.isUndisturbed()
+                || coverage.appendOkCount() >= 0.7 * commitCount - 10 * run.transactionWeight),
         "%d appends committed, unlike in %s",
         commitCount,
         coverage);
-    if (truth.schedule.isEmpty() && !run.isStoppedByUser()) {
+    if (truth.schedule.isEmpty()
+        && !run.isStoppedByUser()
+        && database.defect != DatabaseDefect.FAILS_READS) {
       long windowMillis = run.configuration.duration().toMillis() / coverage.windowCount();
       require(windowMillis >= 4_000 && windowMillis < 8_000, "a window has %d ms", windowMillis);
       require(
@@ -66,11 +81,6 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
           "other windows have commits than in %s",
           coverage);
     }
-  }
-
-  private boolean hasHarnessFault() {
-    return truth.schedule.stream()
-        .anyMatch(fault -> fault.specification().role() != TargetRole.DATABASE);
   }
 
   /** Counts the windows with a commit, if each is {@code marginMillis} longer at both ends. */
@@ -110,10 +120,38 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         duration.actualMillis() <= actualMillis + ExpectedCoverage.TOLERANCE_MILLIS
             && (!truth.failures.isEmpty()
                 || duration.actualMillis() >= actualMillis - ExpectedCoverage.TOLERANCE_MILLIS)
-            && (run.isStoppedByUser() || !duration.stoppedByUser()),
+            && Certainty.of(
+                    run.isStoppedByUser()
+                        && truth.failures.isEmpty()
+                        && actualMillis < duration.plannedMillis() - 1_000,
+                    run.isStoppedByUser())
+                .permits(duration.stoppedByUser()),
         "the workload ran for %d ms, unlike in %s",
         actualMillis,
         duration);
+  }
+
+  private void checkConvergence(List<HealthCheck> checks) {
+    Set<Status> statuses =
+        truth.log.listSweeps().stream()
+            .flatMap(sweep -> sweep.nodes().stream())
+            .map(ClusterSwept.NodeResult::status)
+            .collect(Collectors.toSet());
+    HealthCheck.Status expected =
+        statuses.isEmpty()
+            ? HealthCheck.Status.SKIPPED
+            : statuses.contains(Status.FAILED)
+                ? HealthCheck.Status.FAILED
+                : statuses.contains(Status.LAGGING) || statuses.contains(Status.NOT_CHECKED)
+                    ? HealthCheck.Status.NOT_CHECKED
+                    : statuses.contains(Status.EXEMPT)
+                        ? HealthCheck.Status.PARTLY_CHECKED
+                        : HealthCheck.Status.PASSED;
+    checks.stream()
+        .filter(check -> check.name().equals("convergence"))
+        .forEach(
+            check ->
+                require(check.status() == expected, "nodes that are %s give %s", statuses, check));
   }
 
   private static boolean lacksWindows(Coverage coverage) {

@@ -15,8 +15,11 @@ enum DatabaseDefect {
   /** When a node returns from a power loss, the cluster forgets its last transactions. */
   LOSES_WRITES_IN_REBOOT(RunOutcome.Kind.INVALID),
 
-  /** The workload's transactions fail after its first seconds. The sweep's succeed. */
+  /** From some time on, the workload's transactions fail. The sweep's succeed. */
   COMMITS_ONLY_AT_FIRST(RunOutcome.Kind.UNKNOWN),
+
+  /** From some time on, each transaction of the workload that has a read fails. */
+  FAILS_READS(RunOutcome.Kind.UNKNOWN),
 
   /** From some time on, no transaction ends, although every node stays ready. */
   HANGS(RunOutcome.Kind.UNKNOWN),
@@ -61,7 +64,7 @@ enum DatabaseDefect {
   DIVERGED_REPLICA(RunOutcome.Kind.UNHEALTHY),
 
   /** Pinned reads on all nodes lack the workload's last append to a key until the next one. */
-  HIDES_LAST_APPENDS(RunOutcome.Kind.UNHEALTHY);
+  HIDES_LAST_APPENDS(RunOutcome.Kind.UNKNOWN);
 
   final RunOutcome.Kind expectedKind;
 

@@ -74,6 +74,15 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private void checkTimeline(Node node) {
     List<NodeInterval> intervals = truth.log.getNodeTimeline().listIntervals(node.name());
+    // An agent that hangs cannot know when its node exited meanwhile.
+    boolean hasExactTimes =
+        !run.hasClockPaused
+            && !truth.healed
+            && !(node.database().hasNodeExited
+                && truth.hasFailure(
+                    failure ->
+                        failure.victim() == FailureInjector.Victim.AGENT
+                            && failure.hidesAgent(node.machine())));
     for (NodeInterval interval : intervals) {
       require(
           isExplained(node, interval.state())
@@ -86,8 +95,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               : Math.min(truth.observer.workloadEndMillis, toVirtualMillis(interval.endMillis()));
       require(
           interval.state() != NodeState.UP
-              || run.hasClockPaused
-              || truth.healed
+              || !hasExactTimes
               || truth
                       .getSamples(node)
                       .running()
@@ -135,7 +143,13 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               .anyMatch(
                   fault -> fault.kind().suspendsProcess() && fault.targets().contains(node.name()));
       case EXITED -> (node.isDefective() && node.database().hasNodeExited) || isAgentHit;
-      case STOPPED -> isAgentHit || truth.healed;
+      // A successor repeats a failed sweep, although its predecessor may have stopped the nodes.
+      case STOPPED ->
+          isAgentHit
+              || truth.healed
+              || (truth.log.getCoordinatorStarts().size() > 1
+                  && run.databases.stream()
+                      .anyMatch(database -> truth.canCommit(database) != Certainty.YES));
       case UNOBSERVED ->
           isAgentHit
               || truth.hasFailure(truth::disturbsCoordinator)
@@ -165,6 +179,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     long dueMillis = toVirtualMillis(fault.startMillis());
     require(
         !truth.failures.isEmpty()
+            || database.hasHungCheck
             || (fault.skippable()
                 && truth
                     .streamNodes(database)

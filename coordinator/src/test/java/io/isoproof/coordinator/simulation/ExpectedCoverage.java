@@ -53,6 +53,13 @@ record ExpectedCoverage(RunTruth truth) {
     long durationMillis = getEndMillis() - startMillis;
     boolean endsEarly =
         !commits.containsAny(startMillis + computeMinorityMillis(database), getEndMillis());
+    if (database.hasOccurred(DatabaseDefect.FAILS_READS) && !endsEarly) {
+      // Only the workers' own records tell reads from appends, and a killed worker loses some.
+      return Certainty.of(
+          truth.isUndisturbed()
+              && database.getDefectMillis() < startMillis + computeMinorityMillis(database),
+          true);
+    }
     return Certainty.of(
         endsEarly && !truth.run.isStoppedByUser(),
         durationMillis - commits.measureMillis(startMillis, getEndMillis())

@@ -101,9 +101,11 @@ record ExpectedFindings(RunTruth truth) {
   /**
    * Returns whether the node's rereads lacked an append, and nothing could discard that evidence.
    */
-  private boolean wasSeenToLag(Node node) {
-    return node.database().reads.countIncompleteReads(node.index())
-        >= 5 * truth.log.getCoordinatorStarts().size();
+  boolean wasSeenToLag(Node node) {
+    return isDiverged(node)
+        && node.database().reads.lacksAppend(node.index())
+        && node.database().reads.countIncompleteReads(node.index())
+            >= 5 * truth.log.getCoordinatorStarts().size();
   }
 
   Certainty exceedsMaxLost() {
@@ -148,9 +150,15 @@ record ExpectedFindings(RunTruth truth) {
                 .serving()
                 .containsAll(truth.observer.workloadEndMillis, truth.endMillis)
             && truth.log.getStuckFaults().isEmpty();
+    // A check that has failed elsewhere needs no more evidence.
+    Map<String, Certainty> failures = evaluateHealthChecks();
+    boolean isDecided =
+        failures.getOrDefault("node-exits", NO) != NO
+            || failures.getOrDefault("log-patterns", NO) != NO;
     return Certainty.of(
-        (hasUnreadLog && isUndisturbed(node)) || isUnobserved,
+        !isDecided && ((hasUnreadLog && isUndisturbed(node)) || isUnobserved),
         hasUnreadLog
+            || isUnobserved
             || (needsAgent && truth.mayHideAgent(node.machine()))
             || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
   }
@@ -222,7 +230,9 @@ record ExpectedFindings(RunTruth truth) {
   /** Returns whether a fault's target is not ready again, although its machine is not lost. */
   Certainty isStuck(Node node) {
     SimulatedDatabase database = node.database();
-    boolean lacksQuorum = truth.canCommit(database) != Certainty.YES;
+    boolean lacksQuorum =
+        truth.canCommit(database) != Certainty.YES
+            || (database.cutOffMachine != null && truth.failures.size() > 1);
     if (!node.isDefective() || database.brokenMillis < 0) {
       return Certainty.of(false, lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
     }
@@ -234,18 +244,23 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns, for each enabled check, whether it must fail. */
   Map<String, Certainty> evaluateHealthChecks() {
+    return evaluateHealthChecks(truth.run.databases);
+  }
+
+  Map<String, Certainty> evaluateHealthChecks(List<SimulatedDatabase> clusters) {
     HealthSection health = truth.run.configuration.health();
     Map<String, Certainty> checks = new LinkedHashMap<>();
     if (health.nodeExits()) {
-      checks.put("node-exits", matchAnyCluster(this::hasFailedExit));
+      checks.put("node-exits", matchAny(clusters.stream(), this::hasFailedExit));
     }
     if (health.convergence() && sweeps()) {
-      checks.put("convergence", matchAnyCluster(this::failsToConverge));
+      checks.put("convergence", matchAny(clusters.stream(), this::failsToConverge));
     }
     if (health.maxOutage() != null) {
       checks.put(
           "max-outage",
-          matchAnyCluster(
+          matchAny(
+              clusters.stream(),
               database ->
                   new ExpectedCoverage(truth)
                       .exceedsOutage(database, health.maxOutage().toMillis())));
@@ -253,7 +268,8 @@ record ExpectedFindings(RunTruth truth) {
     if (!health.logPatterns().isEmpty()) {
       checks.put(
           "log-patterns",
-          matchAnyCluster(
+          matchAny(
+              clusters.stream(),
               database ->
                   isReported(
                       database, DatabaseDefect.LOGS_ERROR, DatabaseDefect.LOGS_ERROR_IN_SHUTDOWN)));

@@ -171,8 +171,14 @@ final class FailureInjector {
                 FailureKind.BROKEN_ROUTE));
     boolean hitsAgent = kind != FailureKind.BROKEN_ROUTE && simulator.drawBoolean(0.3);
     int durationMillis = drawDuration();
+    boolean hasTakeover = simulator.drawBoolean(0.3);
     Runnable action =
         () -> {
+          if (hasTakeover) {
+            simulator.scheduleAction(
+                simulator.drawInteger(0, 3_000),
+                () -> injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+          }
           SimulatedNode node = database.getNode(SimulatedDatabase.DEFECTIVE_NODE_INDEX);
           if (node != null && hitsAgent) {
             injectProcessFailure(Victim.AGENT, node.machine.getAgent(), kind, durationMillis);

@@ -16,6 +16,7 @@ import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.BitSet;
@@ -26,12 +27,12 @@ import java.util.function.Predicate;
 
 /**
  * Loads a private copy of the project's classes, with a {@link MutationSwitch} at each conditional
- * jump, and at the start of each boolean or void method. Thread-safe.
+ * jump, at each result of a boolean method, and at the start of each void method. Thread-safe.
  */
 final class MutatingClassLoader extends ClassLoader {
   private static final ClassDesc SWITCH = ClassDesc.of(MutationSwitch.class.getName());
 
-  /** A conditional jump, or else the start of a method. */
+  /** A conditional jump, or else a whole method. */
   record Site(String className, String methodName, int line, boolean isBranch) {}
 
   /** {@code violation} is empty if the schedule kept every invariant. */
@@ -119,6 +120,7 @@ final class MutatingClassLoader extends ClassLoader {
     private final String className;
     private final MethodModel method;
     private int line;
+    private int resultSite = -1;
 
     Instrumenter(String className, MethodModel method) {
       this.className = className;
@@ -138,23 +140,25 @@ final class MutatingClassLoader extends ClassLoader {
               .orElse(0);
       ClassDesc returnType = method.methodTypeSymbol().returnType();
       if (returnType.equals(CD_void)) {
-        callSkipsMethod(code, 2 * addSite(false)).ifThen(CodeBuilder::return_);
+        code.iconst_1();
+        callSwitch(code, addSite(false)).ifThen(Opcode.IFEQ, CodeBuilder::return_);
       } else if (returnType.equals(CD_boolean)) {
-        int site = addSite(false);
-        callSkipsMethod(code, 2 * site).ifThen(block -> block.iconst_0().ireturn());
-        callSkipsMethod(code, 2 * site + 1).ifThen(block -> block.iconst_1().ireturn());
+        resultSite = addSite(false);
       }
     }
 
-    private static CodeBuilder callSkipsMethod(CodeBuilder code, int mutant) {
-      return code.loadConstant(mutant)
-          .invokestatic(SWITCH, "skipsMethod", MethodTypeDesc.of(CD_boolean, CD_int));
+    private static CodeBuilder callSwitch(CodeBuilder code, int site) {
+      return code.loadConstant(site)
+          .invokestatic(SWITCH, "decideValue", MethodTypeDesc.of(CD_boolean, CD_boolean, CD_int));
     }
 
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
       if (element instanceof LineNumber number) {
         line = number.line();
+      }
+      if (element instanceof ReturnInstruction && resultSite >= 0) {
+        callSwitch(code, resultSite);
       }
       if (!(element instanceof BranchInstruction branch) || branch.opcode() == Opcode.GOTO) {
         code.with(element);
@@ -164,9 +168,7 @@ final class MutatingClassLoader extends ClassLoader {
       Label decides = code.newLabel();
       code.branch(branch.opcode(), jumps).iconst_0().goto_(decides);
       code.labelBinding(jumps).iconst_1().labelBinding(decides);
-      code.loadConstant(addSite(true))
-          .invokestatic(SWITCH, "decideBranch", MethodTypeDesc.of(CD_boolean, CD_boolean, CD_int))
-          .ifne(branch.target());
+      callSwitch(code, addSite(true)).ifne(branch.target());
     }
 
     /** Classes are loaded one at a time, so the index is that of the new site. */

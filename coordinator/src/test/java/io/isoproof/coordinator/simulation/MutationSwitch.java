@@ -26,16 +26,10 @@ public final class MutationSwitch {
     this.mutant = mutant;
   }
 
-  /** Returns what a conditional jump does instead of {@code jumps}. */
-  public static boolean decideBranch(boolean jumps, int site) {
+  /** Returns the value that replaces {@code value}. A jump is taken, and a method runs, if true. */
+  public static boolean decideValue(boolean value, int site) {
     MutationSwitch current = CURRENT.get();
-    return current != null && current.isActive(2 * site + (jumps ? 0 : 1)) ? !jumps : jumps;
-  }
-
-  /** Returns whether a method returns at once, with the value that {@code mutant} forces. */
-  public static boolean skipsMethod(int mutant) {
-    MutationSwitch current = CURRENT.get();
-    return current != null && current.isActive(mutant);
+    return current != null && current.isActive(2 * site + (value ? 0 : 1)) ? !value : value;
   }
 
   private boolean isActive(int candidate) {

@@ -15,8 +15,9 @@ class PlantedDefectTest {
   @ParameterizedTest
   @CsvSource({
     "coordinator.fault.FaultEffects$Reply, confirmsAbsence, true, when one is logged as healed",
-    "coordinator.supervisor.JournalReader, logEvent, false, a broken database never passes",
-    "run.outcome.Coverage, isMajority, true, an empty test never passes",
+    "coordinator.supervisor.JournalReader, logEvent, false, must be one of",
+    "run.outcome.Coverage, isMajority, true, the outcome is VALID",
+    "coordinator.sweep.IncompleteLists, recordRead, true, nothing justifies",
     "coordinator.phase.ActiveCoordinator, publishStatus, false, the run ends in bounded time",
     "agent.service.ReportSender, hasCoordinator, true, the next run"
   })
@@ -50,9 +51,9 @@ class PlantedDefectTest {
   @CsvSource({
     "coordinator.fault.OpenFault, isIntentDurable, true, P4: fault",
     "agent.fault.FaultStateMachine, replayEntry, false, P4",
-    "coordinator.run.ReadinessProbe, pollReadiness, true, leaves the right verdict",
-    "coordinator.phase.RunPhases, isNodeExempt, false, a correct database is never blamed",
-    "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, at most one harness failure"
+    "coordinator.run.MachineMonitor, isLost, false, must be one of [VALID]",
+    "coordinator.sweep.ClusterSweep, restoreEvidence, false, ends as",
+    "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, needs no heal"
   })
   void mutantViolatesAnInvariantInRareSchedules(
       String className, String methodName, boolean result, String expectedViolation)

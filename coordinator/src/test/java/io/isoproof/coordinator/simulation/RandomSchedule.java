@@ -85,9 +85,7 @@ final class RandomSchedule implements AutoCloseable {
     if ((database.defect != DatabaseDefect.NONE || database.lagMillis > 0)
         && simulator.drawBoolean(0.25)) {
       injector.scheduleFailureNearDefect(database);
-      if (simulator.drawBoolean(0.3)) {
-        injector.scheduleTakeoverInSweep();
-      }
+
       return;
     }
     int draw = simulator.drawInteger(0, 99);

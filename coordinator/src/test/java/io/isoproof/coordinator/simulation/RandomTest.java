@@ -38,6 +38,7 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
     SimulatedRun run = new SimulatedRun(fleet, configuration, defects);
     boolean pinsReads = simulator.drawBoolean(0.75);
     run.hasCrashPatterns = simulator.drawBoolean(0.7);
+    run.transactionWeight = simulator.drawBoolean(0.5) ? 1 : SimulatedWorker.TRANSACTIONS_PER_TICK;
     run.failsPartitions = simulator.drawBoolean(0.03);
     if (simulator.drawBoolean(0.5)) {
       run.recentKeyCount = simulator.drawInteger(1, 12);
@@ -95,6 +96,7 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
     database.lagMillis = simulator.drawBoolean(0.2) ? drawUpTo(2_500, 20_000) : 0;
     database.recoveryMillis = simulator.drawBoolean(0.15) ? drawUpTo(6_000, 45_000) : 0;
     database.publishDelayMillis = simulator.drawBoolean(0.08) ? drawUpTo(8_000, 30_000) : 0;
+    database.alsoStalls = SWEEP_DEFECTS.contains(database.defect) && simulator.drawBoolean(0.1);
     database.hasUnreadableNode = simulator.drawBoolean(0.05);
     database.exitsNormally = database.defect == DatabaseDefect.NONE && simulator.drawBoolean(0.08);
     if (fleet.layout != SimulatedFleet.Layout.LOCAL && simulator.drawBoolean(0.08)) {

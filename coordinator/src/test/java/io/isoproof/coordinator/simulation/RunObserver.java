@@ -4,8 +4,10 @@ import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunPhase;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Samples the true state of a run's machines and clusters at each tick. */
@@ -33,7 +35,9 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
-  /** When the last result of each cluster's sweep was logged. */
+  final Set<Integer> clustersWithLoggedConfirmation = new HashSet<>();
+
+  /** When each cluster's first finished sweep, or else its last result, was logged. */
   final Map<Integer, Long> sweptMillisByCluster = new HashMap<>();
 
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
@@ -41,6 +45,7 @@ final class RunObserver {
   private final SimulatedRun run;
   private final Map<SimulatedMachine, MachineSamples> samplesByMachine = new HashMap<>();
   private final List<ClusterSamples> clusters;
+  private final Set<Integer> sweptClusters = new HashSet<>();
   private boolean stopped;
 
   RunObserver(SimulatedRun run) {
@@ -82,7 +87,15 @@ final class RunObserver {
     logEndMillis = run.simulator.getNowMillis();
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
     if (record instanceof ClusterSwept sweep) {
-      sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
+      if (!sweptClusters.contains(sweep.clusterIndex())) {
+        sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
+      }
+      if (sweep.failure() == null) {
+        sweptClusters.add(sweep.clusterIndex());
+      }
+      if (sweep.revealedKey() != null) {
+        clustersWithLoggedConfirmation.add(sweep.clusterIndex());
+      }
     }
     if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
       workloadEndMillis = logEndMillis;

@@ -94,6 +94,13 @@ final class RunTruth {
     return failures.stream().anyMatch(condition);
   }
 
+  /** Returns whether neither a failure, a fault nor the user has hit the harness. */
+  boolean isUndisturbed() {
+    return failures.isEmpty()
+        && !run.isStoppedByUser()
+        && schedule.stream().allMatch(fault -> fault.specification().role() == TargetRole.DATABASE);
+  }
+
   boolean hasLateFailure(Predicate<InjectedFailure> condition) {
     return hasFailure(observer.attemptStartMillis - DETECTION_MILLIS, endMillis, condition);
   }

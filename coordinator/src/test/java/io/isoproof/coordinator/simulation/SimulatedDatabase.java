@@ -56,6 +56,12 @@ final class SimulatedDatabase {
   /** Whether the last node has exited without a request. */
   boolean hasNodeExited;
 
+  /** Whether the defect also stalls the last node. */
+  boolean alsoStalls;
+
+  /** Whether a readiness check has never returned, so that the harness noticed a recovery late. */
+  boolean hasHungCheck;
+
   /** When the last node was last seen to run without serving because of the defect, or -1. */
   long brokenMillis = -1;
 
@@ -123,13 +129,17 @@ final class SimulatedDatabase {
     return log.stream().anyMatch(entry -> KeySpace.isMarkerKey(entry.key()));
   }
 
+  private boolean isStalled() {
+    return hasDefectOccurred() && (alsoStalls || defect == DatabaseDefect.STALLED_REPLICA);
+  }
+
   boolean canReadDefectiveNode() {
     return pinsReads && !hasUnreadableNode;
   }
 
   /** Returns whether the last node lacks for good an append that a sweep must read there. */
   boolean lacksRecentAppend() {
-    return hasOccurred(DatabaseDefect.STALLED_REPLICA)
+    return isStalled()
         || (hasOccurred(DatabaseDefect.DIVERGED_REPLICA)
             && run.recentKeyCount == SimulatedWorker.MAX_KEY_COUNT);
   }
@@ -160,10 +170,11 @@ final class SimulatedDatabase {
 
   @Override
   public String toString() {
-    return "cluster %d: defect %s after %d ms, lag %d, recovery %d, publish delay %d, unreadable node %s, normal exit %s, cut off from %s"
+    return "cluster %d: defect %s%s after %d ms, lag %d, recovery %d, publish delay %d, unreadable node %s, normal exit %s, cut off from %s"
         .formatted(
             clusterIndex + 1,
             defect,
+            alsoStalls ? " with a stall" : "",
             defectDelayMillis,
             lagMillis,
             recoveryMillis,
@@ -186,7 +197,7 @@ final class SimulatedDatabase {
     int index = SimulatedNode.parseIndex(name);
     SimulatedNode previous = nodes[index];
     boolean isRestart = previous != null && hasWorkloadData;
-    assertThat(initialize && isRestart)
+    assertThat(initialize && isRestart && replicas.get(index).storedCount > 0)
         .as("the harness starts %s without its data", name)
         .isFalse();
     SimulatedNode node =
@@ -290,7 +301,7 @@ final class SimulatedDatabase {
   boolean checkReadiness(SimulatedProcess client, int nodeIndex) {
     boolean ready = isReady(client, nodeIndex);
     if (ready) {
-      nodes[nodeIndex].wasReady = true;
+      nodes[nodeIndex].markChecked();
     }
     return ready;
   }
@@ -335,7 +346,7 @@ final class SimulatedDatabase {
     if (isDefectDue && primaryIndex >= 0) {
       startLastingDefect();
     }
-    if (primaryIndex < 0 || (isWorkload && hasOccurred(DatabaseDefect.COMMITS_ONLY_AT_FIRST))) {
+    if (primaryIndex < 0 || (isWorkload && isRefused(operations))) {
       return new Reply(Outcome.FAIL, operations, 0);
     }
     if (hasOccurred(DatabaseDefect.HANGS)) {
@@ -384,13 +395,23 @@ final class SimulatedDatabase {
       switch (result) {
         case MicroOperation.Append(long key, long value) when isWorkload ->
             reads.addAcknowledgedAppend(key, value);
-        case MicroOperation.Append append when !KeySpace.isMarkerKey(append.key()) ->
-            reads.addCommit(simulator.getNowMillis(), append.key(), hasRead);
+        case MicroOperation.Append append when !KeySpace.isMarkerKey(append.key()) -> {
+          Invariants.require(
+              !hasRead || run.observer.clustersWithLoggedConfirmation.contains(clusterIndex),
+              "a confirmation changes the data before a successor can know of it");
+          reads.addCommit(simulator.getNowMillis(), append.key(), hasRead);
+        }
         case MicroOperation.Read(long key, List<Long> values) when !isWorkload && !hasAppend ->
             reads.addRead(simulator.getNowMillis(), nodeIndex, key, values);
         default -> {}
       }
     }
+  }
+
+  private boolean isRefused(List<MicroOperation> operations) {
+    return hasOccurred(DatabaseDefect.COMMITS_ONLY_AT_FIRST)
+        || (hasOccurred(DatabaseDefect.FAILS_READS)
+            && operations.stream().anyMatch(MicroOperation.Read.class::isInstance));
   }
 
   private boolean isDefectDue() {
@@ -401,9 +422,14 @@ final class SimulatedDatabase {
 
   private void startLastingDefect() {
     SimulatedNode node = nodes[DEFECTIVE_NODE_INDEX];
-    boolean isServing = node != null && node.isServing() && node.wasReady;
+    boolean isServing = node != null && node.isServing() && node.isKnownReady();
     switch (defect) {
-      case COMMITS_ONLY_AT_FIRST, HANGS, STALLED_REPLICA, HIDES_LAST_APPENDS, REFUSES_READS ->
+      case COMMITS_ONLY_AT_FIRST,
+          FAILS_READS,
+          HANGS,
+          STALLED_REPLICA,
+          HIDES_LAST_APPENDS,
+          REFUSES_READS ->
           markDefect();
       case LOGS_ERROR, LOGS_CRASH, LOSES_LOG_LINES -> {
         if (isServing) {
@@ -488,10 +514,7 @@ final class SimulatedDatabase {
   private List<Long> readOwnList(int nodeIndex, long key) {
     long maxCommitMillis = Long.MAX_VALUE;
     if (nodeIndex == DEFECTIVE_NODE_INDEX) {
-      maxCommitMillis =
-          hasOccurred(DatabaseDefect.STALLED_REPLICA)
-              ? defectMillis - 1
-              : simulator.getNowMillis() - lagMillis;
+      maxCommitMillis = isStalled() ? defectMillis - 1 : simulator.getNowMillis() - lagMillis;
     }
     SimulatedReplica replica = replicas.get(nodeIndex);
     replica.applyEntries(log, maxCommitMillis);

@@ -55,9 +55,9 @@ record SimulatedDatabaseAccess(
   public CompletableFuture<Boolean> checkReadiness(Node node) {
     SimulatedDatabase database = databases.get(assignment.computeClusterIndex(node));
     boolean ready = database.checkReadiness(coordinator, assignment.toClusterNode(node).index());
-    return !ready && coordinator.simulator.drawBoolean(0.01)
-        ? new CompletableFuture<>()
-        : answerLater(ready);
+    boolean hangs = !ready && coordinator.simulator.drawBoolean(0.01);
+    database.hasHungCheck |= hangs;
+    return hangs ? new CompletableFuture<>() : answerLater(ready);
   }
 
   @Override

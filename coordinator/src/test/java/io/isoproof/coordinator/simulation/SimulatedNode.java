@@ -13,9 +13,7 @@ final class SimulatedNode extends SimulatedProcess {
   /** Whether it never serves. */
   boolean broken;
 
-  /** Whether a readiness check of the harness has succeeded on it. */
-  boolean wasReady;
-
+  private long checkedMillis = Long.MAX_VALUE;
   private final SimulatedRun run;
   private final long recoveredMillis;
 
@@ -71,6 +69,21 @@ final class SimulatedNode extends SimulatedProcess {
 
   boolean hasDefect(DatabaseDefect defect) {
     return database.defect == defect && index == SimulatedDatabase.DEFECTIVE_NODE_INDEX;
+  }
+
+  void markChecked() {
+    checkedMillis = Math.min(checkedMillis, simulator.getNowMillis());
+  }
+
+  /** Returns whether a readiness check has succeeded, and its agent has had time to learn that. */
+  boolean isKnownReady() {
+    long sinceMillis = simulator.getNowMillis() - 2_500;
+    return checkedMillis <= sinceMillis
+        && run.observer
+                .getSamples(machine)
+                .agentAway()
+                .measureLongestMillis(checkedMillis, simulator.getNowMillis(), false)
+            >= 2_500;
   }
 
   boolean isServing() {

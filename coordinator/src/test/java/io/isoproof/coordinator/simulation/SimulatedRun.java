@@ -82,6 +82,9 @@ final class SimulatedRun {
   /** Whether a successor resumed the plan where it had been left, so that it ends later. */
   boolean hasClockPaused;
 
+  /** The workers' statuses count each committed append of the workload this many times. */
+  int transactionWeight = SimulatedWorker.TRANSACTIONS_PER_TICK;
+
   /** Whether the plugin declares log lines that show a crash. */
   boolean hasCrashPatterns;
 

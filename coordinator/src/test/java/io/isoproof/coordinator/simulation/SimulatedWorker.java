@@ -47,6 +47,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private boolean stopping;
   private long okCount;
   private long workloadOkCount;
+  private long readOkCount;
   private long failCount;
   private long sweptKeyCount;
   private long processCount;
@@ -161,7 +162,10 @@ final class SimulatedWorker extends SimulatedProcess {
     operations.add(generateAppend());
     SimulatedDatabase.Reply reply = database.executeTransaction(this, operations, true);
     recordTransaction(reply, SweepKind.NONE);
-    workloadOkCount += reply.outcome() == Outcome.OK ? TRANSACTIONS_PER_TICK : 0;
+    if (reply.outcome() == Outcome.OK) {
+      workloadOkCount += run.transactionWeight;
+      readOkCount += operations.stream().anyMatch(MicroOperation.Read.class::isInstance) ? 1 : 0;
+    }
     run.observeTransaction(database, reply.outcome() == Outcome.OK);
     return null;
   }
@@ -229,7 +233,7 @@ final class SimulatedWorker extends SimulatedProcess {
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker
-          .addStatus(status, status.okCount())
+          .addStatus(status, readOkCount)
           .ifPresent(
               activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
     }

@@ -6,6 +6,8 @@ import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.List;
 import java.util.Set;
 
 /** Compares the logged sweep and the outcome of one cluster with what was really read there. */
@@ -13,17 +15,35 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
   void checkCluster() {
     ExpectedFindings expected = new ExpectedFindings(truth);
     RunOutcome.Kind kind = outcome.decideKind();
+    // The checker samples the proofs of each type over the whole run, so it may keep none of a
+    // cluster.
+    boolean sharesProofs =
+        truth.run.databases.stream()
+            .anyMatch(
+                other -> !other.equals(database) && expected.hasAnomaly(other) != Certainty.NO);
+    Certainty hasAnomaly = expected.hasAnomaly(database);
     require(
-        expected.hasAnomaly(database).permits(kind == RunOutcome.Kind.INVALID),
+        (sharesProofs ? hasAnomaly.and(Certainty.MAYBE) : hasAnomaly)
+            .permits(kind == RunOutcome.Kind.INVALID),
         "a cluster with defect %s has the outcome %s",
         database.defect,
         kind);
+    Certainty isUnhealthy =
+        Certainty.matchAny(
+            expected.evaluateHealthChecks(List.of(database)).values().stream(), each -> each);
     require(
-        kind != RunOutcome.Kind.UNHEALTHY
-            || database.hasDefectOccurred()
-            || truth.run.configuration.health().maxOutage() != null,
-        "a correct cluster is blamed: %s",
-        outcome.formatReason());
+        switch (kind) {
+          case VALID ->
+              !hasStuckFault()
+                  && isUnhealthy != Certainty.YES
+                  && expected.failsSweep(database) != Certainty.YES;
+          case UNHEALTHY -> !hasStuckFault() && isUnhealthy != Certainty.NO;
+          case STUCK_FAULT -> hasStuckFault();
+          default -> true;
+        },
+        "a cluster with defect %s has the outcome %s",
+        database.defect,
+        kind);
     if (!truth.run.configuration.durability()) {
       return;
     }
@@ -34,11 +54,17 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
             .orElseThrow();
     require(
         expected.failsSweep(database).permits(sweep.failure() != null)
+            || (truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
+                && truth.hasLateFailure(failure -> !truth.isTolerated(failure)))
             || kind == RunOutcome.Kind.INVALID,
         "the sweep must end otherwise than with the failure: %s",
         sweep.failure());
     checkDelays(database.reads);
-    if (sweep.failure() != null || kind == RunOutcome.Kind.INVALID) {
+    checkEarlierResults(sweep);
+    if (sweep.failure() != null
+        || (hasAnomaly != Certainty.NO
+            && database.defect != DatabaseDefect.ANOMALY
+            && (sharesProofs || kind == RunOutcome.Kind.INVALID))) {
       return;
     }
     Set<Long> unreadKeys = database.reads.listUnreadKeys();
@@ -56,7 +82,61 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         outcome.readNodeCount());
   }
 
+  private boolean hasStuckFault() {
+    return truth.log.getStuckFaults().stream()
+        .filter(
+            fault ->
+                fault.specification().role() == TargetRole.DATABASE
+                    && fault.specification().computeClusterIndex() == database.clusterIndex)
+        .flatMap(fault -> fault.stuckParts().stream())
+        .anyMatch(part -> !part.lost());
+  }
+
+  /** Neither a takeover nor an outage withdraws what was logged about a node. */
+  private void checkEarlierResults(ClusterSwept last) {
+    for (var record : truth.run.recorders.getRecords()) {
+      if (record instanceof ClusterSwept sweep && sweep.clusterIndex() == database.clusterIndex) {
+        for (int index = 0; index < Math.min(sweep.nodes().size(), last.nodes().size()); index++) {
+          ClusterSwept.Status before = sweep.nodes().get(index).status();
+          ClusterSwept.Status after = last.nodes().get(index).status();
+          require(
+              before == ClusterSwept.Status.FAILED
+                  ? after == before
+                  : before != ClusterSwept.Status.LAGGING
+                      || after != ClusterSwept.Status.EXEMPT
+                      || !database.reads.lacksAppend(index)
+                      || database.hasUnreadableNode,
+              "a node that was %s ends as %s",
+              before,
+              after);
+        }
+      }
+    }
+  }
+
   private void checkDelays(SweepReads reads) {
+    require(
+        !truth.isUndisturbed()
+            || reads.firstCommitMillis < 0
+            || !truth
+                .observer
+                .getSamples(database)
+                .load()
+                .containsAny(reads.firstCommitMillis + SimulatedFleet.TICK_MILLIS, truth.endMillis),
+        "the sweep begins before the workload has ended");
+    require(
+        !truth.isUndisturbed()
+            || reads.firstCommitMillis < 0
+            || database.hasNodeExited
+            || truth
+                .streamNodes(database)
+                .allMatch(
+                    node ->
+                        truth
+                            .getSamples(node)
+                            .running()
+                            .containsAny(reads.firstCommitMillis, reads.firstCommitMillis)),
+        "the sweep begins before the faults are healed");
     var timeouts = truth.run.configuration.timeouts();
     require(
         reads.firstReadMillis < 0
@@ -89,7 +169,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
               database.hasDefectOccurred()
                   && (node.isDefective() || database.defect == DatabaseDefect.HIDES_LAST_APPENDS);
           case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
-          case EXEMPT -> mayBeExempt(node);
+          case EXEMPT -> mayBeExempt(node) && !new ExpectedFindings(truth).wasSeenToLag(node);
         };
     require(
         isJustified,

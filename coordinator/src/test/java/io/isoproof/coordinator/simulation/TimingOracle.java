@@ -63,6 +63,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             || database.defect == DatabaseDefect.LOST_WRITE
             || database.defect == DatabaseDefect.ANOMALY)
         && database.lagMillis + database.recoveryMillis + database.publishDelayMillis <= 2_500
+        && !database.alsoStalls
         && database.cutOffMachine == null;
   }
 
