@@ -7,8 +7,10 @@ import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.workload.ReadResult;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The sweep's evidence on one node. A failure is never withdrawn. Owned by the event loop. */
@@ -26,13 +28,15 @@ final class SweptNode {
   private final RunContext context;
   private final NodeSupervisor supervisor;
   private final long startMillis;
+
+  /** For each host that read in this pass, whether it got every answer. */
+  private final Map<String, Boolean> answeredByHost = new TreeMap<>();
+
   private Status status = Status.NOT_CHECKED;
   private String detail = "was not checked to the end";
   private boolean active = true;
   private boolean exempted;
   private boolean routed;
-  private boolean answeredInPass;
-  private boolean failedInPass;
   private long silenceStartMillis;
   private String lastError = "";
 
@@ -68,19 +72,20 @@ final class SweptNode {
     routed |= result.status() == ReadResult.Status.ROUTED;
     if (result.status() == ReadResult.Status.ANSWERED
         || (result.status() == ReadResult.Status.ROUTED && pollReadiness())) {
-      answeredInPass = true;
+      answeredByHost.putIfAbsent(host, true);
       return true;
     }
     silenceStartMillis = isSilent() ? silenceStartMillis : context.getClockMillis();
     unansweredHosts.add(host);
     lastError = Objects.requireNonNullElse(result.error(), "not ready");
-    failedInPass = true;
+    answeredByHost.put(host, false);
     return false;
   }
 
   /** Has another machine try a silent node, and gives up on it once its time is over. */
   void finishPass(long passStartMillis, WorkerTasks tasks) {
-    if (failedInPass) {
+    if (answeredByHost.containsValue(false)) {
+      unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
       // It is not to blame if the harness may have stopped it, or if only one route to it failed.
       boolean isConfirmed =
           !INTERRUPTED_STATES.contains(supervisor.getTimeline().getState(name))
@@ -103,11 +108,10 @@ final class SweptNode {
       } else if (unansweredHosts.size() == 1) {
         tasks.provideOtherHost(unansweredHosts.iterator().next(), silenceStartMillis);
       }
-    } else if (answeredInPass) {
+    } else if (!answeredByHost.isEmpty()) {
       unansweredHosts.clear();
     }
-    answeredInPass = false;
-    failedInPass = false;
+    answeredByHost.clear();
   }
 
   void setStatus(Status newStatus, String newDetail) {
