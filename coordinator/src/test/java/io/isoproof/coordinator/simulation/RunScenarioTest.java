@@ -328,6 +328,7 @@ class RunScenarioTest {
   @EnumSource(names = {"HEALING", "SWEEPING"})
   void noPhaseWaitsForAWorkerThatIsCutOffFromTheRecorders(RunPhase phase) {
     startRun(DatabaseDefect.NONE);
+    run.delaysReads = false;
     run.scheduleInPhase(phase, 0, () -> fleet.getMachine("worker-1").workersCutOff = true);
 
     awaitOutcome(RunOutcome.Kind.VALID);

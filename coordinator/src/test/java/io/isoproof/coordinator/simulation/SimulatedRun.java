@@ -96,6 +96,9 @@ final class SimulatedRun {
 
   Map<String, Long> millisByVerdictPhase = Map.of();
 
+  /** Whether a task of reads takes a random, unbounded number of a worker's ticks, or one. */
+  boolean delaysReads = true;
+
   /** Whether a checker with gaps is always the first to list keys. */
   boolean delaysGaplessListings;
 

@@ -27,7 +27,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   TaskResult attemptTask(WorkerRequest task) {
     return switch (task) {
       case WorkerRequest.Read read ->
-          worker.simulator.drawBoolean(0.5)
+          !worker.run.delaysReads || worker.simulator.drawBoolean(0.5)
               ? TaskResult.ofReads(read.taskId(), read.reads().stream().map(this::runRead).toList())
               : null;
       case WorkerRequest.AppendAndRead probe when probe.keys().isEmpty() ->
