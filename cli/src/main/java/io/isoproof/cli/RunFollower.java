@@ -20,6 +20,7 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -239,7 +240,7 @@ final class RunFollower {
     RunLog log =
         new RunLog(
             Stream.concat(
-                    RunLog.readRecords(checkedHistory).stream(),
+                    ControlStreams.readRecords(checkedHistory).stream(),
                     request.unacknowledgedRecords().stream())
                 .distinct()
                 .toList());

@@ -26,7 +26,7 @@ public final class Formats {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
-  public static String joinNames(Collection<?> values) {
+  static String joinNames(Collection<?> values) {
     return values.stream().map(Object::toString).collect(Collectors.joining(", "));
   }
 
@@ -39,7 +39,7 @@ public final class Formats {
   }
 
   /** Returns {@code argument} as one word of a POSIX shell command. */
-  public static String quoteShellArgument(String argument) {
+  static String quoteShellArgument(String argument) {
     return SHELL_WORD.matcher(argument).matches()
         ? argument
         : "'" + argument.replace("'", "'\\''") + "'";

@@ -17,6 +17,7 @@ import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
@@ -198,7 +199,7 @@ public final class TestRun implements AutoCloseable {
    */
   private Optional<Coverage> measureCoverage() {
     try (RunHistory history = RunHistory.open(getDirectory())) {
-      List<ControlRecord> records = new ArrayList<>(RunLog.readRecords(history));
+      List<ControlRecord> records = new ArrayList<>(ControlStreams.readRecords(history));
       records.add(new ControlRecord.PhaseStarted(0, RunPhase.HEALING, "stop", true));
       CheckResult result =
           Checker.checkTransactions(new InMemoryHistory(List.of()), CheckOptions.forModels());

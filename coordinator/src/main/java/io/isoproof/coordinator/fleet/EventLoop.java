@@ -19,6 +19,9 @@ import java.util.function.Consumer;
  * processed. An exception in a task ends the current wait. Only {@link #execute} is thread-safe.
  */
 public final class EventLoop implements Executor {
+  /** For a wait whose condition has timeouts of its own. */
+  public static final Duration NO_TIMEOUT = Duration.ofDays(365);
+
   private static final long TICK_MILLIS = 20;
 
   private final Scheduler scheduler;

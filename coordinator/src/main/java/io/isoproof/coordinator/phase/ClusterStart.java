@@ -120,7 +120,7 @@ final class ClusterStart {
   /** Leaves out a minority that no agent can start: its agents are away, or its data is lost. */
   private List<String> listRequiredNodes() {
     List<String> absentNames =
-        listLocations().stream()
+        context.listNodeLocations(clusterIndex).stream()
             .filter(
                 node ->
                     context.isAgentAway(node.agent()) || supervisors.nodes.isNodeLost(node.name()))
@@ -129,13 +129,6 @@ final class ClusterStart {
     return 2 * absentNames.size() > nodeNames.size()
         ? nodeNames
         : nodeNames.stream().filter(name -> !absentNames.contains(name)).toList();
-  }
-
-  private List<Location> listLocations() {
-    return context
-        .getConfiguration()
-        .database()
-        .selectClusterPart(context.getPlacement().nodes(), clusterIndex);
   }
 
   private List<String> pollUnreadyNodes() {
@@ -155,7 +148,6 @@ final class ClusterStart {
   /** A call that hangs is followed by another after half of the timeout, or after a loss. */
   private boolean pollSetUp() {
     if (setUpCalls.stream().anyMatch(call -> call.state() == Future.State.SUCCESS)) {
-      context.clusters().markSetUp(clusterIndex);
       return true;
     }
     long nowMillis = context.getClockMillis();
@@ -212,7 +204,7 @@ final class ClusterStart {
   }
 
   private Optional<String> findRepeatedNodeFailure() {
-    return listLocations().stream()
+    return context.listNodeLocations(clusterIndex).stream()
         .flatMap(
             node ->
                 context
@@ -226,7 +218,7 @@ final class ClusterStart {
   private void failStart(String reason) {
     step = Step.ENDED;
     context.clusters().logFailure(clusterIndex, reason);
-    if (context.getConfiguration().database().countClusters() > 1) {
+    if (context.countClusters() > 1) {
       context.printMessage(ClusterNames.formatName(clusterIndex) + " did not start: " + reason);
     }
   }

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.phase;
 
+import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.ConfigurationException;
 import java.time.Duration;
@@ -16,9 +17,6 @@ final class StartupPhase {
   /** The workload starts when this fraction of the worker processes responds. */
   private static final double STARTING_WORKER_FRACTION = 0.95;
 
-  /** Each cluster's steps have their own timeouts, which end the wait long before this. */
-  private static final Duration UNBOUNDED = Duration.ofDays(365);
-
   private final RunContext context;
   private final Supervisors supervisors;
   private final List<ClusterStart> starts;
@@ -28,7 +26,7 @@ final class StartupPhase {
     this.context = context;
     this.supervisors = supervisors;
     starts =
-        IntStream.range(0, context.getConfiguration().database().countClusters())
+        IntStream.range(0, context.countClusters())
             .mapToObj(index -> new ClusterStart(context, supervisors, index))
             .toList();
     context.loop().addPeriodicTask(Duration.ZERO, () -> starts.forEach(ClusterStart::pollProgress));
@@ -42,7 +40,8 @@ final class StartupPhase {
   Optional<EarlyEnd> awaitClusters() {
     context.printMessage("waiting for the database");
     long startMillis = context.getClockMillis();
-    awaitCondition(() -> context.clusters().isAnyStarted() || haveAllResults(), UNBOUNDED);
+    awaitCondition(
+        () -> context.clusters().isAnyStarted() || haveAllResults(), EventLoop.NO_TIMEOUT);
     if (context.clusters().isAnyStarted()) {
       // All clusters share the workload's clock, so one that joins late is tested less.
       Duration timeout = context.getTimeouts().agent();

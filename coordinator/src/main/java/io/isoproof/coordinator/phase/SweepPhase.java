@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.phase;
 
+import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.sweep.ClusterSweep;
 import io.isoproof.coordinator.sweep.ClusterSweep.State;
@@ -9,7 +10,6 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +18,6 @@ import java.util.List;
  * loop.
  */
 final class SweepPhase {
-  /** Never reached, because each state of a sweep has its own timeout. */
-  private static final Duration TIMEOUT = Duration.ofDays(365);
-
   private final RunContext context;
   private final PhaseLog phases;
   private final SweepPlan plan;
@@ -38,7 +35,7 @@ final class SweepPhase {
             supervisors.checker,
             supervisors.faults);
     List<ClusterSwept> logged = predecessorLog.listSweeps();
-    for (int index = 0; index < context.getConfiguration().database().countClusters(); index++) {
+    for (int index = 0; index < context.countClusters(); index++) {
       if (logged.isEmpty() || logged.get(index).failure() != null) {
         sweeps.add(new ClusterSweep(context, sweepSupervisors, plan, index));
         logged.stream().skip(index).findFirst().ifPresent(sweeps.getLast()::restoreEvidence);
@@ -85,7 +82,7 @@ final class SweepPhase {
               }
               return sweeps.stream().allMatch(sweep -> sweep.hasReached(state));
             },
-            TIMEOUT);
+            EventLoop.NO_TIMEOUT);
     return context.getClockMillis() - startMillis;
   }
 }

@@ -10,7 +10,6 @@ import java.util.Optional;
 /** How far the start-up of each cluster has come. Owned by the event loop. */
 public final class ClusterStates {
   private final RunContext context;
-  private final BitSet setUpIndexes = new BitSet();
   private final BitSet startedIndexes = new BitSet();
   private final Map<Integer, String> failuresByIndex = new HashMap<>();
 
@@ -20,19 +19,13 @@ public final class ClusterStates {
 
   /** Adopts the start-ups that {@code predecessorLog} shows as ended. */
   public void restoreStates(RunLog predecessorLog) {
-    for (int index = 0; index < context.getConfiguration().database().countClusters(); index++) {
+    for (int index = 0; index < context.countClusters(); index++) {
       int clusterIndex = index;
-      setUpIndexes.set(index, predecessorLog.isClusterStarted(index));
       startedIndexes.set(index, predecessorLog.isClusterStarted(index));
       predecessorLog
           .findStartFailure(index)
           .ifPresent(failure -> failuresByIndex.put(clusterIndex, failure));
     }
-  }
-
-  /** Returns whether the cluster's nodes may hold data of this run. */
-  public boolean isSetUp(int clusterIndex) {
-    return setUpIndexes.get(clusterIndex);
   }
 
   /** Returns whether the cluster takes part in the workload, the faults and the sweep. */
@@ -50,10 +43,6 @@ public final class ClusterStates {
 
   public Optional<String> findFailure(int clusterIndex) {
     return Optional.ofNullable(failuresByIndex.get(clusterIndex));
-  }
-
-  public void markSetUp(int clusterIndex) {
-    setUpIndexes.set(clusterIndex);
   }
 
   /** Takes effect once it is durable, so that no successor sets up a cluster that has data. */

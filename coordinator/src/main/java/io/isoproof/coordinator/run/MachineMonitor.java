@@ -100,11 +100,7 @@ public final class MachineMonitor {
 
   /** Returns whether most of the cluster's nodes are on lost machines. No phase waits for it. */
   public boolean hasLostMajority(int clusterIndex) {
-    List<Location> nodes =
-        context
-            .getConfiguration()
-            .database()
-            .selectClusterPart(context.getPlacement().nodes(), clusterIndex);
+    List<Location> nodes = context.listNodeLocations(clusterIndex);
     return 2 * nodes.stream().filter(node -> isLost(node.agent())).count() > nodes.size();
   }
 

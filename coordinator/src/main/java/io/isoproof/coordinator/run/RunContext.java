@@ -7,6 +7,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunDescription;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /** What the parts of an active coordinator share. All of it is owned by {@link #loop}. */
@@ -105,6 +106,15 @@ public final class RunContext {
   /** Returns the current placement, unlike {@code run}, which lacks later replacements. */
   public Placement getPlacement() {
     return Objects.requireNonNull(host.getManifest().placement());
+  }
+
+  public int countClusters() {
+    return getConfiguration().database().countClusters();
+  }
+
+  /** Returns the cluster's managed nodes, or none if they are attached. */
+  public List<Placement.Location> listNodeLocations(int clusterIndex) {
+    return getConfiguration().database().selectClusterPart(getPlacement().nodes(), clusterIndex);
   }
 
   /** Returns whether the agent's work must move. Only {@link #isMachineLost} excuses anything. */

@@ -1,38 +1,26 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fault.FaultLog;
-import io.isoproof.coordinator.fault.FaultTranslator;
-import io.isoproof.coordinator.fault.MinoritySelector;
-import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.FaultResolver.ResolvedFault;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
-import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Starts each scheduled fault at its time, with its targets resolved. The intent is logged ahead,
@@ -52,13 +40,10 @@ public final class FaultScheduler {
   private static final long MAX_TOLERATED_LATENESS_MILLIS = 1_000;
 
   private final RunContext context;
-  private final NodeSupervisor nodes;
-  private final RecorderSupervisor recorders;
   private final FleetFaultEffects effects;
   private final FaultLog faultLog;
-  private final Supplier<Map<String, String>> movableProcessAgents;
   private final List<ScheduledFault> schedule;
-  private final Map<TargetRole, List<String>> processNames;
+  private final FaultResolver resolver;
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
   private final Throttle planningThrottle;
 
@@ -78,9 +63,6 @@ public final class FaultScheduler {
       Supplier<Map<String, String>> movableProcessAgents) {
     this.context = context;
     planningThrottle = context.createThrottle(PLANNING_INTERVAL);
-    this.movableProcessAgents = movableProcessAgents;
-    this.nodes = nodes;
-    this.recorders = recorders;
     List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
     effects = new FleetFaultEffects(context, nodes, predecessorLog);
     faultLog =
@@ -89,7 +71,14 @@ public final class FaultScheduler {
             new FaultLog.Timeouts(context.getTimeouts().heal(), context.getTimeouts().recovery()),
             loggedFaults.stream().filter(fault -> !isResumable(fault, predecessorLog)).toList());
     schedule = context.getConfiguration().generateSchedule();
-    processNames = context.getConfiguration().listProcessNames();
+    resolver =
+        new FaultResolver(
+            context,
+            nodes,
+            recorders,
+            faultLog,
+            movableProcessAgents,
+            context.getConfiguration().listProcessNames());
     for (FaultRecord fault : loggedFaults) {
       if (isResumable(fault, predecessorLog)) {
         faultLog.inheritIntent(fault);
@@ -171,7 +160,7 @@ public final class FaultScheduler {
     Optional<String> skipReason = findSkipReason(scheduled);
     Optional<FaultRecord> inherited = faultLog.findInheritedIntent(faultId);
     if (inherited.isPresent()) {
-      Map<String, Fault> parts = splitFault(inherited.get().specification());
+      Map<String, Fault> parts = resolver.splitFault(inherited.get().specification());
       if (skipReason.isEmpty() && parts.keySet().containsAll(inherited.get().agents())) {
         effects.addParts(faultId, parts);
         faultLog.resumeFault(faultId, scheduledMillis, durationMillis);
@@ -186,7 +175,8 @@ public final class FaultScheduler {
     if (primaries.isEmpty() && latenessMillis < PRIMARY_TIMEOUT_MILLIS) {
       return false;
     }
-    ResolvedFault fault = resolveFault(index, primaries.orElse(List.of()));
+    ResolvedFault fault =
+        resolver.resolveFault(faultId, scheduled.specification(), primaries.orElse(List.of()));
     if (skipReason.isPresent()) {
       skipFault(fault.intent(), skipReason.get());
     } else if (fault.partsByAgent().isEmpty()
@@ -200,7 +190,7 @@ public final class FaultScheduler {
   }
 
   private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
-    if (wouldStopRecording(fault.intent().specification())) {
+    if (resolver.wouldStopRecording(fault.intent().specification())) {
       String reason = "with the recorders that are not active, its targets would be a majority";
       context.printMessage("fault %d is not applied: %s".formatted(fault.intent().id(), reason));
       faultLog.rejectFault(fault.intent(), reason);
@@ -214,16 +204,13 @@ public final class FaultScheduler {
     if (!fault.skippable() || fault.specification().role() != TargetRole.DATABASE) {
       return Optional.empty();
     }
-    if (!isClusterStarted(fault.specification())) {
+    int clusterIndex = fault.specification().computeClusterIndex();
+    if (!context.clusters().isStarted(clusterIndex)) {
       return Optional.of("its cluster has not started");
     }
     return faultLog
-        .findRecoveringFault(fault.specification().computeClusterIndex())
+        .findRecoveringFault(clusterIndex)
         .map(previous -> "its cluster is still recovering from fault " + previous.id());
-  }
-
-  private boolean isClusterStarted(FaultSpecification fault) {
-    return context.clusters().isStarted(fault.computeClusterIndex());
   }
 
   private void skipFault(FaultRecord intent, String reason) {
@@ -238,42 +225,6 @@ public final class FaultScheduler {
           "fault %d skipped: %s (%s)"
               .formatted(intent.id(), specification.formatDescription(), reason));
     }
-  }
-
-  /** Returns whether a fault on a minority of the recorders would leave no majority active. */
-  private boolean wouldStopRecording(FaultSpecification fault) {
-    int minorityCount = (context.getPlacement().recorders().size() - 1) / 2;
-    return fault.role() == TargetRole.RECORDER
-        && fault.targets().size() <= minorityCount
-        && Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
-                .distinct()
-                .count()
-            > minorityCount;
-  }
-
-  /** Returns the processes of the role and cluster of {@code fault} that are down. */
-  private Set<String> listDownProcesses(FaultSpecification fault) {
-    Set<String> names = new LinkedHashSet<>();
-    if (fault.role() == TargetRole.DATABASE) {
-      listCandidates(fault.role(), fault).stream()
-          .filter(name -> !nodes.getTimeline().isUp(name))
-          .forEach(names::add);
-      // A report on a fault's effect can follow its confirmation.
-      names.addAll(faultLog.listHeldNodes());
-    } else {
-      listLocations(fault).stream()
-          .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
-          .forEach(location -> names.add(location.name()));
-      recorders
-          .listRecorders(status -> !RecorderSupervisor.isActive(status))
-          .forEach(recorder -> names.add(recorder.name()));
-      faultLog.listOpenFaults().stream()
-          .map(FaultRecord::specification)
-          .filter(open -> open.role() == fault.role() && open.kind().suspendsProcess())
-          .forEach(open -> names.addAll(open.targets()));
-    }
-    names.retainAll(listCandidates(fault.role(), fault));
-    return names;
   }
 
   /**
@@ -293,7 +244,8 @@ public final class FaultScheduler {
       if (primaries.isEmpty() || faultLog.findInheritedIntent(index + 1).isPresent()) {
         continue;
       }
-      ResolvedFault resolved = resolveFault(index, primaries.get());
+      ResolvedFault resolved =
+          resolver.resolveFault(index + 1, fault.specification(), primaries.get());
       if (faultLog.planFault(resolved.intent())) {
         effects.prepareAgents(resolved.partsByAgent());
       }
@@ -316,100 +268,5 @@ public final class FaultScheduler {
                         context.createThrottle(PRIMARY_SEARCH_INTERVAL)))
             .pollPrimaries()
         : Optional.of(List.of());
-  }
-
-  private record ResolvedFault(FaultRecord intent, Map<String, Fault> partsByAgent) {}
-
-  private ResolvedFault resolveFault(int index, List<String> primaries) {
-    int faultId = index + 1;
-    FaultSpecification specification =
-        resolveTargets(
-            schedule.get(index).specification(),
-            primaries,
-            new Random(
-                new SplittableRandom(context.getConfiguration().seed() + faultId).nextLong()));
-    Map<String, Fault> parts = splitFault(specification);
-    return new ResolvedFault(
-        FaultRecord.createIntent(
-            faultId, specification, List.copyOf(parts.keySet()), context.getWallTimeMillis()),
-        parts);
-  }
-
-  private FaultSpecification resolveTargets(
-      FaultSpecification fault, List<String> primaries, Random random) {
-    TargetSelector selector = fault.selector();
-    if (selector == TargetSelector.NAMED) {
-      return fault;
-    }
-    if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
-      return fault.withTargets(
-          selector,
-          new MinoritySelector(
-                  fault.role() == TargetRole.DATABASE
-                      ? context.database().getVoterGroups(fault.computeClusterIndex())
-                      : List.of(listCandidates(fault.role(), fault)))
-              .selectTargets(fault.targets(), listDownProcesses(fault)));
-    }
-    if (selector == TargetSelector.PRIMARIES) {
-      if (!primaries.isEmpty()) {
-        return fault.withTargets(selector, primaries);
-      }
-      selector = TargetSelector.ONE;
-    }
-    return fault.withTargets(
-        selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
-  }
-
-  /** Returns the processes of {@code role}. A database fault concerns only those of its cluster. */
-  private List<String> listCandidates(TargetRole role, FaultSpecification fault) {
-    if (role == TargetRole.AGENT) {
-      return context.fleet().listReadyAgents().stream()
-          .map(AgentSession::getName)
-          .sorted()
-          .toList();
-    }
-    List<String> names = processNames.getOrDefault(role, List.of());
-    return fault.role() == TargetRole.DATABASE ? selectClusterPart(names, fault) : names;
-  }
-
-  /** Returns the nodes of a database fault's cluster, or else the recorders. */
-  private List<Placement.Location> listLocations(FaultSpecification fault) {
-    return fault.role() == TargetRole.DATABASE
-        ? selectClusterPart(context.getPlacement().nodes(), fault)
-        : context.getPlacement().recorders();
-  }
-
-  private <T> List<T> selectClusterPart(List<T> elements, FaultSpecification fault) {
-    return context
-        .getConfiguration()
-        .database()
-        .selectClusterPart(elements, fault.computeClusterIndex());
-  }
-
-  private Map<String, Fault> splitFault(FaultSpecification fault) {
-    Predicate<String> isReachable = context.fleet()::isAgentResponsive;
-    if (fault.role() == TargetRole.AGENT || fault.role() == TargetRole.COORDINATOR) {
-      // Each target ends its own process.
-      return fault.targets().stream()
-          .filter(isReachable.or(_ -> fault.role() == TargetRole.COORDINATOR))
-          .collect(
-              Collectors.toMap(
-                  name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
-    }
-    if (fault.role() == TargetRole.DATABASE && !isClusterStarted(fault)) {
-      return Map.of();
-    }
-    Map<String, String> agentByProcess = new HashMap<>();
-    if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {
-      agentByProcess.putAll(movableProcessAgents.get());
-    }
-    listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
-    agentByProcess.values().removeIf(isReachable.negate());
-    agentByProcess.keySet().removeIf(nodes.getTimeline()::hasLostData);
-    return new FaultTranslator(
-            listCandidates(TargetRole.DATABASE, fault),
-            listCandidates(TargetRole.WORKER, fault),
-            agentByProcess)
-        .translateFault(fault);
   }
 }

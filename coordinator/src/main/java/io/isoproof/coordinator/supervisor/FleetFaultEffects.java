@@ -119,11 +119,7 @@ final class FleetFaultEffects implements FaultEffects {
   @Override
   public Map<String, String> locateNodes(FaultSpecification fault) {
     return fault.role() == TargetRole.DATABASE
-        ? context
-            .getConfiguration()
-            .database()
-            .selectClusterPart(context.getPlacement().nodes(), fault.computeClusterIndex())
-            .stream()
+        ? context.listNodeLocations(fault.computeClusterIndex()).stream()
             .collect(Collectors.toMap(Placement.Location::name, Placement.Location::agent))
         : Map.of();
   }

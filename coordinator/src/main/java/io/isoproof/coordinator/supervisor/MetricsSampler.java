@@ -79,7 +79,7 @@ public final class MetricsSampler {
             workload.takeRecordingLatency(),
             recorders.listHealth(),
             resourceUsage.summarizeRoles(),
-            workload.takeClusterProgress(context.getConfiguration().database().countClusters()));
+            workload.takeClusterProgress(context.countClusters()));
     lastSample = sample;
     lastSampleMillis = endMillis;
     context.log().appendRecord(sample);

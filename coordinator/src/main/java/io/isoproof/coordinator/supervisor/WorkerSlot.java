@@ -80,7 +80,7 @@ public final class WorkerSlot {
     return index;
   }
 
-  public int getClusterIndex() {
+  int getClusterIndex() {
     return clusterShare.clusterIndex();
   }
 

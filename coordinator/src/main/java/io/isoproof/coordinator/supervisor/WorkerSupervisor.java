@@ -107,8 +107,7 @@ public final class WorkerSupervisor {
   }
 
   private Stream<List<WorkerSlot>> streamClusters() {
-    return IntStream.range(0, context.getConfiguration().database().countClusters())
-        .mapToObj(this::listClusterProcesses);
+    return IntStream.range(0, context.countClusters()).mapToObj(this::listClusterProcesses);
   }
 
   /** Returns whether every available process has recorded all of its completions. */
@@ -187,7 +186,7 @@ public final class WorkerSupervisor {
    * @param isClusterSettled tells by its index whether no fault explains a cluster's silence
    */
   public void moveStalledProcesses(IntPredicate isClusterSettled) {
-    for (int index = 0; index < context.getConfiguration().database().countClusters(); index++) {
+    for (int index = 0; index < context.countClusters(); index++) {
       List<WorkerSlot> clusterProcesses = listClusterProcesses(index);
       boolean expectsCommits =
           mode == Mode.INVOKING

@@ -47,12 +47,7 @@ public final class SweepPlan {
     this.context = context;
     this.checker = checker;
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
-    keySpace =
-        new KeySpace(
-            workload.options(),
-            workload.workerCount(),
-            0,
-            context.getConfiguration().database().countClusters());
+    keySpace = new KeySpace(workload.options(), workload.workerCount(), 0, context.countClusters());
   }
 
   /**
@@ -65,8 +60,7 @@ public final class SweepPlan {
           (double) context.host().getRecentKeyCount()
               * keySpace.getRotationPeriod()
               / keySpace.getSlotCount()
-              / Math.min(
-                  context.getConfiguration().database().countClusters(), MAX_RECENT_KEY_DIVISOR);
+              / Math.min(context.countClusters(), MAX_RECENT_KEY_DIVISOR);
       retiredTotal =
           context.getConfiguration().sweepAllNodes()
               ? 0

@@ -12,11 +12,8 @@ import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkerActivity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,21 +188,6 @@ public sealed interface ControlRecord
       implements ControlRecord {
     public LogsSearched {
       errors = Objects.requireNonNullElse(errors, List.of());
-    }
-
-    List<ControlRecord> convertRecord() {
-      List<ControlRecord> records = new ArrayList<>();
-      for (String failure : failures) {
-        String[] fields = failure.split(": ", 2);
-        records.add(new LogMatched(timeMillis, fields[0], false, fields[1]));
-      }
-      SortedMap<String, String> problemsByNode = new TreeMap<>();
-      for (String error : errors) {
-        String[] fields = error.split(": ", 2);
-        problemsByNode.put(fields[0], fields[1]);
-      }
-      records.add(new LogsRead(timeMillis, false, nodeCount, null, List.of(), problemsByNode));
-      return records;
     }
   }
 

@@ -1,11 +1,13 @@
 package io.isoproof.run.log;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.DigestRecord;
-import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.ControlRecord.DatabaseInterrupted;
+import io.isoproof.run.log.ControlRecord.LogsSearched;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
 import io.isoproof.run.log.ControlRecord.ProcessExited;
 import io.isoproof.run.log.ControlRecord.RecorderReplaced;
@@ -25,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the control streams say about a run. Immutable after construction. */
@@ -49,7 +51,8 @@ public final class RunLog {
   private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
   private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
-  private final SweepLog sweeps = new SweepLog();
+  private final Map<Integer, ClusterSwept> sweepsByClusterIndex = new HashMap<>();
+  private final LegacyRecords legacyRecords = new LegacyRecords(this::applyRecord);
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
@@ -69,37 +72,7 @@ public final class RunLog {
 
   /** Replays a history's control streams. The log of an imported history has no run start. */
   public static RunLog readFromHistory(HistorySource history) {
-    return new RunLog(readRecords(history));
-  }
-
-  /** Returns the coordinators' records, ordered as for the constructor, and then the workers'. */
-  public static List<ControlRecord> readRecords(HistorySource history) {
-    Map<Integer, List<String>> streams = new HashMap<>();
-    List<ControlRecord> activities = new ArrayList<>();
-    for (var record : history.getControlRecords()) {
-      if (StreamIds.isControl(record.stream())) {
-        streams.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record.json());
-      } else if (!DigestRecord.isDigestRecord(record)) {
-        activities.add(
-            new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json())));
-      }
-    }
-    SortedMap<Integer, List<String>> streamsByEpoch = new TreeMap<>();
-    for (List<String> stream : streams.values()) {
-      if (stream.getFirst().contains(CoordinatorStarted.class.getSimpleName())
-          && ControlRecord.decodeJson(stream.getFirst()) instanceof CoordinatorStarted start) {
-        streamsByEpoch.put(start.epoch(), stream);
-      } else if (stream
-          .getFirst()
-          .contains(ControlRecord.DurabilityUndecided.class.getSimpleName())) {
-        streamsByEpoch.put(0, stream.subList(0, 1));
-      }
-    }
-    return Stream.concat(
-            streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
-                .map(ControlRecord::decodeJson),
-            activities.stream())
-        .toList();
+    return new RunLog(ControlStreams.readRecords(history));
   }
 
   private void applyRecord(ControlRecord record) {
@@ -133,16 +106,13 @@ public final class RunLog {
       case ActivityRecorded activity -> activities.add(activity);
       case NodeChanged change -> applyNodeChange(change);
       case ProcessExited exit when exit.role() == TargetRole.DATABASE ->
-          LegacyNodeRecords.convertExit(exit, workloadMillis).forEach(this::applyRecord);
+          legacyRecords.convertRecord(exit, workloadMillis);
       case ProcessExited exit -> {
         Long eventId = exit.eventId();
         if (eventId == null || exitKeys.add(List.of(exit.agent(), exit.name(), eventId))) {
           processExits.add(exit);
         }
       }
-      case DatabaseInterrupted interruption ->
-          LegacyNodeRecords.convertInterruption(interruption, workloadMillis)
-              .forEach(this::applyRecord);
       case MetricsSample sample -> {
         samples.add(sample);
         progressTimeMillis = sample.timeMillis();
@@ -150,11 +120,15 @@ public final class RunLog {
           workloadMillis = sample.elapsedMillis();
         }
       }
-      case ClusterSwept _, SweepEnded _, RereadsEnded _, ConvergenceSampled _ ->
-          sweeps.applyRecord(record);
+      case ClusterSwept sweep -> sweepsByClusterIndex.put(sweep.clusterIndex(), sweep);
+      case DatabaseInterrupted _,
+          LogsSearched _,
+          SweepEnded _,
+          RereadsEnded _,
+          ConvergenceSampled _ ->
+          legacyRecords.convertRecord(record, workloadMillis);
       case ControlRecord.RangesDigested _ -> {}
       case ControlRecord.DurabilityUndecided undecided -> undecidedDurability = undecided;
-      case ControlRecord.LogsSearched search -> search.convertRecord().forEach(this::applyRecord);
       case LogMatched match ->
           logMatchesByKey.putIfAbsent(List.of(match.node(), match.crash()), match);
       case LogsRead read -> logsRead = read;
@@ -244,7 +218,18 @@ public final class RunLog {
 
   /** Returns the result of each cluster's final sweep, or none if the test has no sweep. */
   public List<ClusterSwept> listSweeps() {
-    return findRunStart().map(start -> sweeps.listResults(start.configuration())).orElse(List.of());
+    TestConfiguration configuration =
+        findRunStart().map(CoordinatorStarted::configuration).orElse(null);
+    if (configuration == null || !configuration.durability()) {
+      return List.of();
+    }
+    return IntStream.range(0, configuration.database().countClusters())
+        .mapToObj(
+            index ->
+                requireNonNullElseGet(
+                    sweepsByClusterIndex.get(index),
+                    () -> legacyRecords.convertSweep(configuration, index)))
+        .toList();
   }
 
   public Optional<ControlRecord.DurabilityUndecided> findUndecidedDurability() {

@@ -1,5 +1,7 @@
 package io.isoproof.run.outcome;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.checker.CheckResult;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the run found in one cluster under test. Findings about the whole run are not in it.
@@ -74,20 +77,18 @@ public record ClusterOutcome(
   /** Returns what the workload and the sweep left untested, after the outage that explains it. */
   private static Optional<String> findUntestedPart(
       ClusterWorkload workload, Coverage coverage, Optional<String> sweepFailure) {
-    List<String> sentences = new ArrayList<>();
-    coverage
-        .findCommitShortfall(workload.formatSubject())
-        .ifPresentOrElse(
-            shortfall -> {
-              workload.describeLongestOutage().ifPresent(sentences::add);
-              sentences.add(shortfall);
-            },
-            () ->
-                sweepFailure
-                    .flatMap(_ -> workload.describeFinalOutage())
-                    .ifPresent(sentences::add));
-    sweepFailure.map(ClusterOutcome::describeSweepFailure).ifPresent(sentences::add);
-    return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(" ", sentences));
+    Optional<String> commitProblem = coverage.findInsufficientCommits(workload.formatSubject());
+    if (commitProblem.isEmpty() && sweepFailure.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<String> outage =
+        commitProblem.isPresent()
+            ? workload.describeLongestOutage()
+            : workload.describeFinalOutage();
+    return Optional.of(
+        Stream.of(outage, commitProblem, sweepFailure.map(ClusterOutcome::describeSweepFailure))
+            .flatMap(Optional::stream)
+            .collect(joining(" ")));
   }
 
   static String describeSweepFailure(String cause) {

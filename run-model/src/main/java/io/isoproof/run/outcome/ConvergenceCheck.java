@@ -22,19 +22,13 @@ final class ConvergenceCheck {
       return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "the run had no final sweep");
     }
     List<String> exemptions = describeNodes(nodes, Status.EXEMPT);
-    HealthCheck check =
-        HealthCheck.createResult(
+    return HealthCheck.createResult(
             NAME,
             describeNodes(nodes, Status.FAILED),
             describeNodes(nodes, Status.LAGGING, Status.NOT_CHECKED),
             "the recent keys were read on %d of %d nodes, and no append is missing there"
-                .formatted(nodes.size() - exemptions.size(), nodes.size()));
-    return check.status() == HealthCheck.Status.PASSED && !exemptions.isEmpty()
-        ? new HealthCheck(
-            NAME,
-            HealthCheck.Status.PARTLY_CHECKED,
-            check.detail() + "; " + HealthCheck.joinFindings(exemptions))
-        : check;
+                .formatted(nodes.size() - exemptions.size(), nodes.size()))
+        .withExemptions("", exemptions);
   }
 
   private static List<String> describeNodes(List<NodeResult> nodes, Status... statuses) {

@@ -115,7 +115,7 @@ public record Coverage(
   }
 
   /** Returns how the cluster {@code subject} committed too little, if it did. */
-  Optional<String> findCommitShortfall(String subject) {
+  Optional<String> findInsufficientCommits(String subject) {
     if (!isMajority(committingWindowCount, windowCount)) {
       return Optional.of(
           "%s committed appends and reads in only %d of the plan's %d windows."
@@ -129,7 +129,7 @@ public record Coverage(
   }
 
   /** Returns how too few of the whole run's faults took effect, if so. */
-  Optional<String> findFaultShortfall() {
+  Optional<String> findInsufficientFaults() {
     String advice = ". Read each fault's detail in results.json, and run 'isoproof doctor'.";
     if (plannedFaultCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
       return Optional.of("Only " + formatFaults() + advice);

@@ -44,6 +44,16 @@ public record HealthCheck(String name, Status status, String detail) {
         : new HealthCheck(name, Status.NOT_CHECKED, joinFindings(missingEvidence));
   }
 
+  /**
+   * Turns a pass into a partial one if there are {@code exemptions}, listed after {@code label}.
+   */
+  HealthCheck withExemptions(String label, List<String> exemptions) {
+    return status == Status.PASSED && !exemptions.isEmpty()
+        ? new HealthCheck(
+            name, Status.PARTLY_CHECKED, detail + "; " + label + joinFindings(exemptions))
+        : this;
+  }
+
   /** Quotes the first few of {@code findings}, and counts the others. */
   static String joinFindings(List<String> findings) {
     int omittedCount = findings.size() - MAX_QUOTED_FINDING_COUNT;

@@ -15,25 +15,18 @@ final class LogPatternCheck {
 
   static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
     Optional<LogsRead> logsRead = log.findLogsRead();
-    HealthCheck check =
-        HealthCheck.createResult(
+    List<String> exemptNodes =
+        logsRead.map(LogsRead::exemptNodes).orElse(List.of()).stream()
+            .filter(includedNodes)
+            .toList();
+    return HealthCheck.createResult(
             NAME,
             listMatches(log, includedNodes, false),
             logsRead
                 .map(read -> listProblems(read, includedNodes))
                 .orElse(List.of("the run ended before the logs were read to their end")),
-            logsRead.map(LogPatternCheck::describePass).orElse(""));
-    List<String> exemptNodes =
-        logsRead.stream()
-            .flatMap(read -> read.exemptNodes().stream())
-            .filter(includedNodes)
-            .toList();
-    return check.status() == HealthCheck.Status.PASSED && !exemptNodes.isEmpty()
-        ? new HealthCheck(
-            NAME,
-            HealthCheck.Status.PARTLY_CHECKED,
-            check.detail() + "; lost or stuck: " + HealthCheck.joinFindings(exemptNodes))
-        : check;
+            logsRead.map(LogPatternCheck::describePass).orElse(""))
+        .withExemptions("lost or stuck: ", exemptNodes);
   }
 
   /** Returns the lines that show a crash which its server survived. */

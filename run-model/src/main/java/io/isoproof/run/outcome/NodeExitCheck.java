@@ -30,8 +30,7 @@ final class NodeExitCheck {
     Predicate<String> isExempt =
         node -> log.getMachines().isNodeLost(node) || stuckNodes.contains(node);
     List<NodeChanged> unobserved = timeline.listUnobserved();
-    HealthCheck check =
-        HealthCheck.createResult(
+    return HealthCheck.createResult(
             NAME,
             Stream.concat(
                     describeChanges(timeline.listFailures(), includedNodes),
@@ -41,14 +40,9 @@ final class NodeExitCheck {
                     describeChanges(unobserved, includedNodes.and(isExempt.negate())),
                     LogPatternCheck.listMissingCrashEvidence(log, includedNodes).stream())
                 .toList(),
-            "no ready node exited on its own, and none failed in a requested stop");
-    List<String> exemptions = describeChanges(unobserved, includedNodes.and(isExempt)).toList();
-    return check.status() == HealthCheck.Status.PASSED && !exemptions.isEmpty()
-        ? new HealthCheck(
-            NAME,
-            HealthCheck.Status.PARTLY_CHECKED,
-            check.detail() + "; lost or stuck: " + HealthCheck.joinFindings(exemptions))
-        : check;
+            "no ready node exited on its own, and none failed in a requested stop")
+        .withExemptions(
+            "lost or stuck: ", describeChanges(unobserved, includedNodes.and(isExempt)).toList());
   }
 
   private static Stream<String> describeChanges(

@@ -34,7 +34,7 @@ public record RunDuration(
     return stoppedByUser ? actualMillis : plannedMillis;
   }
 
-  Optional<String> findShortfall() {
+  Optional<String> findInsufficientDuration() {
     return stoppedByUser || Coverage.isMajority(actualMillis, plannedMillis)
         ? Optional.empty()
         : Optional.of("The workload ran for only " + formatSummary() + ".");

@@ -42,7 +42,7 @@ public record RunEvidence(
   List<Finding> listFindings(RunLog log) {
     List<String> unknownReasons = new ArrayList<>();
     findExcessLoss(log).ifPresent(unknownReasons::add);
-    duration.findShortfall().ifPresent(unknownReasons::add);
+    duration.findInsufficientDuration().ifPresent(unknownReasons::add);
     List<String> untested =
         clusters.stream().flatMap(cluster -> cluster.findUnknownReason().stream()).toList();
     untested.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT).forEach(unknownReasons::add);
@@ -51,7 +51,7 @@ public record RunEvidence(
           "In all, %d of %d clusters were tested too little; results.json has each."
               .formatted(untested.size(), clusters.size()));
     }
-    coverage.findFaultShortfall().ifPresent(unknownReasons::add);
+    coverage.findInsufficientFaults().ifPresent(unknownReasons::add);
 
     List<Finding> findings = new ArrayList<>();
     unknownReasons.forEach(reason -> findings.add(Finding.createUnknown(reason)));

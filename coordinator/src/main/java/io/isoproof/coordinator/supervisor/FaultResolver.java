@@ -1,0 +1,169 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.coordinator.fault.FaultTranslator;
+import io.isoproof.coordinator.fault.MinoritySelector;
+import io.isoproof.coordinator.fleet.AgentSession;
+import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Chooses a scheduled fault's targets by the run's current state, and divides it among their
+ * agents. Owned by the event loop.
+ *
+ * @param movableProcessAgents returns the current agent of each worker process and the checker
+ */
+record FaultResolver(
+    RunContext context,
+    NodeSupervisor nodes,
+    RecorderSupervisor recorders,
+    FaultLog faultLog,
+    Supplier<Map<String, String>> movableProcessAgents,
+    Map<TargetRole, List<String>> processNames) {
+  record ResolvedFault(FaultRecord intent, Map<String, Fault> partsByAgent) {}
+
+  ResolvedFault resolveFault(int faultId, FaultSpecification scheduled, List<String> primaries) {
+    FaultSpecification specification =
+        resolveTargets(
+            scheduled,
+            primaries,
+            new Random(
+                new SplittableRandom(context.getConfiguration().seed() + faultId).nextLong()));
+    Map<String, Fault> parts = splitFault(specification);
+    return new ResolvedFault(
+        FaultRecord.createIntent(
+            faultId, specification, List.copyOf(parts.keySet()), context.getWallTimeMillis()),
+        parts);
+  }
+
+  private FaultSpecification resolveTargets(
+      FaultSpecification fault, List<String> primaries, Random random) {
+    TargetSelector selector = fault.selector();
+    if (selector == TargetSelector.NAMED) {
+      return fault;
+    }
+    if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
+      return fault.withTargets(
+          selector,
+          new MinoritySelector(
+                  fault.role() == TargetRole.DATABASE
+                      ? context.database().getVoterGroups(fault.computeClusterIndex())
+                      : List.of(listCandidates(fault.role(), fault)))
+              .selectTargets(fault.targets(), listDownProcesses(fault)));
+    }
+    if (selector == TargetSelector.PRIMARIES) {
+      if (!primaries.isEmpty()) {
+        return fault.withTargets(selector, primaries);
+      }
+      selector = TargetSelector.ONE;
+    }
+    return fault.withTargets(
+        selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
+  }
+
+  /** Returns the processes of {@code role}. A database fault concerns only those of its cluster. */
+  private List<String> listCandidates(TargetRole role, FaultSpecification fault) {
+    if (role == TargetRole.AGENT) {
+      return context.fleet().listReadyAgents().stream()
+          .map(AgentSession::getName)
+          .sorted()
+          .toList();
+    }
+    List<String> names = processNames.getOrDefault(role, List.of());
+    return fault.role() == TargetRole.DATABASE
+        ? context
+            .getConfiguration()
+            .database()
+            .selectClusterPart(names, fault.computeClusterIndex())
+        : names;
+  }
+
+  /** Returns the nodes of a database fault's cluster, or else the recorders. */
+  private List<Placement.Location> listLocations(FaultSpecification fault) {
+    return fault.role() == TargetRole.DATABASE
+        ? context.listNodeLocations(fault.computeClusterIndex())
+        : context.getPlacement().recorders();
+  }
+
+  Map<String, Fault> splitFault(FaultSpecification fault) {
+    Predicate<String> isReachable = context.fleet()::isAgentResponsive;
+    if (fault.role() == TargetRole.AGENT || fault.role() == TargetRole.COORDINATOR) {
+      // Each target ends its own process.
+      return fault.targets().stream()
+          .filter(isReachable.or(_ -> fault.role() == TargetRole.COORDINATOR))
+          .collect(
+              Collectors.toMap(
+                  name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
+    }
+    if (fault.role() == TargetRole.DATABASE
+        && !context.clusters().isStarted(fault.computeClusterIndex())) {
+      return Map.of();
+    }
+    Map<String, String> agentByProcess = new HashMap<>();
+    if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {
+      agentByProcess.putAll(movableProcessAgents.get());
+    }
+    listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
+    agentByProcess.values().removeIf(isReachable.negate());
+    agentByProcess.keySet().removeIf(nodes.getTimeline()::hasLostData);
+    return new FaultTranslator(
+            listCandidates(TargetRole.DATABASE, fault),
+            listCandidates(TargetRole.WORKER, fault),
+            agentByProcess)
+        .translateFault(fault);
+  }
+
+  /** Returns whether a fault on a minority of the recorders would leave no majority active. */
+  boolean wouldStopRecording(FaultSpecification fault) {
+    int minorityCount = (context.getPlacement().recorders().size() - 1) / 2;
+    return fault.role() == TargetRole.RECORDER
+        && fault.targets().size() <= minorityCount
+        && Stream.concat(listDownProcesses(fault).stream(), fault.targets().stream())
+                .distinct()
+                .count()
+            > minorityCount;
+  }
+
+  /** Returns the processes of the role and cluster of {@code fault} that are down. */
+  private Set<String> listDownProcesses(FaultSpecification fault) {
+    Set<String> names = new LinkedHashSet<>();
+    if (fault.role() == TargetRole.DATABASE) {
+      listCandidates(fault.role(), fault).stream()
+          .filter(name -> !nodes.getTimeline().isUp(name))
+          .forEach(names::add);
+      // A report on a fault's effect can follow its confirmation.
+      names.addAll(faultLog.listHeldNodes());
+    } else {
+      listLocations(fault).stream()
+          .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))
+          .forEach(location -> names.add(location.name()));
+      recorders
+          .listRecorders(status -> !RecorderSupervisor.isActive(status))
+          .forEach(recorder -> names.add(recorder.name()));
+      faultLog.listOpenFaults().stream()
+          .map(FaultRecord::specification)
+          .filter(open -> open.role() == fault.role() && open.kind().suspendsProcess())
+          .forEach(open -> names.addAll(open.targets()));
+    }
+    names.retainAll(listCandidates(fault.role(), fault));
+    return names;
+  }
+}

@@ -1,0 +1,50 @@
+package io.isoproof.run.log;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.workload.WorkerActivity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Decodes the control records of a history. */
+public final class ControlStreams {
+  private ControlStreams() {}
+
+  /** Returns the coordinators' records, by epoch and position, and then the workers'. */
+  public static List<ControlRecord> readRecords(HistorySource history) {
+    Map<Integer, List<String>> streams = new HashMap<>();
+    List<ControlRecord> activities = new ArrayList<>();
+    for (var record : history.getControlRecords()) {
+      if (StreamIds.isControl(record.stream())) {
+        streams.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record.json());
+      } else if (!DigestRecord.isDigestRecord(record)) {
+        activities.add(
+            new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json())));
+      }
+    }
+    SortedMap<Integer, List<String>> streamsByEpoch = new TreeMap<>();
+    for (List<String> stream : streams.values()) {
+      if (stream.getFirst().contains(CoordinatorStarted.class.getSimpleName())
+          && ControlRecord.decodeJson(stream.getFirst()) instanceof CoordinatorStarted start) {
+        streamsByEpoch.put(start.epoch(), stream);
+      } else if (stream
+          .getFirst()
+          .contains(ControlRecord.DurabilityUndecided.class.getSimpleName())) {
+        streamsByEpoch.put(0, stream.subList(0, 1));
+      }
+    }
+    return Stream.concat(
+            streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
+                .map(ControlRecord::decodeJson),
+            activities.stream())
+        .toList();
+  }
+}
