@@ -72,6 +72,9 @@ public final class ClusterSweep {
   /** A reread can reveal a commit whose other appends are missing, so the keys are listed again. */
   private static final int MAX_LISTING_COUNT = 3;
 
+  /** Ends the sweep of a cluster whose readable nodes change faster than they can be read. */
+  private static final int MAX_FAILOVER_COUNT = 5;
+
   /** As many as a report shows of one anomaly type. */
   private static final int EXAMPLE_COUNT = 8;
 
@@ -102,6 +105,7 @@ public final class ClusterSweep {
   private long keyCount;
   private CompletableFuture<Optional<CheckerMessage.IncompleteKeys.Page>> pageRequest =
       new CompletableFuture<>();
+  private int failoverCount;
   private int listingCount = 1;
   private boolean listingHasNewPage;
   private @Nullable Long nextListedKey;
@@ -175,15 +179,20 @@ public final class ClusterSweep {
       findFailure().ifPresentOrElse(this::finishSweep, this::takeStep);
     }
     if (state == State.DONE && nodes.stream().anyMatch(this::hasReturned)) {
-      // A pass needs evidence from every node that is not exempt in the end.
-      nodes.stream().filter(this::hasReturned).forEach(SweptNode::reactivate);
-      rereadPageHashes.clear();
-      listingCount = 1;
-      recoveryDeadlineMillis = Long.MAX_VALUE;
-      enterState(State.HEAL);
-      logEvidence();
+      restartSweep(); // A pass needs evidence from every node that is not exempt in the end.
     }
     tasks.pollTasks();
+  }
+
+  private void restartSweep() {
+    nodes.stream().filter(this::hasReturned).forEach(SweptNode::reactivate);
+    tasks.cancelTasks();
+    passStartMillis = OptionalLong.empty();
+    rereadPageHashes.clear();
+    listingCount = 1;
+    recoveryDeadlineMillis = Long.MAX_VALUE;
+    enterState(State.HEAL);
+    logEvidence();
   }
 
   private void takeStep() {
@@ -250,28 +259,46 @@ public final class ClusterSweep {
               _ -> {});
     }
     for (SweptNode node : listActiveNodes()) {
-      if (supervisors.nodes().isNodeLost(node.name)) {
+      if (isLost(node)) {
         node.deactivate(Status.EXEMPT, "is lost");
-      } else if (node.pollReadiness() && unreadableNames.contains(node.name)) {
+      } else if (node.pollReadiness() && isUnreadable(node)) {
         node.clearStatus();
         node.deactivate(Status.EXEMPT, "cannot be read by design");
+      } else if (isStuck(node)) {
+        node.deactivate(Status.EXEMPT, "has a stuck fault");
       }
     }
-    List<SweptNode> stuckNodes =
-        listActiveNodes().stream()
-            .filter(node -> supervisors.faults().isNodeStuck(node.name))
-            .toList();
-    // If every node is stuck, the keys must still be read somewhere.
-    if (stuckNodes.size() < listActiveNodes().size()) {
-      stuckNodes.forEach(node -> node.deactivate(Status.EXEMPT, "has a stuck fault"));
+    if (listActiveNodes().isEmpty()
+        && nodes.stream().anyMatch(this::hasReturned)
+        && failoverCount++ < MAX_FAILOVER_COUNT) {
+      restartSweep();
     }
   }
 
+  private boolean isLost(SweptNode node) {
+    return supervisors.nodes().isNodeLost(node.name);
+  }
+
+  /** False while no readable node is left, because a failover can make {@code node} one. */
+  private boolean isUnreadable(SweptNode node) {
+    return unreadableNames.contains(node.name)
+        && nodes.stream()
+            .anyMatch(other -> !isLost(other) && !unreadableNames.contains(other.name));
+  }
+
+  /** False if every readable node is stuck, because the keys must still be read somewhere. */
+  private boolean isStuck(SweptNode node) {
+    return supervisors.faults().isNodeStuck(node.name)
+        && nodes.stream()
+            .anyMatch(
+                other ->
+                    !isLost(other)
+                        && !isUnreadable(other)
+                        && !supervisors.faults().isNodeStuck(other.name));
+  }
+
   private boolean hasReturned(SweptNode node) {
-    return node.isExempted()
-        && !supervisors.nodes().isNodeLost(node.name)
-        && !supervisors.faults().isNodeStuck(node.name)
-        && !unreadableNames.contains(node.name);
+    return node.isExempted() && !isLost(node) && !isStuck(node) && !isUnreadable(node);
   }
 
   private void pollHeals() {

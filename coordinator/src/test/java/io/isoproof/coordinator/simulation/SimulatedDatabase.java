@@ -50,6 +50,9 @@ final class SimulatedDatabase {
   /** Whether the last node by design serves no reads, which the plugin declares. */
   boolean hasUnreadableNode;
 
+  /** If not negative, the only node that serves reads, as a primary with cold standbys does. */
+  int readableNodeIndex = -1;
+
   /** Whether the last node is yet to exit with {@link #NORMAL_EXIT_CODE}. */
   boolean exitsNormally;
 
@@ -489,8 +492,13 @@ final class SimulatedDatabase {
   boolean servesReads(SimulatedProcess client, int nodeIndex) {
     return answers(client, nodeIndex)
         && !hasOccurred(DatabaseDefect.HANGS)
-        && !(nodeIndex == DEFECTIVE_NODE_INDEX
-            && (hasUnreadableNode || hasOccurred(DatabaseDefect.REFUSES_READS)));
+        && !isUnreadable(nodeIndex)
+        && !(nodeIndex == DEFECTIVE_NODE_INDEX && hasOccurred(DatabaseDefect.REFUSES_READS));
+  }
+
+  boolean isUnreadable(int nodeIndex) {
+    return (hasUnreadableNode && nodeIndex == DEFECTIVE_NODE_INDEX)
+        || (readableNodeIndex >= 0 && nodeIndex != readableNodeIndex);
   }
 
   /** Reads one node's own copy. Returns empty if that node does not answer. */

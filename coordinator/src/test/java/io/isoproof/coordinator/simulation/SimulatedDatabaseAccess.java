@@ -46,9 +46,14 @@ record SimulatedDatabaseAccess(
   @Override
   public CompletableFuture<List<String>> findUnreadableNodes(int clusterIndex) {
     return answerLater(
-        databases.get(clusterIndex).hasUnreadableNode
-            ? List.of(assignment.listNodes(clusterIndex).getLast().name())
-            : List.of());
+        assignment.listNodes(clusterIndex).stream()
+            .filter(
+                node ->
+                    databases
+                        .get(clusterIndex)
+                        .isUnreadable(assignment.toClusterNode(node).index()))
+            .map(Node::name)
+            .toList());
   }
 
   @Override

@@ -183,6 +183,27 @@ class SweepScenarioTest {
     assertThat(measureMillisToEnd(result)).isLessThan(4_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE, VALID", "LOST_WRITE, INVALID"})
+  void sweepFollowsAFailoverOfTheOnlyReadableNode(DatabaseDefect defect, Kind expectedKind) {
+    startRun(defect);
+    run.database.readableNodeIndex = 0;
+    run.scheduleInPhase(RunPhase.HEALING, 700, () -> run.database.readableNodeIndex = 1);
+
+    assertStatuses(awaitOutcome(expectedKind), Status.EXEMPT, Status.PASSED, Status.EXEMPT);
+  }
+
+  @Test
+  void sweepAwaitsAFailoverIfTheOnlyReadableNodeIsLost() {
+    startRun(DatabaseDefect.NONE);
+    run.database.readableNodeIndex = 2;
+    run.scheduleInPhase(
+        RunPhase.HEALING, 700, () -> failNodeMachine("n3", FailureKind.CRASH, PERMANENT));
+    run.scheduleInPhase(RunPhase.HEALING, 30_000, () -> run.database.readableNodeIndex = 1);
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.EXEMPT, Status.PASSED, Status.EXEMPT);
+  }
+
   @Test
   void onlyWorkerProcessMovesIfItCannotReachANode() {
     startRun(DatabaseDefect.NONE);
