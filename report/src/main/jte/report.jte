@@ -12,6 +12,7 @@
       @endfor
     </section>
   @endif
+  @template.models(page = page)
   @if(!page.report().listClusters().isEmpty())
     @template.clusters(clusters = page.report().listClusters())
   @endif

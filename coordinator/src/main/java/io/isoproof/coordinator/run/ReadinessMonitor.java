@@ -52,6 +52,17 @@ public final class ReadinessMonitor {
   }
 
   /**
+   * Returns whether the node was ready within {@code timeouts.recovery}, but a check that began at
+   * or after {@code sinceMillis} says that it is not any more. Starts such a check if one is due.
+   */
+  public boolean pollLossOfReadiness(String nodeName, long sinceMillis) {
+    ReadinessProbe probe = getChecks(nodeName).ownProbe;
+    return probe.hasSucceeded(sinceMillis - context.getTimeouts().recovery().toMillis())
+        && !probe.pollReadiness(sinceMillis)
+        && probe.isAnswerNegative(sinceMillis);
+  }
+
+  /**
    * Returns the agent that found the node ready since {@code sinceMillis}, if only an agent did.
    */
   public Optional<AgentSession> findReachingAgent(String nodeName, long sinceMillis) {

@@ -18,6 +18,7 @@ final class ReadinessProbe {
   private long nextCallMillis = Long.MIN_VALUE;
   private long lastCallMillis = Long.MIN_VALUE;
   private long lastSuccessfulCallMillis = Long.MIN_VALUE;
+  private long lastNegativeCallMillis = Long.MIN_VALUE;
   private @Nullable Throwable lastError;
 
   ReadinessProbe(
@@ -30,6 +31,15 @@ final class ReadinessProbe {
   /** Returns whether a check that began at or after {@code sinceMillis} has succeeded. */
   boolean hasSucceeded(long sinceMillis) {
     return lastSuccessfulCallMillis >= sinceMillis;
+  }
+
+  /**
+   * Returns whether the latest answer is "not ready", from a check that began at or after {@code
+   * sinceMillis}.
+   */
+  boolean isAnswerNegative(long sinceMillis) {
+    return lastNegativeCallMillis >= sinceMillis
+        && lastNegativeCallMillis > lastSuccessfulCallMillis;
   }
 
   /** Returns {@link #hasSucceeded}, and otherwise starts a check if one is due. */
@@ -61,8 +71,9 @@ final class ReadinessProbe {
   private void finishCall(long startMillis, boolean ready, @Nullable Throwable error) {
     if (ready) {
       lastSuccessfulCallMillis = Math.max(lastSuccessfulCallMillis, startMillis);
-    }
-    if (error != null) {
+    } else if (error == null) {
+      lastNegativeCallMillis = Math.max(lastNegativeCallMillis, startMillis);
+    } else {
       lastError = error;
     }
     if (startMillis == lastCallMillis) {

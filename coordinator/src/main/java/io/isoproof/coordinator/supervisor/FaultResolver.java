@@ -79,6 +79,13 @@ record FaultResolver(
         selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
   }
 
+  /** Returns the nodes of the cluster of {@code fault} that are up. */
+  List<String> listUpNodes(FaultSpecification fault) {
+    return listCandidates(TargetRole.DATABASE, fault).stream()
+        .filter(nodes.getTimeline()::isUp)
+        .toList();
+  }
+
   /** Returns the processes of {@code role}. A database fault concerns only those of its cluster. */
   private List<String> listCandidates(TargetRole role, FaultSpecification fault) {
     if (role == TargetRole.AGENT) {

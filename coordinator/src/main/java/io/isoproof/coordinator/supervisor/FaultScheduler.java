@@ -36,6 +36,9 @@ public final class FaultScheduler {
   /** How long after its scheduled start a fault waits for a first answer about the primaries. */
   private static final long PRIMARY_TIMEOUT_MILLIS = 500;
 
+  /** How long before a random fault its cluster's readiness is checked. */
+  private static final long READINESS_LEAD_MILLIS = 500;
+
   /** A fault that is later than this ends on time, but lasts at least this long. */
   private static final long MAX_TOLERATED_LATENESS_MILLIS = 1_000;
 
@@ -135,7 +138,7 @@ public final class FaultScheduler {
       }
     }
     if (planningThrottle.tryAcquire()) {
-      planFaults(elapsedMillis + PLANNING_LEAD_MILLIS);
+      planFaults(elapsedMillis);
     }
   }
 
@@ -157,7 +160,7 @@ public final class FaultScheduler {
                 Math.max(remainingMillis, MAX_TOLERATED_LATENESS_MILLIS));
     boolean mayAwaitAgents =
         remainingMillis > 0 && latenessMillis < context.getTimeouts().agent().toMillis();
-    Optional<String> skipReason = findSkipReason(scheduled);
+    Optional<String> skipReason = findSkipReason(scheduled, scheduledMillis);
     Optional<FaultRecord> inherited = faultLog.findInheritedIntent(faultId);
     if (inherited.isPresent()) {
       Map<String, Fault> parts = resolver.splitFault(inherited.get().specification());
@@ -200,7 +203,7 @@ public final class FaultScheduler {
     faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
   }
 
-  private Optional<String> findSkipReason(ScheduledFault fault) {
+  private Optional<String> findSkipReason(ScheduledFault fault, long scheduledMillis) {
     if (!fault.skippable() || fault.specification().role() != TargetRole.DATABASE) {
       return Optional.empty();
     }
@@ -210,7 +213,30 @@ public final class FaultScheduler {
     }
     return faultLog
         .findRecoveringFault(clusterIndex)
-        .map(previous -> "its cluster is still recovering from fault " + previous.id());
+        .map(previous -> "its cluster is still recovering from fault " + previous.id())
+        .or(
+            () ->
+                pollUnreadyNode(fault.specification(), scheduledMillis)
+                    .map(node -> node + " is no longer ready"));
+  }
+
+  /**
+   * Returns a node that has stopped being ready without an open fault. A fault's effect can reach
+   * any node of its cluster seconds after the heal (journal/healed-faults.md).
+   */
+  private Optional<String> pollUnreadyNode(FaultSpecification fault, long scheduledMillis) {
+    if (!isClusterSettled(fault.computeClusterIndex())) {
+      return Optional.empty();
+    }
+    List<String> unreadyNodes =
+        resolver.listUpNodes(fault).stream()
+            .filter(
+                node ->
+                    context
+                        .readiness()
+                        .pollLossOfReadiness(node, scheduledMillis - READINESS_LEAD_MILLIS))
+            .toList();
+    return unreadyNodes.stream().findFirst();
   }
 
   private void skipFault(FaultRecord intent, String reason) {
@@ -228,17 +254,21 @@ public final class FaultScheduler {
   }
 
   /**
-   * Plans the faults that start before {@code endMillis}. It stops at a crash of the coordinator,
-   * because a successor starts no logged intent of the harness's own processes.
+   * Plans the faults that start soon after {@code elapsedMillis}. It stops at a crash of the
+   * coordinator, because a successor starts no logged intent of the harness's own processes.
    */
-  private void planFaults(long endMillis) {
+  private void planFaults(long elapsedMillis) {
     for (int index = handledIndexes.nextClearBit(0);
         index < schedule.size();
         index = handledIndexes.nextClearBit(index + 1)) {
       ScheduledFault fault = schedule.get(index);
-      if (fault.startMillis() > endMillis
+      long leadMillis = fault.startMillis() - elapsedMillis;
+      if (leadMillis > PLANNING_LEAD_MILLIS
           || fault.specification().role() == TargetRole.COORDINATOR) {
         return;
+      }
+      if (leadMillis <= READINESS_LEAD_MILLIS) {
+        var _ = findSkipReason(fault, context.getClockMillis() + leadMillis); // Starts the checks.
       }
       Optional<List<String>> primaries = pollPrimaries(index);
       if (primaries.isEmpty() || faultLog.findInheritedIntent(index + 1).isPresent()) {

@@ -82,6 +82,24 @@ class FaultScenarioTest {
   }
 
   @Test
+  void faultIsSkippedWhileAnyNodeHasStoppedBeingReady() {
+    startRun(
+        1,
+        createFault(2, 4, FaultKind.PAUSE, true, "n1"),
+        createFault(10, 12, FaultKind.PAUSE, true, "n1"),
+        createFault(20, 22, FaultKind.PAUSE, true, "n1"));
+    scheduleAt(8_000, () -> run.database.getNode(1).broken = true);
+    scheduleAt(13_000, () -> run.database.getNode(1).broken = false);
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(log.getSkippedFaults())
+        .extracting(FaultSkipped::reason)
+        .containsExactly("n2 is no longer ready");
+    assertThat(log.getFaults()).extracting(FaultRecord::id).containsExactly(1, 3);
+  }
+
+  @Test
   void onlySkippableFaultsAreSkippedDuringARecoveryAndASuccessorKeepsThat() {
     startRun(
         1,
