@@ -54,7 +54,7 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
   }
 
   RangeKeys listOlderKeys() {
-    return new RangeKeys(keySpace, transactionCount, false);
+    return new RangeKeys(keySpace, transactionCount);
   }
 
   /** Returns what a checker that has a read of every list would expect. */
@@ -92,7 +92,7 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
   }
 
   private void writeDocuments(Path directory) throws IOException {
-    SweepShare allKeys = new SweepShare(keySpace, transactionCount, 0, 1, KEYS_PER_CHECKPOINT);
+    SweepShare allKeys = new SweepShare(keySpace, 0, transactionCount, 0, 1, KEYS_PER_CHECKPOINT);
     try (CheckpointStore store = new CheckpointStore(directory)) {
       long logIndex = 0;
       for (LongList keys = allKeys.pollChunk(); !keys.isEmpty(); keys = allKeys.pollChunk()) {

@@ -170,7 +170,7 @@ final class ActiveCoordinator {
                 .collect(Collectors.joining(", ")));
     loop.runUntil(
         () -> {
-          recorders.findStartFailure().ifPresent(StartupPhase::rejectRun);
+          StartupPhase.rejectFailure(recorders.findStartFailure());
           return recorders.hasMajority() || host.isStopRequested();
         },
         context.getTimeouts().startup());

@@ -82,12 +82,13 @@ final class ClusterStart {
               .formatted(
                   nodeNames.stream().filter(context.machines()::isNodeLost).count(),
                   nodeNames.size()));
-    } else if (pollStep()) {
-      step = Step.values()[step.ordinal() + 1];
-      stepStartMillis = context.getClockMillis();
-      if (step == Step.ENDED) {
-        context.clusters().logStart(clusterIndex);
-      }
+    } else if (step == Step.READINESS && pollUnreadyNodes().isEmpty()) {
+      enterStep(Step.SET_UP);
+    } else if (step == Step.SET_UP && pollSetUp()) {
+      enterStep(Step.WORKERS);
+    } else if (step == Step.WORKERS && supervisors.workers.hasResponsiveMajority(clusterIndex)) {
+      enterStep(Step.ENDED);
+      context.clusters().logStart(clusterIndex);
     } else if (context.getClockMillis() - stepStartMillis
         > context.getTimeouts().startup().toMillis()) {
       cancelStart();
@@ -108,13 +109,9 @@ final class ClusterStart {
     }
   }
 
-  private boolean pollStep() {
-    return switch (step) {
-      case READINESS -> pollUnreadyNodes().isEmpty();
-      case SET_UP -> pollSetUp();
-      case WORKERS -> supervisors.workers.hasResponsiveMajority(clusterIndex);
-      case ENDED -> false;
-    };
+  private void enterStep(Step next) {
+    step = next;
+    stepStartMillis = context.getClockMillis();
   }
 
   /** Leaves out a minority that no agent can start: its agents are away, or its data is lost. */

@@ -69,7 +69,7 @@ final class StartupPhase {
         .loop()
         .runUntil(
             () -> {
-              supervisors.checker.findStartFailure().ifPresent(StartupPhase::rejectRun);
+              rejectFailure(supervisors.checker.findStartFailure());
               return condition.getAsBoolean()
                   || EarlyEnd.findCause(context, supervisors).isPresent();
             },
@@ -80,7 +80,7 @@ final class StartupPhase {
     if (context.clusters().isAnyStarted()) {
       return Optional.empty();
     }
-    starts.forEach(start -> start.findConfigurationError().ifPresent(StartupPhase::rejectRun));
+    starts.forEach(start -> rejectFailure(start.findConfigurationError()));
     return Optional.of(
         new EarlyEnd(
             context
@@ -91,7 +91,10 @@ final class StartupPhase {
             false));
   }
 
-  static void rejectRun(String reason) {
-    throw new ConfigurationException(reason);
+  /** Ends the run as bad input if there is a {@code failure}. */
+  static void rejectFailure(Optional<String> failure) {
+    if (failure.isPresent()) {
+      throw new ConfigurationException(failure.get());
+    }
   }
 }

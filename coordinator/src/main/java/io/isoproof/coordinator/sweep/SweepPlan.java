@@ -80,7 +80,7 @@ public final class SweepPlan {
   }
 
   List<Integer> listOlderRanges() {
-    int count = retiredTotal == 0 ? 0 : new RangeKeys(keySpace, retiredTotal, false).countRanges();
+    int count = retiredTotal == 0 ? 0 : new RangeKeys(keySpace, retiredTotal).countRanges();
     return IntStream.range(0, count).boxed().toList();
   }
 

@@ -111,7 +111,6 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
                 worker.keySpace,
                 recent.retiredTotal(),
                 recent.invocationTotal(),
-                true,
                 recent.shareIndex(),
                 recent.shareCount(),
                 CHUNK_KEY_COUNT);
@@ -121,7 +120,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
             .toList();
       }
       case KeySelection.Older older -> {
-        RangeKeys keys = new RangeKeys(worker.keySpace, older.retiredTotal(), false);
+        RangeKeys keys = new RangeKeys(worker.keySpace, older.retiredTotal());
         yield older.ranges().stream().flatMap(range -> keys.listKeys(range).stream()).toList();
       }
     };

@@ -13,17 +13,11 @@ public final class RangeKeys {
   /** For each slot, the highest end generation of it and all later slots. */
   private final long[] maxEndGenerations;
 
-  /**
-   * Selects the keys that have retired at {@code invocationTotal}.
-   *
-   * @param includesLiveKeys whether to add the keys that are live then
-   */
-  public RangeKeys(KeySpace keySpace, long invocationTotal, boolean includesLiveKeys) {
+  /** Selects the keys that have retired at {@code invocationTotal}. */
+  public RangeKeys(KeySpace keySpace, long invocationTotal) {
     this.keySpace = keySpace;
     endGenerations = new long[keySpace.getSlotCount()];
-    Arrays.setAll(
-        endGenerations,
-        slot -> keySpace.getGeneration(slot, invocationTotal) + (includesLiveKeys ? 1 : 0));
+    Arrays.setAll(endGenerations, slot -> keySpace.getGeneration(slot, invocationTotal));
     maxEndGenerations = new long[endGenerations.length + 1];
     for (int slot = endGenerations.length - 1; slot >= 0; slot--) {
       maxEndGenerations[slot] = Math.max(endGenerations[slot], maxEndGenerations[slot + 1]);

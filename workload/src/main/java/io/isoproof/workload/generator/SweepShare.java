@@ -17,7 +17,6 @@ public final class SweepShare {
 
   private final KeySpace keySpace;
   private final long invocationTotal;
-  private final boolean includesLiveKeys;
   private final int shareIndex;
   private final int shareCount;
   private final int chunkSize;
@@ -27,23 +26,14 @@ public final class SweepShare {
   private long windowEnd;
   private long chunkIndex;
 
-  /** Creates a share of all keys that have been live up to {@code invocationTotal}. */
-  public SweepShare(
-      KeySpace keySpace, long invocationTotal, int shareIndex, int shareCount, int chunkSize) {
-    this(keySpace, 0, invocationTotal, true, shareIndex, shareCount, chunkSize);
-  }
-
   /**
-   * Creates a share of the keys that retire after {@code firstTotal}, up to {@code
+   * Creates a share of the keys that are live at any total from {@code firstTotal} to {@code
    * invocationTotal}.
-   *
-   * @param includesLiveKeys whether to add the keys that are still live at {@code invocationTotal}
    */
   public SweepShare(
       KeySpace keySpace,
       long firstTotal,
       long invocationTotal,
-      boolean includesLiveKeys,
       int shareIndex,
       int shareCount,
       int chunkSize) {
@@ -53,7 +43,6 @@ public final class SweepShare {
     }
     this.keySpace = keySpace;
     this.invocationTotal = invocationTotal;
-    this.includesLiveKeys = includesLiveKeys;
     this.shareIndex = shareIndex;
     this.shareCount = shareCount;
     this.chunkSize = chunkSize;
@@ -96,7 +85,7 @@ public final class SweepShare {
     for (int slot = 0; slot < nextGenerations.length; slot++) {
       long endGeneration =
           windowEnd > invocationTotal
-              ? keySpace.getGeneration(slot, invocationTotal) + (includesLiveKeys ? 1 : 0)
+              ? keySpace.getGeneration(slot, invocationTotal) + 1
               : keySpace.getGeneration(slot, windowEnd);
       while (nextGenerations[slot] < endGeneration) {
         groupKeys.add(keySpace.getKey(slot, nextGenerations[slot]++));

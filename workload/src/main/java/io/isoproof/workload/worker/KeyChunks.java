@@ -43,7 +43,6 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
             keySpace,
             recent.retiredTotal(),
             recent.invocationTotal(),
-            true,
             recent.shareIndex(),
             recent.shareCount(),
             chunkSize);
@@ -64,7 +63,7 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
             .flatMap(range -> Stream.ofNullable(digestsByRange.get(range)))
             .flatMap(digest -> digest.excludedKeys().stream())
             .filter(key -> keySpace.hasRetired(key, older.retiredTotal()));
-    RangeKeys rangeKeys = new RangeKeys(keySpace, older.retiredTotal(), false);
+    RangeKeys rangeKeys = new RangeKeys(keySpace, older.retiredTotal());
     return Stream.concat(
         splitKeys(excludedKeys)
             .map(

@@ -25,7 +25,7 @@ class KeyCoverageTest {
 
     for (int shareIndex = 0; shareIndex < shareCount; shareIndex++) {
       drainKeys(
-          new SweepShare(keySpace, invocationTotal, shareIndex, shareCount, 7)::pollChunk, keys);
+          new SweepShare(keySpace, 0, invocationTotal, shareIndex, shareCount, 7)::pollChunk, keys);
     }
 
     assertThat(keys.longStream().sorted().toArray())
@@ -38,7 +38,7 @@ class KeyCoverageTest {
     LongList keys = new LongArrayList();
 
     for (int shareIndex = 0; shareIndex < 2; shareIndex++) {
-      drainKeys(new SweepShare(keySpace, 70_000_000, shareIndex, 2, 999)::pollChunk, keys);
+      drainKeys(new SweepShare(keySpace, 0, 70_000_000, shareIndex, 2, 999)::pollChunk, keys);
     }
 
     assertThat(keys.longStream().sorted().toArray())
