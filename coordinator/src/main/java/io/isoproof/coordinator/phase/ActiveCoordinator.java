@@ -12,6 +12,7 @@ import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.ExitMonitor;
 import io.isoproof.coordinator.supervisor.HangDetector;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.ConfigurationException;
@@ -152,7 +153,7 @@ final class ActiveCoordinator {
           new RunPhases(
               context,
               predecessorLog,
-              new Supervisors(context, predecessorLog, exitMonitor, recorders));
+              Supervisors.startSupervisors(context, predecessorLog, exitMonitor, recorders));
       return phases.runPhases();
     } catch (ConfigurationException e) {
       return new RunOutcome(

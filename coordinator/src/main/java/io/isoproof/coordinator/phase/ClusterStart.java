@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.ReadinessMonitor;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.placement.Placement.Location;
 import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ final class ClusterStart {
       enterStep(Step.SET_UP);
     } else if (step == Step.SET_UP && pollSetUp()) {
       enterStep(Step.WORKERS);
-    } else if (step == Step.WORKERS && supervisors.workers.hasResponsiveMajority(clusterIndex)) {
+    } else if (step == Step.WORKERS && supervisors.workers().hasResponsiveMajority(clusterIndex)) {
       enterStep(Step.ENDED);
       context.clusters().logStart(clusterIndex);
     } else if (context.getClockMillis() - stepStartMillis
@@ -120,7 +121,8 @@ final class ClusterStart {
         context.listNodeLocations(clusterIndex).stream()
             .filter(
                 node ->
-                    context.isAgentAway(node.agent()) || supervisors.nodes.isNodeLost(node.name()))
+                    context.isAgentAway(node.agent())
+                        || supervisors.nodes().isNodeLost(node.name()))
             .map(Location::name)
             .toList();
     return 2 * absentNames.size() > nodeNames.size()
@@ -130,7 +132,7 @@ final class ClusterStart {
 
   private List<String> pollUnreadyNodes() {
     return listRequiredNodes().stream()
-        .filter(name -> !supervisors.nodes.pollReadiness(name, startMillis))
+        .filter(name -> !supervisors.nodes().pollReadiness(name, startMillis))
         .toList();
   }
 
@@ -139,7 +141,7 @@ final class ClusterStart {
     return names.isEmpty()
         ? "the database set-up did not begin"
         : "%d database nodes did not accept connections, such as %s"
-            .formatted(names.size(), supervisors.nodes.describeFailure(names.getFirst()));
+            .formatted(names.size(), supervisors.nodes().describeFailure(names.getFirst()));
   }
 
   /** A call that hangs is followed by another after half of the timeout, or after a loss. */
@@ -156,7 +158,7 @@ final class ClusterStart {
     // The database does not fence a coordinator that has been replaced.
     if ((nowMillis >= nextSetUpMillis || nodeCount < setUpNodeCount)
         && pollUnreadyNodes().isEmpty()
-        && supervisors.recorders.isEpochCurrent()) {
+        && supervisors.recorders().isEpochCurrent()) {
       startSetUp()
           .ifPresent(
               call -> {
@@ -197,7 +199,7 @@ final class ClusterStart {
         .map(error -> "database: " + EventLoop.describeError(error))
         .findFirst()
         .or(this::findRepeatedNodeFailure)
-        .or(supervisors.workers::findStartFailure);
+        .or(supervisors.workers()::findStartFailure);
   }
 
   private Optional<String> findRepeatedNodeFailure() {

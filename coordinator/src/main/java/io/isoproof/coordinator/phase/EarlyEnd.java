@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import java.util.Optional;
 
 /**
@@ -17,11 +18,11 @@ record EarlyEnd(String reason, boolean requestedByUser) {
       return Optional.of(new EarlyEnd("a stop was requested", true));
     }
     if (context.getConfiguration().failFast()
-        && !supervisors.checker.listAnomalyTypes().isEmpty()) {
+        && !supervisors.checker().listAnomalyTypes().isEmpty()) {
       return Optional.of(new EarlyEnd("an anomaly was proven, and fail-fast is set", true));
     }
     return supervisors
-        .recorders
+        .recorders()
         .findWorkloadStopReason()
         .map(reason -> new EarlyEnd(reason, false));
   }

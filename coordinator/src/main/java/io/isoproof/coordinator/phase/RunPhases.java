@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -59,7 +60,7 @@ final class RunPhases {
     startup.cancelStarts();
     timer.startTimer(
         predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
-            ? supervisors.sampler.getElapsedMillis() - predecessorLog.getWorkloadMillis()
+            ? supervisors.sampler().getElapsedMillis() - predecessorLog.getWorkloadMillis()
             : 0);
     phases.enterPhase(RunPhase.HEALING, earlyEnd.orElse(null));
     workload.endWorkload();
@@ -73,15 +74,15 @@ final class RunPhases {
       timer.endPhase("heal");
     }
     workload.awaitHeals(context::isMachineLost);
-    supervisors.faults.getFaultLog().reportOpenFaultsAsStuck();
+    supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     if (!context.getConfiguration().health().logPatterns().isEmpty()
         && !context.getConfiguration().database().leaveRunning()
         && !sweepPrevented) {
       phases.awaitDurableLog(); // Otherwise a successor would need the nodes for the sweep.
-      supervisors.nodes.stopNodes(); // What they log in their shutdown counts too.
+      supervisors.nodes().stopNodes(); // What they log in their shutdown counts too.
     }
-    supervisors.nodes.finishTimeline();
-    supervisors.logs.finishReading(supervisors::isNodeExempt);
+    supervisors.nodes().finishTimeline();
+    supervisors.logs().finishReading(supervisors::isNodeExempt);
   }
 
   RunStatus createStatus(@Nullable RunOutcome outcome) {
@@ -89,18 +90,18 @@ final class RunPhases {
         context.run().runId(),
         outcome == null ? phases.getPhase() : RunPhase.FINISHED,
         context.log().getEpoch(),
-        supervisors.sampler.getElapsedMillis(),
+        supervisors.sampler().getElapsedMillis(),
         context.getConfiguration().duration().toMillis(),
         context.fleet().listReadyAgents().size(),
-        supervisors.sampler.getLastSample(),
+        supervisors.sampler().getLastSample(),
         outcome == null ? measureCheckerLag() : null,
-        supervisors.faults.getFaultLog().listOpenFaults(),
-        supervisors.checker.listAnomalyTypes(),
+        supervisors.faults().getFaultLog().listOpenFaults(),
+        supervisors.checker().listAnomalyTypes(),
         outcome);
   }
 
   private @Nullable CheckerLag measureCheckerLag() {
-    MetricsSample sample = supervisors.sampler.getLastSample();
-    return sample == null ? null : supervisors.checker.measureLag(sample.recordedTotal());
+    MetricsSample sample = supervisors.sampler().getLastSample();
+    return sample == null ? null : supervisors.checker().measureLag(sample.recordedTotal());
   }
 }

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.config.ConfigurationException;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,7 @@ final class StartupPhase {
           this::haveAllResults,
           Duration.ofMillis(Math.max(timeout.toMillis(), context.getClockMillis() - startMillis)));
       awaitCondition(
-          () -> supervisors.workers.computeResponsiveFraction() >= STARTING_WORKER_FRACTION,
+          () -> supervisors.workers().computeResponsiveFraction() >= STARTING_WORKER_FRACTION,
           timeout);
     }
     return EarlyEnd.findCause(context, supervisors).or(this::findFailureOfAllClusters);
@@ -69,7 +70,7 @@ final class StartupPhase {
         .loop()
         .runUntil(
             () -> {
-              rejectFailure(supervisors.checker.findStartFailure());
+              rejectFailure(supervisors.checker().findStartFailure());
               return condition.getAsBoolean()
                   || EarlyEnd.findCause(context, supervisors).isPresent();
             },

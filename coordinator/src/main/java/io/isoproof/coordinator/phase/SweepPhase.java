@@ -2,10 +2,10 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.coordinator.sweep.ClusterSweep;
 import io.isoproof.coordinator.sweep.ClusterSweep.State;
 import io.isoproof.coordinator.sweep.SweepPlan;
-import io.isoproof.coordinator.sweep.SweepSupervisors;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
@@ -26,18 +26,11 @@ final class SweepPhase {
   SweepPhase(RunContext context, RunLog predecessorLog, Supervisors supervisors, PhaseLog phases) {
     this.context = context;
     this.phases = phases;
-    plan = new SweepPlan(context, supervisors.checker);
-    var sweepSupervisors =
-        new SweepSupervisors(
-            supervisors.recorders,
-            supervisors.nodes,
-            supervisors.workers,
-            supervisors.checker,
-            supervisors.faults);
+    plan = new SweepPlan(context, supervisors.checker());
     List<ClusterSwept> logged = predecessorLog.listSweeps();
     for (int index = 0; index < context.countClusters(); index++) {
       if (logged.isEmpty() || logged.get(index).failure() != null) {
-        sweeps.add(new ClusterSweep(context, sweepSupervisors, plan, index));
+        sweeps.add(new ClusterSweep(context, supervisors, plan, index));
         logged.stream().skip(index).findFirst().ifPresent(sweeps.getLast()::restoreEvidence);
       } else {
         // The sealed history may lack a predecessor's last records.

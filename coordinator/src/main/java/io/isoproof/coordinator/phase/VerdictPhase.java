@@ -4,6 +4,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
@@ -26,9 +27,11 @@ record VerdictPhase(
     timer.endPhase("seal");
     phases.setPhase(RunPhase.CHECKING);
     Optional<CheckerMessage.CheckFinished> check =
-        supervisors.checker.finishCheck(
-            sealedLengths,
-            context.host().getManifest().usesFleet() ? context.host().getRunDirectory() : null);
+        supervisors
+            .checker()
+            .finishCheck(
+                sealedLengths,
+                context.host().getManifest().usesFleet() ? context.host().getRunDirectory() : null);
     context.printMessage(
         "sealing and checking took "
             + Quantities.formatMillis(context.getClockMillis() - sealStartMillis));
@@ -46,7 +49,7 @@ record VerdictPhase(
           .runUntil(
               () ->
                   !supervisors
-                      .recorders
+                      .recorders()
                       .listRecorders(RecorderSupervisor::hasWholeHistory)
                       .isEmpty(),
               context.getTimeouts().agent());
@@ -54,24 +57,24 @@ record VerdictPhase(
     return new RunOutcome(
         check.get().kind(),
         check.get().summary().replace(check.get().directory(), directory.toString()),
-        supervisors.recorders.listRecorders(RecorderSupervisor::hasWholeHistory).stream()
+        supervisors.recorders().listRecorders(RecorderSupervisor::hasWholeHistory).stream()
             .map(Placement.Location::name)
             .toList());
   }
 
   /** Returns the sealed stream lengths, or null if the history cannot be sealed. */
   private @Nullable Map<Integer, Long> sealHistory(boolean sweepPrevented) {
-    supervisors.workers.stopProcesses();
-    supervisors.sampler.stopSampling();
+    supervisors.workers().stopProcesses();
+    supervisors.sampler().stopSampling();
     phases.enterPhase(RunPhase.SEALING);
-    RecorderSupervisor recorders = supervisors.recorders;
+    RecorderSupervisor recorders = supervisors.recorders();
     Duration timeout = context.getTimeouts().recorderMajority();
     context.loop().runUntil(() -> recorders.hasMajority() || recorders.isMajorityLost(), timeout);
     if (!recorders.hasMajority()) {
       context.printMessage("cannot seal the history: " + recorders.formatStates());
       return null;
     }
-    if (sweepPrevented && supervisors.checker.listAnomalyTypes().isEmpty()) {
+    if (sweepPrevented && supervisors.checker().listAnomalyTypes().isEmpty()) {
       context.printMessage("the history stays unsealed, so that 'isoproof heal' can sweep it");
       phases.awaitDurableLog();
       return null;

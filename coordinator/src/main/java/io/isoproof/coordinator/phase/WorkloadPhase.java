@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -21,12 +22,14 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
    */
   void startClock(RunLog predecessorLog) {
     List<MetricsSample> samples = predecessorLog.getSamples();
-    supervisors.sampler.startSampling(
-        predecessorLog.getLastPhase() == RunPhase.STARTING
-            ? 0
-            : Math.max(
-                supervisors.workers.awaitWorkloadMillis(),
-                samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
+    supervisors
+        .sampler()
+        .startSampling(
+            predecessorLog.getLastPhase() == RunPhase.STARTING
+                ? 0
+                : Math.max(
+                    supervisors.workers().awaitWorkloadMillis(),
+                    samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
   }
 
   /** Returns why the workload ended before its duration, if it did. */
@@ -35,8 +38,8 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
     if (earlyEnd.isPresent()) {
       return earlyEnd;
     }
-    long elapsedMillis = supervisors.sampler.getElapsedMillis();
-    supervisors.workers.startWorkload(elapsedMillis);
+    long elapsedMillis = supervisors.sampler().getElapsedMillis();
+    supervisors.workers().startWorkload(elapsedMillis);
     context
         .loop()
         .runUntil(
@@ -44,7 +47,7 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
               if (EarlyEnd.findCause(context, supervisors).isPresent()) {
                 return true;
               }
-              supervisors.faults.startDueFaults(supervisors.sampler.getElapsedMillis());
+              supervisors.faults().startDueFaults(supervisors.sampler().getElapsedMillis());
               return false;
             },
             context.getConfiguration().duration().minusMillis(elapsedMillis));
@@ -53,9 +56,9 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
 
   /** Tells the workers to stop, and starts to heal all faults. */
   void endWorkload() {
-    supervisors.workers.stopWorkload();
-    supervisors.recorders.announceWorkloadEnd();
-    supervisors.faults.getFaultLog().healAllFaults();
+    supervisors.workers().stopWorkload();
+    supervisors.recorders().announceWorkloadEnd();
+    supervisors.faults().getFaultLog().healAllFaults();
   }
 
   void awaitIdleWorkers() {
@@ -64,8 +67,8 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
         .loop()
         .runUntil(
             () ->
-                supervisors.workers.areAllIdle()
-                    || supervisors.recorders.findRecordingFailure().isPresent(),
+                supervisors.workers().areAllIdle()
+                    || supervisors.recorders().findRecordingFailure().isPresent(),
             GRACE_PERIOD.plusMillis(2 * workload.timeoutMillis()));
   }
 
@@ -73,7 +76,7 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
     context
         .loop()
         .runUntil(
-            () -> supervisors.faults.getFaultLog().isSettled(exemptAgents),
-            supervisors.faults.computeHealTimeout());
+            () -> supervisors.faults().getFaultLog().isSettled(exemptAgents),
+            supervisors.faults().computeHealTimeout());
   }
 }

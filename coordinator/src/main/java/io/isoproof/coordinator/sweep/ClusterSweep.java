@@ -3,9 +3,9 @@ package io.isoproof.coordinator.sweep;
 import static io.isoproof.run.config.Quantities.formatDuration;
 
 import io.isoproof.api.Node;
-import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.coordinator.supervisor.WorkerSlot;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.TestConfiguration;
@@ -18,12 +18,10 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -69,9 +67,6 @@ public final class ClusterSweep {
   /** Bounds the size of a request and of its result. */
   private static final int MAX_READ_KEY_COUNT = 25_000;
 
-  /** A reread can reveal a commit whose other appends are missing, so the keys are listed again. */
-  private static final int MAX_LISTING_COUNT = 3;
-
   /** Ends the sweep of a cluster whose readable nodes change faster than they can be read. */
   private static final int MAX_FAILOVER_COUNT = 5;
 
@@ -82,7 +77,7 @@ public final class ClusterSweep {
   private static final int LAST_EXAMPLE_COUNT = 1_000;
 
   private final RunContext context;
-  private final SweepSupervisors supervisors;
+  private final Supervisors supervisors;
   private final TestConfiguration.Timeouts timeouts;
   private final SweepPlan plan;
   private final int clusterIndex;
@@ -93,22 +88,16 @@ public final class ClusterSweep {
   private final List<SweptNode> nodes = new ArrayList<>();
   private final WorkerTasks tasks;
   private final PendingReads reads;
-  private final Throttle unreadableQueryThrottle;
-  private final Set<Integer> rereadPageHashes = new HashSet<>();
+  private final NodeExemptions exemptions;
+  private final KeyListing listing;
   private State state = State.HEAL;
   private long stateStartMillis;
-  private List<String> unreadableNames = List.of();
   private Supplier<OptionalLong> recordedTotal = OptionalLong::empty;
   private OptionalLong readStartMillis = OptionalLong.empty();
   private OptionalLong passStartMillis = OptionalLong.empty();
   private long nextPassMillis;
   private long keyCount;
-  private CompletableFuture<Optional<CheckerMessage.IncompleteKeys.Page>> pageRequest =
-      new CompletableFuture<>();
   private int failoverCount;
-  private int listingCount = 1;
-  private boolean listingHasNewPage;
-  private @Nullable Long nextListedKey;
   private IncompleteLists lists = new IncompleteLists(List.of(), List.of(), 0);
   private long missingCount;
   private long recoveryDeadlineMillis = Long.MAX_VALUE;
@@ -119,17 +108,14 @@ public final class ClusterSweep {
   private boolean prevented;
 
   public ClusterSweep(
-      RunContext context, SweepSupervisors supervisors, SweepPlan plan, int clusterIndex) {
+      RunContext context, Supervisors supervisors, SweepPlan plan, int clusterIndex) {
     this.context = context;
     this.supervisors = supervisors;
     this.plan = plan;
     TestConfiguration configuration = context.getConfiguration();
     timeouts = configuration.timeouts();
     this.clusterIndex = clusterIndex;
-    name =
-        configuration.database().countClusters() == 1
-            ? "the database"
-            : ClusterNames.formatName(clusterIndex);
+    name = context.countClusters() == 1 ? "the database" : ClusterNames.formatName(clusterIndex);
     marker =
         new KeySelection.Marker(KeySpace.computeMarkerKey(clusterIndex, context.run().runId()));
     abortMillis = 2L * configuration.workload().options().timeoutMillis();
@@ -144,7 +130,8 @@ public final class ClusterSweep {
     loggedStatuses = listStatuses();
     tasks = new WorkerTasks(context, supervisors.workers(), clusterIndex);
     reads = new PendingReads(nodes, tasks, ranges -> plan.selectOlderKeys(clusterIndex, ranges));
-    unreadableQueryThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
+    exemptions = new NodeExemptions(context, supervisors, clusterIndex, nodes);
+    listing = new KeyListing(plan, clusterIndex);
     stateStartMillis = context.getClockMillis();
   }
 
@@ -174,22 +161,25 @@ public final class ClusterSweep {
     for (State previous = null; state != previous && !hasReached(State.DONE); ) {
       previous = state;
       if (state != State.HEAL) {
-        exemptNodes();
+        exemptions.exemptNodes();
+        if (listActiveNodes().isEmpty()
+            && !exemptions.listReturnedNodes().isEmpty()
+            && failoverCount++ < MAX_FAILOVER_COUNT) {
+          restartSweep();
+        }
       }
       findFailure().ifPresentOrElse(this::finishSweep, this::takeStep);
     }
-    if (state == State.DONE && nodes.stream().anyMatch(this::hasReturned)) {
+    if (state == State.DONE && !exemptions.listReturnedNodes().isEmpty()) {
       restartSweep(); // A pass needs evidence from every node that is not exempt in the end.
     }
     tasks.pollTasks();
   }
 
   private void restartSweep() {
-    nodes.stream().filter(this::hasReturned).forEach(SweptNode::reactivate);
+    exemptions.listReturnedNodes().forEach(SweptNode::reactivate);
     tasks.cancelTasks();
     passStartMillis = OptionalLong.empty();
-    rereadPageHashes.clear();
-    listingCount = 1;
     recoveryDeadlineMillis = Long.MAX_VALUE;
     enterState(State.HEAL);
     logEvidence();
@@ -247,58 +237,6 @@ public final class ClusterSweep {
     return getStateMillis() > timeout.toMillis()
         ? Optional.of("%s %s (waited %s)".formatted(name, problem, formatDuration(timeout)))
         : Optional.empty();
-  }
-
-  private void exemptNodes() {
-    if (unreadableQueryThrottle.tryAcquire()) {
-      context
-          .loop()
-          .handleCompletion(
-              context.database().findUnreadableNodes(clusterIndex),
-              names -> unreadableNames = names,
-              _ -> {});
-    }
-    for (SweptNode node : listActiveNodes()) {
-      if (isLost(node)) {
-        node.deactivate(Status.EXEMPT, "is lost");
-      } else if (node.pollReadiness() && isUnreadable(node)) {
-        node.clearStatus();
-        node.deactivate(Status.EXEMPT, "cannot be read by design");
-      } else if (isStuck(node)) {
-        node.deactivate(Status.EXEMPT, "has a stuck fault");
-      }
-    }
-    if (listActiveNodes().isEmpty()
-        && nodes.stream().anyMatch(this::hasReturned)
-        && failoverCount++ < MAX_FAILOVER_COUNT) {
-      restartSweep();
-    }
-  }
-
-  private boolean isLost(SweptNode node) {
-    return supervisors.nodes().isNodeLost(node.name);
-  }
-
-  /** False while no readable node is left, because a failover can make {@code node} one. */
-  private boolean isUnreadable(SweptNode node) {
-    return unreadableNames.contains(node.name)
-        && nodes.stream()
-            .anyMatch(other -> !isLost(other) && !unreadableNames.contains(other.name));
-  }
-
-  /** False if every readable node is stuck, because the keys must still be read somewhere. */
-  private boolean isStuck(SweptNode node) {
-    return supervisors.faults().isNodeStuck(node.name)
-        && nodes.stream()
-            .anyMatch(
-                other ->
-                    !isLost(other)
-                        && !isUnreadable(other)
-                        && !supervisors.faults().isNodeStuck(other.name));
-  }
-
-  private boolean hasReturned(SweptNode node) {
-    return node.isExempted() && !isLost(node) && !isStuck(node) && !isUnreadable(node);
   }
 
   private void pollHeals() {
@@ -397,7 +335,8 @@ public final class ClusterSweep {
                   finishSweep(
                       node.name + " lacks the run's marker, so its data is not this run's"));
     } else if (state == State.READ && reads.isEmpty()) {
-      requestPage(KeySpace.computeFirstKey(clusterIndex));
+      enterState(State.LIST);
+      listing.startListing();
     } else if (state == State.CONVERGE && !awaitsNode && missingCount == 0) {
       continueListing();
     } else if (state == State.CONVERGE && !awaitsNode && startMillis >= rereadDeadlineMillis) {
@@ -408,15 +347,10 @@ public final class ClusterSweep {
     }
   }
 
-  private void requestPage(long firstKey) {
-    enterState(State.LIST);
-    pageRequest = plan.requestPage(clusterIndex, firstKey);
-  }
-
   private void pollPage() {
-    if (pageRequest.isDone()) {
-      pageRequest
-          .resultNow()
+    if (listing.hasAnswer()) {
+      listing
+          .findPage()
           .ifPresentOrElse(
               this::startRereads,
               () -> finishSweep("no checker with the whole history listed the keys to reread"));
@@ -424,15 +358,13 @@ public final class ClusterSweep {
   }
 
   private void startRereads(CheckerMessage.IncompleteKeys.Page page) {
-    nextListedKey = page.nextKey();
-    if (page.keys().isEmpty() || !rereadPageHashes.add(page.hashCode())) {
+    if (!listing.addPage(page)) {
       continueListing();
       return;
     }
     plan.printProgress(
         "rereading up to %d keys for which a node lacks a committed append", page.keys().size());
     enterState(State.CONVERGE);
-    listingHasNewPage = true;
     missingCount = Long.MAX_VALUE;
     recoveryDeadlineMillis =
         Math.min(recoveryDeadlineMillis, stateStartMillis + timeouts.recovery().toMillis());
@@ -447,11 +379,8 @@ public final class ClusterSweep {
   }
 
   private void continueListing() {
-    if (nextListedKey != null) {
-      requestPage(nextListedKey);
-    } else if (listingHasNewPage && listingCount++ < MAX_LISTING_COUNT) {
-      listingHasNewPage = false;
-      requestPage(KeySpace.computeFirstKey(clusterIndex));
+    if (listing.requestNextPage()) {
+      enterState(State.LIST);
     } else if (revealedKey == null) {
       finishWithStatus(Status.PASSED, "lacks no append");
     } else {
@@ -520,7 +449,7 @@ public final class ClusterSweep {
             // The checker proves the loss, so further keys cannot change the outcome.
             revealedKey = null;
             finishWithStatus(
-                nextListedKey == null ? Status.PASSED : Status.NOT_CHECKED,
+                listing.isOnLastPage() ? Status.PASSED : Status.NOT_CHECKED,
                 "lacks the same appends as the other nodes");
           } else if (isOverdue) {
             listActiveNodes()
