@@ -10,6 +10,7 @@ import io.isoproof.run.log.FaultRecord.StuckPart;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ final class HealProgress {
 
   /** The overdue agents that reported a failure. A later loss does not excuse them. */
   private final Set<String> failedAgents = new HashSet<>();
+
+  /** The time since the start of the heal at which each agent's machine was last lost. */
+  private final Map<String, Long> lossMillisByAgent = new HashMap<>();
 
   /** The targets that missed their deadline. A later loss does not excuse them. */
   private final Set<String> overdueNodes = new HashSet<>();
@@ -90,9 +94,14 @@ final class HealProgress {
     unhealedAgents.forEach(
         (agent, reply) -> {
           boolean failed = reply.state() == FaultStatus.State.STUCK;
+          if (effects.isMachineLost(agent) && !failedAgents.contains(agent)) {
+            // A machine answers before its agent has started, so the timeout begins again then.
+            lossMillisByAgent.put(agent, healingMillis);
+            overdueAgents.remove(agent);
+          }
           // A service's start command may return only after the node's recovery.
           boolean mayAwaitRecovery = startsNodes && !failed && effects.isAgentResponsive(agent);
-          if (healingMillis
+          if (healingMillis - lossMillisByAgent.getOrDefault(agent, 0L)
               >= timeouts.heal().toMillis()
                   + (mayAwaitRecovery ? timeouts.recovery().toMillis() : 0)) {
             overdueAgents.add(agent);

@@ -187,8 +187,13 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         || (total.plannedFaultCount() > 0
             && 2 * total.effectiveFaultCount() <= total.plannedFaultCount())
         || total.effectiveFaultCountByKind().containsValue(0L)
-        || truth.log.getMachines().getLostMachines().stream()
-                .filter(machine -> !machine.nodes().isEmpty())
+        || truth.log.findRunStart().orElseThrow().placement().nodes().stream()
+                .filter(
+                    node ->
+                        truth.log.getMachines().isNodeLost(node.name())
+                            || truth.log.getNodeTimeline().hasLostData(node.name()))
+                .map(node -> node.agent())
+                .distinct()
                 .count()
             > truth.computeMaxLostCount();
   }

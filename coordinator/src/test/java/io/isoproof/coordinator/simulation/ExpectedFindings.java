@@ -110,7 +110,14 @@ record ExpectedFindings(RunTruth truth) {
 
   Certainty exceedsMaxLost() {
     List<Certainty> losses =
-        truth.nodes.stream().map(Node::machine).distinct().map(truth::isLost).toList();
+        truth.nodes.stream()
+            .map(Node::machine)
+            .distinct()
+            // A disk that was erased before its nodes were ready had no data.
+            .map(
+                machine ->
+                    truth.isLost(machine).or(Certainty.of(false, truth.hasLostDisk(machine))))
+            .toList();
     long limit = truth.computeMaxLostCount();
     return Certainty.of(
         losses.stream().filter(lost -> lost == Certainty.YES).count() > limit,

@@ -160,6 +160,18 @@ class FaultScenarioTest {
   }
 
   @Test
+  void agentOfAMachineThatReturnsGetsTheHealTimeoutAgain() {
+    startRun(1, createFault(2, 6, FaultKind.CRASH, true, "n2"));
+    failMachine(4_000, "node-2", FailureKind.PARTITION, 54_000);
+    failMachine(4_000, "node-2", FailureKind.BROKEN_ROUTE, 68_000);
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(log.getMachines().listReturnedMachines()).hasSize(1);
+    assertThat(log.getStuckFaults()).isEmpty();
+  }
+
+  @Test
   void laterLossDoesNotExcuseANodeThatMissedItsDeadline() {
     startRun(1, createFault(1, 2, FaultKind.CRASH, false, "n2"));
     run.database.recoveryMillis = 1_000_000;

@@ -106,6 +106,22 @@ class MachineScenarioTest {
         .isLessThan(MAX_STARTUP_MILLIS);
   }
 
+  private void eraseDisk(String nodeName) {
+    SimulatedMachine machine = fleet.getMachine(findAgent(nodeName));
+    injector.injectMachineFailure(machine, FailureKind.CRASH, 2_000);
+    machine.runHostsById.clear();
+  }
+
+  @Test
+  void machinesThatReturnWithoutTheirDataCountTowardMaxLost() {
+    startRun(2, 2, DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 5_000, () -> List.of("c1n3", "c2n3").forEach(this::eraseDisk));
+
+    assertThat(listLostAgents(awaitOutcome(Kind.UNKNOWN))).isEmpty();
+    assertThat(run.checkStoredHistory().result().reason()).startsWith("2 node machines are lost");
+  }
+
   private static List<String> listLostAgents(RunLog log) {
     return log.getMachines().getLostMachines().stream().map(LostMachine::agent).toList();
   }

@@ -47,13 +47,4 @@ public final class MachineLog {
   public boolean isNodeLost(String nodeName) {
     return lostMachines.stream().anyMatch(machine -> machine.nodes().contains(nodeName));
   }
-
-  /** Counts hosts, because several agents can share one. */
-  public long countLostNodeMachines() {
-    return lostMachines.stream()
-        .filter(machine -> !machine.nodes().isEmpty())
-        .map(LostMachine::host)
-        .distinct()
-        .count();
-  }
 }

@@ -2,9 +2,7 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.run.config.TestConfiguration;
-import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.log.MachineRecord.LostMachine;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +39,7 @@ public record RunEvidence(
   /** Returns every reason why the run does not pass, causes before their effects. */
   List<Finding> listFindings(RunLog log) {
     List<String> unknownReasons = new ArrayList<>();
-    findExcessLoss(log).ifPresent(unknownReasons::add);
+    NodeLoss.findExcessLoss(log).ifPresent(unknownReasons::add);
     duration.findInsufficientDuration().ifPresent(unknownReasons::add);
     List<String> untested =
         clusters.stream().flatMap(cluster -> cluster.findUnknownReason().stream()).toList();
@@ -58,23 +56,6 @@ public record RunEvidence(
     findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
     health.forEach(check -> check.toFinding().ifPresent(findings::add));
     return findings;
-  }
-
-  private static Optional<String> findExcessLoss(RunLog log) {
-    CoordinatorStarted start = log.findRunStart().orElseThrow();
-    long lostCount = log.getMachines().countLostNodeMachines();
-    long maxLostCount =
-        start.configuration().resolveMaxLostCount(start.placement().countNodeMachines());
-    List<String> agents =
-        log.getMachines().getLostMachines().stream()
-            .filter(machine -> !machine.nodes().isEmpty())
-            .map(LostMachine::agent)
-            .toList();
-    return lostCount <= maxLostCount
-        ? Optional.empty()
-        : Optional.of(
-            "%d node machines are lost (%s), and fleet.max-lost is %d."
-                .formatted(lostCount, HealthCheck.joinFindings(agents), maxLostCount));
   }
 
   /** Returns a finding unless each of {@code stuckFaults} is stuck only on lost machines. */

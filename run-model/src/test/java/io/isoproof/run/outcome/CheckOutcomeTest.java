@@ -27,6 +27,7 @@ import io.isoproof.run.log.MachineRecord;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
@@ -246,6 +247,7 @@ class CheckOutcomeTest {
     var first = new MachineRecord.LostMachine("a1", "h1", List.of("n1"), List.of());
     var second = new MachineRecord.LostMachine("a2", "h2", List.of("n2"), List.of());
     LoggedRun run = new LoggedRun().addRecord(new MachineRecord.MachinesLost(0, List.of(first)));
+    run.nodeLocations = List.of(locateNode("n1", 1), locateNode("n2", 2), locateNode("n3", 3));
     run.addRecord(createStuckFault(new FaultRecord.StuckPart("a1", List.of("n1"), true)));
     verifyPass(run);
     run.addRecord(
@@ -255,6 +257,20 @@ class CheckOutcomeTest {
     verifyOutcome(run, 3, "is stuck");
     run.addRecord(new MachineRecord.MachinesLost(0, List.of(first, second)));
     verifyOutcome(run, 2, "2 node machines are lost (a1; a2), and fleet.max-lost is 1");
+  }
+
+  @Test
+  void nodeWithoutItsDirectoryIsExcusedOnlyAsALostMachine() {
+    LoggedRun run = new LoggedRun();
+    run.addRecord(new NodeChanged(0, 5_000, "n1", "a1", NodeState.STOPPED, null, "", false, true));
+    run.nodeLocations = List.of(locateNode("n1", 1), locateNode("n2", 2), locateNode("n3", 2));
+    verifyPass(run);
+    run.nodeLocations = List.of(locateNode("n1", 1), locateNode("n2", 1), locateNode("n3", 2));
+    verifyOutcome(run, 2, "n1 has lost its directory");
+  }
+
+  private static Placement.Location locateNode(String name, int machineNumber) {
+    return new Placement.Location(name, "a" + machineNumber, "h" + machineNumber, 1);
   }
 
   private static FaultRecord createStuckFault(FaultRecord.StuckPart... parts) {

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 
 /** Builds the log of a run. By default it follows its plan, and commits appends in every second. */
 final class LoggedRun {
+  List<Placement.Location> nodeLocations = List.of();
   private static final int RATE = 100;
 
   /** Each applies to a second of the workload, from 0. */
@@ -78,7 +79,7 @@ final class LoggedRun {
     List<ControlRecord> records = new ArrayList<>();
     records.add(
         new ControlRecord.CoordinatorStarted(
-            0, 1, "run", configuration, new Placement(List.of(), List.of()), List.of()));
+            0, 1, "run", configuration, new Placement(List.of(), nodeLocations), List.of()));
     records.add(new ControlRecord.PhaseStarted(0, RunPhase.RUNNING, null));
     long recordedTotal = 0;
     for (int second = 0; second * 1000L < end.timeMillis(); second++) {

@@ -1,0 +1,45 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.NodeTimeline;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.placement.Placement.Location;
+import java.util.List;
+import java.util.Optional;
+
+/** Limits the nodes that no check can see. A machine without its nodes' data counts as lost. */
+final class NodeLoss {
+  private NodeLoss() {}
+
+  /** Returns why the run cannot pass without the nodes that it has lost, if it cannot. */
+  static Optional<String> findExcessLoss(RunLog log) {
+    CoordinatorStarted start = log.findRunStart().orElseThrow();
+    NodeTimeline timeline = log.getNodeTimeline();
+    List<Location> nodes = start.placement().nodes();
+    List<Location> lostNodes =
+        nodes.stream()
+            .filter(
+                node -> log.getMachines().isLost(node.agent()) || timeline.hasLostData(node.name()))
+            .toList();
+    long lostCount = lostNodes.stream().map(Location::host).distinct().count();
+    long maxLostCount =
+        start.configuration().resolveMaxLostCount(start.placement().countNodeMachines());
+    if (lostCount > maxLostCount) {
+      List<String> agents = lostNodes.stream().map(Location::agent).distinct().toList();
+      return Optional.of(
+          "%d node machines are lost (%s), and fleet.max-lost is %d."
+              .formatted(lostCount, HealthCheck.joinFindings(agents), maxLostCount));
+    }
+    return lostNodes.stream()
+        .filter(node -> timeline.hasLostData(node.name()))
+        .filter(
+            node ->
+                nodes.stream()
+                    .anyMatch(
+                        other -> other.agent().equals(node.agent()) && timeline.isUp(other.name())))
+        .findFirst()
+        .map(
+            node ->
+                node.name() + " has lost its directory, although its machine kept another node's.");
+  }
+}
