@@ -51,6 +51,6 @@ The cost: until the mark, an exit counts as a failed start, and fails the check 
 
 ## The final stop
 
-Its result must precede the seal, so judging it makes the verdict wait for the slowest shutdown. It is judged only where the nodes stop
-before the seal anyway, which is with `log-patterns`. Ignoring it there too was the first choice, and the simulator's oracle rejected that:
-the run had seen a panic, and passed.
+Its result must precede the seal, so judging it makes the verdict wait for the slowest shutdown. Ignoring it was the first choice, and the simulator's
+oracle rejected that: the run had seen a panic, and passed. Judging it only with `log-patterns` was the second, and the audit rejected that: a node that
+panicked in its final stop passed by default. It is now always judged, and `stop-millis` in `time-to-verdict` is its cost.

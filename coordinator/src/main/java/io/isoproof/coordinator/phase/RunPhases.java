@@ -2,6 +2,7 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -75,14 +76,16 @@ final class RunPhases {
     }
     workload.awaitHeals(context::isMachineLost);
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
-    if (!context.getConfiguration().health().logPatterns().isEmpty()
+    HealthSection health = context.getConfiguration().health();
+    if ((health.nodeExits() || !health.logPatterns().isEmpty())
         && !context.getConfiguration().database().leaveRunning()
         && !sweepPrevented) {
       phases.awaitDurableLog(); // Otherwise a successor would need the nodes for the sweep.
-      supervisors.nodes().stopNodes(); // What they log in their shutdown counts too.
+      supervisors.nodes().stopNodes(); // A crash or a hang in their shutdown counts too.
     }
     supervisors.nodes().finishTimeline();
     supervisors.logs().finishReading(supervisors::isNodeExempt);
+    timer.endPhase("stop");
   }
 
   RunStatus createStatus(@Nullable RunOutcome outcome) {

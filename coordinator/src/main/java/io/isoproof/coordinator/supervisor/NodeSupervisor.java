@@ -12,9 +12,7 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -60,18 +58,21 @@ public final class NodeSupervisor {
     observer.expectStops();
     stopped = true;
     Duration timeout = context.database().getStopTimeout();
-    List<CompletableFuture<Void>> replies = new ArrayList<>();
+    Map<ManagedNode, CompletableFuture<Void>> repliesByNode = new LinkedHashMap<>();
     for (ManagedNode node : nodesByName.values()) {
       context
           .fleet()
           .findReadyAgent(node.agentName)
           .map(agent -> agent.sendRequest(new AgentRequest.StopProcess(node.name, timeout)))
-          .ifPresent(replies::add);
+          .ifPresent(reply -> repliesByNode.put(node, reply));
     }
     context
         .loop()
         .runUntil(
-            () -> replies.stream().allMatch(CompletableFuture::isDone),
+            () ->
+                repliesByNode.entrySet().stream()
+                    .allMatch(
+                        entry -> entry.getValue().isDone() || isNodeLost(entry.getKey().name)),
             timeout.plus(context.getTimeouts().agent()));
   }
 
