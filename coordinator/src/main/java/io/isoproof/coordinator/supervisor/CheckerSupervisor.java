@@ -58,8 +58,7 @@ public final class CheckerSupervisor {
       Throttle resendThrottle,
       CompletableFuture<Optional<CheckerMessage>> answer) {}
 
-  public CheckerSupervisor(
-      RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
+  CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
     this.context = context;
     this.recorders = recorders;
     pool = new CheckerPool(context, exitMonitor);

@@ -58,7 +58,7 @@ public final class FaultScheduler {
    *
    * @param movableProcessAgents returns the current agent of each worker process and the checker
    */
-  public FaultScheduler(
+  FaultScheduler(
       RunContext context,
       RunLog predecessorLog,
       NodeSupervisor nodes,
@@ -104,7 +104,7 @@ public final class FaultScheduler {
   }
 
   /** Returns whether {@code processName} is a target of a fault that is not healed. */
-  public boolean hasOpenFault(String processName) {
+  boolean hasOpenFault(String processName) {
     return faultLog.listOpenFaults().stream()
         .map(FaultRecord::specification)
         .anyMatch(

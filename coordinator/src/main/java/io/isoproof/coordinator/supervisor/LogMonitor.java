@@ -41,7 +41,7 @@ public final class LogMonitor {
   private final Set<String> pendingAgents = new TreeSet<>();
   private final Set<String> requestedAgents = new HashSet<>();
 
-  public LogMonitor(RunContext context, RunLog predecessorLog) {
+  LogMonitor(RunContext context, RunLog predecessorLog) {
     this.context = context;
     finished = predecessorLog.findLogsRead().isPresent() && !context.log().canWorkersRecord();
     hasCrashPatterns =

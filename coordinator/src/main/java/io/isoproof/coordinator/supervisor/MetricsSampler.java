@@ -19,8 +19,7 @@ public final class MetricsSampler {
   private boolean sampling;
   private @Nullable MetricsSample lastSample;
 
-  public MetricsSampler(
-      RunContext context, WorkloadMetrics workload, RecorderSupervisor recorders) {
+  MetricsSampler(RunContext context, WorkloadMetrics workload, RecorderSupervisor recorders) {
     this.context = context;
     errorThrottle = context.createThrottle(Duration.ofSeconds(10));
     this.workload = workload;

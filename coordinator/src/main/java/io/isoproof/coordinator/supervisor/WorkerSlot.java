@@ -84,7 +84,7 @@ public final class WorkerSlot {
     return clusterShare.clusterIndex();
   }
 
-  public String getName() {
+  String getName() {
     return name;
   }
 
@@ -93,7 +93,7 @@ public final class WorkerSlot {
   }
 
   /** Returns the assigned agent, unless it is away. */
-  public Optional<String> findAgentName() {
+  Optional<String> findAgentName() {
     return Optional.ofNullable(agentName).filter(agent -> !context.isAgentAway(agent));
   }
 

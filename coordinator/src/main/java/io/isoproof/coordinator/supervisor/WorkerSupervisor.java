@@ -53,7 +53,7 @@ public final class WorkerSupervisor {
   /** When the workload began on this coordinator's clock, by the least delayed status. */
   private long reportedStartMillis = Long.MAX_VALUE;
 
-  public WorkerSupervisor(
+  WorkerSupervisor(
       RunContext context,
       ExitMonitor exitMonitor,
       WorkloadMetrics metrics,
@@ -78,7 +78,7 @@ public final class WorkerSupervisor {
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::startMissingProcesses);
   }
 
-  public List<WorkerSlot> getProcesses() {
+  List<WorkerSlot> getProcesses() {
     return processes;
   }
 
@@ -157,7 +157,7 @@ public final class WorkerSupervisor {
    *
    * @param isStallExpected tells by its name whether a process has another reason not to record
    */
-  public void moveCutOffProcesses(Predicate<String> isStallExpected) {
+  void moveCutOffProcesses(Predicate<String> isStallExpected) {
     for (WorkerSlot process : processes) {
       if (process.getRecordingStallMillis() > 0 && isStallExpected.test(process.getName())) {
         process.resetRecordingStall();
@@ -185,7 +185,7 @@ public final class WorkerSupervisor {
    *
    * @param isClusterSettled tells by its index whether no fault explains a cluster's silence
    */
-  public void moveStalledProcesses(IntPredicate isClusterSettled) {
+  void moveStalledProcesses(IntPredicate isClusterSettled) {
     for (int index = 0; index < context.countClusters(); index++) {
       List<WorkerSlot> clusterProcesses = listClusterProcesses(index);
       boolean expectsCommits =

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Statuses and samples both come once a second, so a sample could catch none or two of a
  * process's statuses. Each status's counts are therefore spread over the second after its arrival.
  */
-public final class WorkloadMetrics {
+final class WorkloadMetrics {
   static final long STATUS_PERIOD_MILLIS = 1_000;
 
   /** Exceeds the longest interval between the reports of an agent. */
@@ -86,7 +86,7 @@ public final class WorkloadMetrics {
   /** The predecessor's last total and all growth since. It includes streams that report no more. */
   private long minRecordedTotal;
 
-  public void inheritRecordedTotal(List<MetricsSample> predecessorSamples) {
+  void inheritRecordedTotal(List<MetricsSample> predecessorSamples) {
     minRecordedTotal =
         predecessorSamples.isEmpty() ? 0 : predecessorSamples.getLast().recordedTotal();
   }
