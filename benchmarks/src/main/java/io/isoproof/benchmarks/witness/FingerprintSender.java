@@ -3,6 +3,7 @@ package io.isoproof.benchmarks.witness;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,6 +19,7 @@ final class FingerprintSender implements AutoCloseable {
 
   private final long incarnationId = new SecureRandom().nextLong();
   private final Queue<Long> pendingFingerprints = new ConcurrentLinkedQueue<>();
+  private final Queue<PinnedEvent> pendingPinnedEvents = new ConcurrentLinkedQueue<>();
   private final CollectorClient client;
   private volatile boolean closed;
 
@@ -31,6 +33,11 @@ final class FingerprintSender implements AutoCloseable {
     pendingFingerprints.add(fingerprint);
   }
 
+  /** Adds {@code event} and its fingerprint to the same batch. Never blocks. */
+  void addPinnedEvent(PinnedEvent event) {
+    pendingPinnedEvents.add(event);
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -42,16 +49,28 @@ final class FingerprintSender implements AutoCloseable {
     for (int sequence = 0; !last; sequence++) {
       LockSupport.parkNanos(BATCH_INTERVAL.toNanos());
       boolean closing = closed;
+      List<PinnedEvent> pinnedEvents = pollElements(pendingPinnedEvents).toList();
       long[] fingerprints =
-          Stream.generate(pendingFingerprints::poll)
-              .limit(FingerprintBatch.MAX_FINGERPRINT_COUNT)
-              .takeWhile(Objects::nonNull)
+          Stream.concat(
+                  pollElements(pendingFingerprints),
+                  pinnedEvents.stream().map(PinnedEvent::fingerprint))
               .mapToLong(Long::longValue)
               .toArray();
-      last = closing && pendingFingerprints.isEmpty();
+      last = closing && pendingFingerprints.isEmpty() && pendingPinnedEvents.isEmpty();
       client.addBatch(
           new FingerprintBatch(
-              incarnationId, sequence, System.currentTimeMillis(), last, fingerprints));
+              incarnationId,
+              sequence,
+              System.currentTimeMillis(),
+              last,
+              fingerprints,
+              pinnedEvents));
     }
+  }
+
+  private static <T> Stream<T> pollElements(Queue<T> queue) {
+    return Stream.generate(queue::poll)
+        .limit(FingerprintBatch.MAX_FINGERPRINT_COUNT / 2)
+        .takeWhile(Objects::nonNull);
   }
 }

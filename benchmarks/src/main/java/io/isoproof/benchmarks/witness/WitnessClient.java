@@ -2,15 +2,17 @@ package io.isoproof.benchmarks.witness;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
 
 /** Reports each call of {@code delegate} and its result. Owned by one worker's thread. */
-record WitnessClient(Client delegate, FingerprintSender sender) implements ForwardingClient {
+record WitnessClient(Client delegate, FingerprintSender sender, boolean pinned)
+    implements ForwardingClient {
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
     long call = Fingerprints.hashCall(transaction.getOperations());
-    sender.addFingerprint(call);
+    reportEvent(call, transaction);
     EventKind outcome = EventKind.INDETERMINATE;
     try {
       delegate.executeTransaction(transaction);
@@ -21,7 +23,18 @@ record WitnessClient(Client delegate, FingerprintSender sender) implements Forwa
       }
       throw e;
     } finally {
-      sender.addFingerprint(Fingerprints.hashResult(call, outcome, transaction.getOperations()));
+      reportEvent(Fingerprints.hashResult(call, outcome, transaction.getOperations()), transaction);
+    }
+  }
+
+  private void reportEvent(long fingerprint, Transaction transaction) {
+    if (pinned
+        && transaction.getOperations().stream().allMatch(MicroOperation.Read.class::isInstance)) {
+      sender.addPinnedEvent(
+          PinnedEvent.createEvent(
+              fingerprint, Thread.currentThread().threadId(), transaction.getOperations()));
+    } else {
+      sender.addFingerprint(fingerprint);
     }
   }
 }

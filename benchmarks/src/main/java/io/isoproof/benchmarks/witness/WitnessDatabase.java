@@ -2,8 +2,11 @@ package io.isoproof.benchmarks.witness;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.Database;
+import io.isoproof.api.Node;
 import io.isoproof.benchmarks.forwarding.ForwardingDatabase;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Wraps the clients of a database. The first client connects to the collector. Thread-safe. */
@@ -19,7 +22,14 @@ final class WitnessDatabase implements ForwardingDatabase {
 
   @Override
   public Client wrapClient(Client client) {
-    return new WitnessClient(client, getOrCreateSender());
+    return new WitnessClient(client, getOrCreateSender(), false);
+  }
+
+  @Override
+  public Optional<Client> openPinnedClient(Node node, Duration timeout) throws Exception {
+    return delegate
+        .openPinnedClient(node, timeout)
+        .map(client -> new WitnessClient(client, getOrCreateSender(), true));
   }
 
   @Override

@@ -108,6 +108,12 @@ final class AuditedRun implements AutoCloseable {
     run.awaitStatus("each kind of effect was observed", _ -> observer.hasSeenEachKind());
   }
 
+  void awaitCallCount(int count) throws Exception {
+    IsoproofProcess.waitUntil(
+        "the clients made " + count + " calls",
+        () -> ClientJournal.readCalls(journalDirectory).size() >= count);
+  }
+
   List<FaultObservation> stopObserving() throws Exception {
     return observer.stopObserving();
   }

@@ -57,10 +57,11 @@ final class Evidence {
         .as("calls with a real-time predecessor")
         .isGreaterThan(calls.size() / 2);
     System.out.printf(
-        "Audited %d calls, %d transactions (%d without a completion) and %d fault effects. Real-time separation: minimum %s, median %s%n",
+        "Audited %d calls, %d transactions (%d without a completion, %d digests) and %d fault effects. Real-time separation: minimum %s, median %s%n",
         calls.size(),
         entries.size(),
-        entries.stream().filter(entry -> entry.callId() == null).count(),
+        entries.stream().filter(entry -> entry.callId() == null).count() - countDigests(),
+        countDigests(),
         observations.size(),
         separations.getFirst(),
         separations.get(separations.size() / 2));
@@ -80,6 +81,10 @@ final class Evidence {
       }
     }
     assertThat(completeCopies).as("P1: whole copies").hasSizeGreaterThan(recorderNames.size() / 2);
+  }
+
+  long countDigests() {
+    return entries.stream().filter(DigestCalls::isDigest).count();
   }
 
   void verifySweep() {

@@ -22,9 +22,10 @@ final class HistoryAudit {
 
   /** Takes {@code calls} in start order and {@code entries} in rank order. */
   HistoryAudit(List<ClientCall> calls, List<HistoryEntry> entries) {
-    this.calls = calls;
-    this.entries = entries;
-    callsById = calls.stream().collect(Collectors.toMap(ClientCall::formatId, call -> call));
+    DigestCalls digests = new DigestCalls(calls, entries);
+    this.calls = digests.listCalls();
+    this.entries = digests.getEntries();
+    callsById = this.calls.stream().collect(Collectors.toMap(ClientCall::formatId, call -> call));
     streamMatchedEntries().forEach(entry -> entriesByCallId.put(entry.callId(), entry));
   }
 

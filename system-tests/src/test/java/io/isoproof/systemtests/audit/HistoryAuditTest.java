@@ -8,10 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Shows that each check of {@link HistoryAudit} accepts a true history and rejects a false one. */
 class HistoryAuditTest {
+  private static final List<Operation> RANGE_READS =
+      List.of(Operation.createRead(8, 1), Operation.createRead(9));
+
   private final ClientCall first = createCall(1, 10, "ok", Operation.createAppend(7, 1));
   private final ClientCall concurrent = createCall(2, 12, "info", Operation.createAppend(7, 2));
   private final ClientCall second = createCall(1, 20, "ok", Operation.createRead(7, 1));
@@ -118,6 +122,56 @@ class HistoryAuditTest {
   }
 
   @Test
+  void pairsADigestWithTheCallsThatReadItsLists() {
+    assertThat(auditRange(createRangeEntry("ok", RANGE_READS))).isEmpty();
+  }
+
+  @Test
+  void reportsADigestThatIsDroppedAlteredOrRepeated() {
+    HistoryEntry digest = createRangeEntry("ok", RANGE_READS);
+    assertThat(auditRange()).hasSize(2);
+    assertThat(auditRange(digest, digest)).hasSize(1);
+    assertThat(auditRange(createRangeEntry("ok", RANGE_READS.subList(0, 1)))).hasSize(1);
+    assertThat(
+            auditRange(
+                createRangeEntry(
+                    "ok", List.of(Operation.createRead(8, 1, 2), RANGE_READS.getLast()))))
+        .hasSize(3);
+    assertThat(auditRange(digest, createRangeEntry("ok", List.of()))).hasSize(1);
+  }
+
+  @Test
+  void openRangeExplainsOnlyReadsOfTheSweep() {
+    HistoryEntry openRange = createRangeEntry("info", List.of());
+    assertThat(auditRange(openRange)).isEmpty();
+    entries.remove(2);
+    assertThat(auditRange(openRange, openRange)).hasSize(1);
+  }
+
+  /** Audits a sweep whose worker goes on to make one call for each of {@code RANGE_READS}. */
+  private List<String> auditRange(HistoryEntry... rangeEntries) {
+    List<ClientCall> allCalls = new ArrayList<>(calls);
+    allCalls.add(createCall(2, 40, "ok", RANGE_READS.getFirst()));
+    allCalls.add(createCall(2, 50, "ok", RANGE_READS.getLast()));
+    markLastEntryAsSweep();
+    HistoryAudit audit =
+        new HistoryAudit(
+            allCalls, Stream.concat(entries.stream(), Stream.of(rangeEntries)).toList());
+    return Stream.of(
+            audit.findLostInvocations(),
+            audit.findWrongCompletions(),
+            audit.findFalseProcessOrder(),
+            audit.findLostProcessOrder(),
+            audit.findFalseRealTimeOrder())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static HistoryEntry createRangeEntry(String outcome, List<Operation> reads) {
+    return new HistoryEntry("range", null, 3, outcome, true, "n1", reads, 8, 9);
+  }
+
+  @Test
   void reportsAProofThatHidesAProcessEdge() {
     assertThat(auditQuotedSuccessor("0:4", 1, 8)).isEmpty();
     assertThat(auditQuotedSuccessor("0:4", 2, 8)).hasSize(1);
@@ -140,7 +194,7 @@ class HistoryAuditTest {
 
   private void markLastEntryAsSweep() {
     entries.set(
-        3,
+        entries.size() - 1,
         new HistoryEntry(
             "sweep",
             afterTimeout.formatId(),

@@ -34,6 +34,7 @@ class IndependentCountTest {
     }
     assertThat(compareHistory("run", 0))
         .contains("of which 2 died")
+        .containsPattern("Digests: [1-9]")
         .containsPattern("results that are indeterminate in the history: [1-9]")
         .endsWith("PASSED\n");
 
@@ -52,7 +53,7 @@ class IndependentCountTest {
         plugin-jars: [%s/benchmarks/target/isoproof-benchmarks.jar]
         options: {collector: "%s"}
         host-network: true
-      workload: {workers: 20, processes: 2, rate: 2000}
+      workload: {workers: 20, processes: 2, rate: 2000, appends-per-key: 2}
       faults:
         schedule:
           - {at: 4s, duration: 2s, kind: crash, target: primaries}

@@ -134,6 +134,26 @@ class PromiseAuditTest {
 
   @ExtendedTest
   @Test
+  void promisesHoldForASweepWithDigests() throws Exception {
+    try (AuditedRun audit =
+        new AuditedRun(
+            directory, 1, "--set=workload.appends-per-key=2", "--set=workload.rate=2000")) {
+      audit.awaitWorkload();
+      injectFailures(audit, new Random(1), List.of(Failure.KILL_WORKER));
+      audit.awaitEachEffectKind();
+      audit.getRun().awaitCoverage();
+      audit.awaitCallCount(30_000);
+      audit.getRun().requestStop();
+
+      Evidence evidence = audit.collectEvidence();
+      assertThat(evidence.countDigests()).isPositive();
+      verifyPromises(evidence);
+      audit.getRun().awaitExit(0);
+    }
+  }
+
+  @ExtendedTest
+  @Test
   void databaseThatLosesItsDataWhenAllProcessesDieIsNotValid() throws Exception {
     // With this many keys, few reads precede the sweep, so only the sweep can show the loss.
     String testFile =

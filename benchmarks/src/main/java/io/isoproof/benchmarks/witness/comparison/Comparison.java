@@ -4,12 +4,13 @@ import io.isoproof.benchmarks.witness.EventKind;
 import io.isoproof.benchmarks.witness.Fingerprints;
 import io.isoproof.benchmarks.witness.comparison.MultisetDifference.Side;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.DigestRead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -22,11 +23,18 @@ final class Comparison {
   private final List<WitnessedProcess> processes;
   private final HistorySource history;
   private final HistoryScan historyScan;
+  private final DigestAnalysis digests;
 
-  private Comparison(List<WitnessedProcess> processes, HistorySource history) {
+  private Comparison(List<WitnessedProcess> processes, HistorySource history, Limits limits)
+      throws IOException {
     this.processes = processes;
     this.history = history;
     historyScan = new HistoryScan(history);
+    computeDifference();
+    digests =
+        new DigestAnalysis(
+            difference, history.getControlRecords(), historyScan.getEmptyTransactionIds());
+    explainDifference(limits);
   }
 
   static Comparison compareHistory(Path collectorDirectory, HistorySource history, Limits limits)
@@ -38,14 +46,7 @@ final class Comparison {
     if (processes.isEmpty()) {
       throw new IllegalArgumentException(collectorDirectory + " has no batch of fingerprints");
     }
-    if (DigestRead.hasDigests(history)) {
-      throw new IllegalArgumentException(
-          "the history has digests, whose calls cannot be compared; run with sweep-all-nodes: true");
-    }
-    Comparison comparison = new Comparison(processes, history);
-    comparison.computeDifference();
-    comparison.explainDeaths(limits);
-    return comparison;
+    return new Comparison(processes, history, limits);
   }
 
   List<ProcessDeath> getDeaths() {
@@ -68,6 +69,7 @@ final class Comparison {
             listDeadProcesses().size(),
             historyCounts,
             historyScan.getOpenRows().size()));
+    text.append(digests.formatText());
     deaths.forEach(death -> text.append(death.formatText()));
     for (Violation kind : Violation.values()) {
       text.append("%s: %d%n".formatted(kind.getDescription(), countViolations(kind)));
@@ -92,11 +94,16 @@ final class Comparison {
     witnessScan.scanRemainingFingerprints();
   }
 
-  private void explainDeaths(Limits limits) {
+  private void explainDifference(Limits limits) {
+    Map<WitnessedProcess, List<Integer>> digestStreams = new HashMap<>();
+    processes.forEach(process -> digestStreams.put(process, digests.matchDigests(process)));
     DeathAnalysis analysis = new DeathAnalysis(difference, historyScan, limits);
     for (WitnessedProcess process : listDeadProcesses()) {
-      analysis.explainDeath(process).ifPresent(deaths::add);
+      analysis
+          .explainDeath(process, digestStreams.getOrDefault(process, List.of()))
+          .ifPresent(deaths::add);
     }
+    listDeadProcesses().forEach(digests::removeHeldCalls);
   }
 
   private List<WitnessedProcess> listDeadProcesses() {

@@ -17,28 +17,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Removes from {@code difference} what the death of a worker process explains. */
 record DeathAnalysis(MultisetDifference difference, HistoryScan history, Limits limits) {
-  /** Returns empty if the history has none of the last results of {@code process}. */
-  Optional<ProcessDeath> explainDeath(WitnessedProcess process) {
+  /**
+   * Returns empty if the history has neither a digest nor one of the last results of {@code
+   * process}.
+   */
+  Optional<ProcessDeath> explainDeath(WitnessedProcess process, List<Integer> digestStreams) {
     List<Result> results = process.listLastResults();
     if (results.isEmpty()) {
       return Optional.empty();
     }
-    return findStream(results)
+    return findMostFrequent(digestStreams.stream())
+        .or(() -> findStream(results))
         .map(stream -> explainStreamEnd(stream, results, process.getLastEpochMillis()));
   }
 
   /** Read-only transactions of two processes can be equal, so the most frequent stream counts. */
   private Optional<Integer> findStream(List<Result> results) {
     Set<Long> fingerprints = results.stream().map(Result::fingerprint).collect(toSet());
-    return readRowsAround(results.getLast().epochMillis(), results.getFirst().epochMillis())
-        .stream()
-        .filter(row -> fingerprints.contains(row.result()))
-        .collect(groupingBy(Row::stream, counting()))
-        .entrySet()
-        .stream()
+    return findMostFrequent(
+        readRowsAround(results.getLast().epochMillis(), results.getFirst().epochMillis()).stream()
+            .filter(row -> fingerprints.contains(row.result()))
+            .map(Row::stream));
+  }
+
+  private static Optional<Integer> findMostFrequent(Stream<Integer> streams) {
+    return streams.collect(groupingBy(stream -> stream, counting())).entrySet().stream()
         .max(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey);
   }

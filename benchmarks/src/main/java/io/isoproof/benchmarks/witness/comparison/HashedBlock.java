@@ -54,6 +54,24 @@ final class HashedBlock {
     return endEpochMillis.getCount() < block.getRowCount();
   }
 
+  /** Returns the IDs of the ok transactions without micro-operations, which digests have. */
+  List<String> readEmptyTransactionIds() {
+    int[] offsets = block.getOperationOffsets();
+    List<Integer> rows =
+        IntStream.range(0, block.getRowCount())
+            .filter(
+                row ->
+                    offsets[row] == offsets[row + 1]
+                        && block.getOutcomes()[row] == TransactionBlock.OK)
+            .boxed()
+            .toList();
+    return rows.isEmpty()
+        ? List.of()
+        : history.readRows(blockIndex, rows, new TransactionBlock()).stream()
+            .map(RecordedTransaction::id)
+            .toList();
+  }
+
   /** Decodes the block again in full, because its columns lack the streams. */
   List<Row> readRows() {
     List<RecordedTransaction> transactions = history.readTransactions(blockIndex);

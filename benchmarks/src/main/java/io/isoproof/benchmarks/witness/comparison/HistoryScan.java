@@ -4,8 +4,10 @@ import io.isoproof.benchmarks.witness.comparison.HashedBlock.Row;
 import io.isoproof.history.HistorySource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ final class HistoryScan {
   private final HistorySource history;
   private final List<LongSummaryStatistics> blockEndEpochMillis = new ArrayList<>();
   private final List<Row> openRows = new ArrayList<>();
+  private final Set<String> emptyTransactionIds = new HashSet<>();
 
   HistoryScan(HistorySource history) {
     this.history = history;
@@ -38,8 +41,13 @@ final class HistoryScan {
       if (block.hasOpenRows()) {
         block.readRows().stream().filter(Row::open).forEach(openRows::add);
       }
+      emptyTransactionIds.addAll(block.readEmptyTransactionIds());
       consumer.accept(block.getFingerprints());
     }
+  }
+
+  Set<String> getEmptyTransactionIds() {
+    return emptyTransactionIds;
   }
 
   /** Returns the scanned invocations that have no completion. */

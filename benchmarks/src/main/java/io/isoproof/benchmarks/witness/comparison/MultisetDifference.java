@@ -34,9 +34,13 @@ final class MultisetDifference {
     }
   }
 
+  boolean hasExcess(Side side, long fingerprint) {
+    return balances.get(fingerprint) * side.sign > 0;
+  }
+
   /** Removes one occurrence of {@code fingerprint} if {@code side} has an excess of it. */
   boolean removeExcess(Side side, long fingerprint) {
-    boolean hasExcess = balances.get(fingerprint) * side.sign > 0;
+    boolean hasExcess = hasExcess(side, fingerprint);
     if (hasExcess) {
       changeBalance(fingerprint, -side.sign);
     }

@@ -3,8 +3,12 @@ package io.isoproof.benchmarks.witness.comparison;
 import io.isoproof.benchmarks.witness.EventKind;
 import io.isoproof.benchmarks.witness.FingerprintBatch;
 import io.isoproof.benchmarks.witness.Fingerprints;
+import io.isoproof.benchmarks.witness.PinnedEvent;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /** What a worker process's batches so far say about its end. Owned by one thread. */
@@ -15,6 +19,7 @@ final class WitnessedProcess {
   private final ProcessLog log;
   private final int tailLength;
   private final ArrayDeque<FingerprintBatch> tail = new ArrayDeque<>();
+  private final Map<Long, List<PinnedEvent>> pinnedEventsByThread = new HashMap<>();
   private long tailResultCount;
   private long lastEpochMillis;
   private boolean closed;
@@ -40,6 +45,9 @@ final class WitnessedProcess {
   void addBatch(FingerprintBatch batch) {
     lastEpochMillis = batch.epochMillis();
     closed = batch.last();
+    for (PinnedEvent event : batch.pinnedEvents()) {
+      pinnedEventsByThread.computeIfAbsent(event.threadId(), _ -> new ArrayList<>()).add(event);
+    }
     int resultCount = countResults(batch);
     if (resultCount > 0) {
       tail.add(batch);
@@ -48,6 +56,10 @@ final class WitnessedProcess {
         tailResultCount -= countResults(tail.remove());
       }
     }
+  }
+
+  List<List<PinnedEvent>> listPinnedEventsByThread() {
+    return List.copyOf(pinnedEventsByThread.values());
   }
 
   /** Returns the retained results, latest first. */

@@ -15,13 +15,22 @@ import io.isoproof.benchmarks.witness.Collector;
 import io.isoproof.benchmarks.witness.EventKind;
 import io.isoproof.benchmarks.witness.FingerprintBatch;
 import io.isoproof.benchmarks.witness.Fingerprints;
+import io.isoproof.benchmarks.witness.PinnedEvent;
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
+import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation.Append;
 import io.isoproof.history.MicroOperation.Read;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.ListDigest;
+import io.isoproof.history.digest.ListSum;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -32,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,11 +51,14 @@ class ComparisonTest {
   private static final int COUNT = 100;
   private static final int STREAM = 3;
   private static final List<Long> ELEMENTS = List.of(1L, 2L, 3L);
+  private static final long[] SWEPT_LIST = {4, 5};
+  private static final long HIGH_KEY = (3L << 40) + (3 << 20) + 4_100;
   private static final Limits LIMITS = new Limits(10, Duration.ofMillis(50));
 
   private final List<FingerprintBatch> batches = new ArrayList<>();
   private final List<RecordedTransaction> history = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
+  private final List<ControlRecord> controlRecords = new ArrayList<>();
 
   @TempDir Path directory;
 
@@ -172,6 +185,54 @@ class ComparisonTest {
   }
 
   @Test
+  void matchesEachDigestWithTheCallsThatReadItsRange() throws IOException {
+    addSweptRanges();
+    addBatch(true);
+    assertThat(assertViolations().formatText()).contains("Digests: 2 match 5 witnessed calls");
+  }
+
+  @Test
+  void reportsADroppedDigestCompletion() throws IOException {
+    addSweptRanges();
+    addBatch(true);
+    history.removeLast();
+    assertViolations(LOST_INVOCATION, LOST_COMPLETION);
+  }
+
+  @Test
+  void reportsARepeatedDigest() throws IOException {
+    addSweptRanges();
+    addBatch(true);
+    addDigest(1_024, 1_500, 2_047);
+    assertViolations(UNWITNESSED_CALL, UNWITNESSED_COMPLETION);
+  }
+
+  @Test
+  void reportsADigestThatDiffersFromTheWitnessedLists() throws IOException {
+    addSweptRanges();
+    addPinnedCalls(new long[] {4}, 5_000);
+    addBatch(true);
+    addDigest(5_000);
+    assertViolations(LOST_INVOCATION, LOST_COMPLETION, UNWITNESSED_CALL, UNWITNESSED_COMPLETION);
+  }
+
+  @Test
+  void digestsDoNotExplainADroppedWorkloadTransaction() throws IOException {
+    addSweptRanges();
+    history.remove(99);
+    assertViolations(LOST_INVOCATION, LOST_COMPLETION);
+  }
+
+  @Test
+  void deathExplainsOnlyTheReadsOfAThreadsLastRange() throws IOException {
+    addSweptRanges();
+    addPinnedCalls(SWEPT_LIST, 5_000, 5_001);
+    assertThat(assertViolations().formatText()).contains("held 2 reads");
+    addPinnedCalls(SWEPT_LIST, 5_120);
+    assertViolations(LOST_INVOCATION, LOST_COMPLETION);
+  }
+
+  @Test
   void reportsGapsOnBothSides() throws IOException {
     batches.remove(50);
     history.remove(50);
@@ -206,7 +267,47 @@ class ComparisonTest {
 
   private Comparison compareHistory(Path collectorDirectory) throws IOException {
     return Comparison.compareHistory(
-        collectorDirectory, new InMemoryHistory(history, 7, gaps), LIMITS);
+        collectorDirectory,
+        new ControlledHistory(new InMemoryHistory(history, 7, gaps), controlRecords),
+        LIMITS);
+  }
+
+  private record ControlledHistory(HistorySource rows, List<ControlRecord> records)
+      implements HistorySource {
+    @Override
+    public int getBlockCount() {
+      return rows.getBlockCount();
+    }
+
+    @Override
+    public long getBlockBase(int blockIndex) {
+      return rows.getBlockBase(blockIndex);
+    }
+
+    @Override
+    public void readBlock(int blockIndex, TransactionBlock target) {
+      rows.readBlock(blockIndex, target);
+    }
+
+    @Override
+    public List<RecordedTransaction> readTransactions(int blockIndex) {
+      return rows.readTransactions(blockIndex);
+    }
+
+    @Override
+    public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+      return Optional.empty();
+    }
+
+    @Override
+    public List<Gap> getGaps() {
+      return rows.getGaps();
+    }
+
+    @Override
+    public List<ControlRecord> getControlRecords() {
+      return records;
+    }
   }
 
   private void killProcess(int sentBatchCount) {
@@ -214,7 +315,47 @@ class ComparisonTest {
   }
 
   private void addBatch(boolean last, long... fingerprints) {
-    batches.add(new FingerprintBatch(42, batches.size(), 10L * batches.size(), last, fingerprints));
+    batches.add(
+        new FingerprintBatch(
+            42, batches.size(), 10L * batches.size(), last, fingerprints, List.of()));
+  }
+
+  /** Witnesses one pinned call for each of {@code keys}, which reads {@code elements}. */
+  private void addPinnedCalls(long[] elements, long... keys) {
+    for (long key : keys) {
+      MicroOperation.Read read = new MicroOperation.Read(key);
+      long call = Fingerprints.hashCall(List.of(read));
+      read.setResult(elements);
+      long[] fingerprints = {call, Fingerprints.hashResult(call, EventKind.OK, List.of(read))};
+      List<PinnedEvent> events =
+          Arrays.stream(fingerprints)
+              .mapToObj(fingerprint -> PinnedEvent.createEvent(fingerprint, 1, List.of(read)))
+              .toList();
+      batches.add(
+          new FingerprintBatch(
+              42, batches.size(), 10L * batches.size(), false, fingerprints, events));
+    }
+  }
+
+  /**
+   * Records the digest of {@code keys}, each with {@code SWEPT_LIST}, as the product computes it.
+   */
+  private void addDigest(long... keys) {
+    ListSum sum = new ListSum();
+    Arrays.stream(keys).forEach(key -> sum.addList(key, SWEPT_LIST));
+    String id = STREAM + ":" + history.size();
+    ListDigest digest = sum.createDigest(KeyRanges.findFirstKey(keys[0]), List.of());
+    controlRecords.add(
+        new ControlRecord(STREAM, 0, new DigestRecord(id, null, digest).encodeJson()));
+    history.add(
+        RecordedTransaction.of(id, 0, Outcome.OK, List.of(), Timing.ofEpochMicros(STREAM, 0, 1)));
+  }
+
+  private void addSweptRanges() {
+    killProcess(COUNT);
+    addPinnedCalls(SWEPT_LIST, 1_024, 1_500, 2_047, HIGH_KEY, HIGH_KEY + 4_000);
+    addDigest(1_024, 1_500, 2_047);
+    addDigest(HIGH_KEY, HIGH_KEY + 4_000);
   }
 
   private static Path writeFile(Path directory, List<FingerprintBatch> batches) throws IOException {
