@@ -82,7 +82,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
   @Override
   public Object onRequest(Connection connection, Request<?> request) throws InterruptedException {
     return switch (request) {
-      case AgentRequest.OpenRun _ -> new AgentStatus(List.of(), List.of(), 0, null);
+      case AgentRequest.OpenRun _ -> new AgentStatus(List.of(), List.of(), 0, null, List.of());
       case AgentRequest.StartWorker start -> {
         worker = start;
         yield createProcessStatus();
@@ -153,7 +153,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
       sendRequest(
           connection,
           new CoordinatorRequest.Report(
-              new AgentStatus(List.of(createProcessStatus()), List.of(), 0, null),
+              new AgentStatus(List.of(createProcessStatus()), List.of(), 0, null, List.of()),
               List.of(status),
               List.of(),
               0));

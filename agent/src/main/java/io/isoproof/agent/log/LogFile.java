@@ -45,6 +45,8 @@ final class LogFile implements Closeable {
   private final RandomAccessFile file;
   private Cursor cursor = Cursor.START;
   private boolean behind;
+  private long lastUseNanos = System.nanoTime();
+  private long lastReadNanos = lastUseNanos;
 
   LogFile(Path path) throws IOException {
     name = String.valueOf(path.getFileName());
@@ -60,7 +62,19 @@ final class LogFile implements Closeable {
   }
 
   void setCursor(Cursor newCursor) {
-    cursor = newCursor;
+    if (!newCursor.equals(cursor)) {
+      cursor = newCursor;
+      markUsed();
+    }
+  }
+
+  void markUsed() {
+    lastUseNanos = System.nanoTime();
+  }
+
+  /** Returns the time from the last {@link #markUsed} or change of the cursor to the last read. */
+  long getIdleNanos() {
+    return lastReadNanos - lastUseNanos;
   }
 
   /** Returns whether the last {@link #readLines} stopped before the end of the file. */
@@ -108,6 +122,7 @@ final class LogFile implements Closeable {
    * @return the number of line feeds that the cursor passed
    */
   long readLines(SegmentConsumer consumer, BooleanSupplier isExpired) throws IOException {
+    lastReadNanos = System.nanoTime();
     long endOffset = file.length();
     long offset = cursor.offset();
     long lineCount = 0;
@@ -143,7 +158,7 @@ final class LogFile implements Closeable {
     Cursor next = createCursor(offset);
     // After a truncation during the read, the old cursor lets the next poll detect it.
     if (containsCursor(cursor)) {
-      cursor = next;
+      setCursor(next);
     }
     return lineCount;
   }

@@ -10,6 +10,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,6 @@ final class LogFileSet implements Closeable {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Map<Object, LogFile> filesByKey = new LinkedHashMap<>();
-  private final Map<Object, Long> lastUseNanosByKey = new HashMap<>();
-  private final Map<Object, Cursor> lastCursorsByKey = new HashMap<>();
 
   /** The cursors that no open file has, each with whether unread lines may follow it. */
   private final Map<Cursor, Boolean> detachedCursors = new HashMap<>();
@@ -94,10 +93,12 @@ final class LogFileSet implements Closeable {
   private void openFile(Path path) throws IOException {
     try {
       Object key = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
-      if (!filesByKey.containsKey(key)) {
+      LogFile file = filesByKey.get(key);
+      if (file == null) {
         filesByKey.put(key, new LogFile(path));
+      } else {
+        file.markUsed();
       }
-      lastUseNanosByKey.put(key, System.nanoTime());
     } catch (NoSuchFileException | FileNotFoundException e) {
       if (Files.exists(path)) {
         throw e;
@@ -106,16 +107,11 @@ final class LogFileSet implements Closeable {
   }
 
   private void closeIdleFiles() throws IOException {
-    for (Map.Entry<Object, LogFile> entry : Map.copyOf(filesByKey).entrySet()) {
-      Object key = entry.getKey();
-      Cursor cursor = entry.getValue().getCursor();
-      if (!cursor.equals(lastCursorsByKey.put(key, cursor))) {
-        lastUseNanosByKey.put(key, System.nanoTime());
-      } else if (System.nanoTime() - lastUseNanosByKey.getOrDefault(key, 0L) > IDLE_TIMEOUT_NANOS) {
-        entry.getValue().close();
-        filesByKey.remove(key);
-        lastUseNanosByKey.remove(key);
-        lastCursorsByKey.remove(key);
+    for (Iterator<LogFile> files = getFiles().iterator(); files.hasNext(); ) {
+      LogFile file = files.next();
+      if (file.getIdleNanos() > IDLE_TIMEOUT_NANOS) {
+        file.close();
+        files.remove();
       }
     }
   }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Finds the files that the path of a log stands for. */
@@ -30,19 +31,10 @@ public final class LogPaths {
     List<Path> files = new ArrayList<>(listMatches(path));
     Pattern rotatedName =
         Pattern.compile(Pattern.quote(String.valueOf(path.getFileName())) + ROTATION_SUFFIX);
-    for (Path directory : listParents(path)) {
-      DurableFiles.listDirectory(directory).stream()
-          .filter(file -> rotatedName.matcher(String.valueOf(file.getFileName())).matches())
-          .forEach(files::add);
-    }
+    files.addAll(listSiblings(path, name -> rotatedName.matcher(name.toString()).matches()));
     files.removeIf(
         file -> COMPRESSED_NAME.matcher(file.toString()).matches() || !Files.isRegularFile(file));
     return files;
-  }
-
-  private static List<Path> listParents(Path path) throws IOException {
-    Path parent = path.getParent();
-    return parent == null ? List.of() : listMatches(parent);
   }
 
   private static List<Path> listMatches(Path path) throws IOException {
@@ -50,12 +42,20 @@ public final class LogPaths {
       return List.of(path);
     }
     PathMatcher matcher = path.getFileSystem().getPathMatcher("glob:" + path.getFileName());
-    List<Path> matches = new ArrayList<>();
-    for (Path directory : listParents(path)) {
+    return listSiblings(path, matcher::matches);
+  }
+
+  /**
+   * Lists the entries with an accepted name in each directory that matches the parent of a path.
+   */
+  private static List<Path> listSiblings(Path path, Predicate<Path> nameFilter) throws IOException {
+    Path parent = path.getParent();
+    List<Path> siblings = new ArrayList<>();
+    for (Path directory : parent == null ? List.<Path>of() : listMatches(parent)) {
       DurableFiles.listDirectory(directory).stream()
-          .filter(entry -> matcher.matches(entry.getFileName()))
-          .forEach(matches::add);
+          .filter(entry -> nameFilter.test(entry.getFileName()))
+          .forEach(siblings::add);
     }
-    return matches;
+    return siblings;
   }
 }

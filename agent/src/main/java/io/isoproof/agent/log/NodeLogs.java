@@ -186,16 +186,20 @@ final class NodeLogs {
     if (refreshDue || filesChanged || matches.size() > previousMatchCount) {
       storeState();
     }
-    if (gap == null && !logFiles.isEmpty() && !logFileFound) {
+    return findProblem(readableFiles);
+  }
+
+  private @Nullable String findProblem(List<LogFile> readFiles) {
+    if (gap != null) {
+      return gap;
+    }
+    if (!logFiles.isEmpty() && !logFileFound) {
       return "none of its log files exists: " + logFiles;
     }
-    return Optional.ofNullable(gap)
-        .or(
-            () ->
-                readableFiles.stream()
-                    .filter(LogFile::isBehind)
-                    .findFirst()
-                    .map(file -> file.getName() + " was written faster than it could be searched"))
+    return readFiles.stream()
+        .filter(LogFile::isBehind)
+        .findFirst()
+        .map(file -> file.getName() + " was written faster than it could be searched")
         .orElse(null);
   }
 

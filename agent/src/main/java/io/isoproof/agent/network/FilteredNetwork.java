@@ -75,12 +75,11 @@ final class FilteredNetwork implements Network {
   @Override
   public void registerNode(Node node, NodeProcess process) {
     processesByNode.put(node.name(), process);
-    topology.registerNode(node, process);
   }
 
   @Override
   public void refreshSenders() throws IOException {
-    topology.refreshSenders();
+    topology.refreshSenders(processesByNode);
   }
 
   @Override
@@ -146,7 +145,7 @@ final class FilteredNetwork implements Network {
   }
 
   private Plan planLinks(List<Link> links) throws IOException {
-    topology.refreshSenders();
+    topology.refreshSenders(processesByNode);
     Set<DropRule> rules = new LinkedHashSet<>();
     Link localLink = null;
     for (Link link : links) {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +39,6 @@ final class SharedAddressTopology implements Topology {
 
   private final NftablesFilter filter;
   private final SenderIdentities identities;
-  private final Map<String, NodeProcess> processesByNode = new ConcurrentHashMap<>();
   private Map<Node, List<SenderIdentities.Match>> installedMatches = Map.of();
   private boolean matchesControlGroups;
 
@@ -87,11 +85,6 @@ final class SharedAddressTopology implements Topology {
   }
 
   @Override
-  public void registerNode(Node node, NodeProcess process) {
-    processesByNode.put(node.name(), process);
-  }
-
-  @Override
   public Path resolveNamespace(String nodeName) {
     return Path.of("/proc/self/ns/net");
   }
@@ -102,7 +95,8 @@ final class SharedAddressTopology implements Topology {
   }
 
   @Override
-  public synchronized void refreshSenders() throws IOException {
+  public synchronized void refreshSenders(Map<String, NodeProcess> processesByNode)
+      throws IOException {
     processesByNode.forEach(
         (name, process) ->
             process.findSender().ifPresent(server -> identities.observeIdentity(name, server)));

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How the packets of each local sender are told apart. A sender is a node name, a worker process
@@ -17,11 +18,8 @@ interface Topology {
 
   List<String> prepareWorker(String name) throws IOException;
 
-  /** See {@link Network#registerNode}. */
-  default void registerNode(Node node, NodeProcess process) {}
-
   /** See {@link Network#refreshSenders}. */
-  default void refreshSenders() throws IOException {}
+  default void refreshSenders(Map<String, NodeProcess> processesByNode) throws IOException {}
 
   /** Deletes what identified the senders, after they have exited. */
   default void releaseSenders() {}

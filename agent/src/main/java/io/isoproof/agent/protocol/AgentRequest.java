@@ -144,7 +144,8 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /**
    * Returns whether a machine of the run's fleet answers an attempt to connect, at least with a
    * reset. No data is sent. In case a firewall filters {@code port}, that of a node on {@code host}
-   * is tried next.
+   * is tried next. The agent cannot verify {@code host}: a machine with only workers or a checker
+   * is not in its assignment, and may join at any time.
    */
   record ProbeMachine(String host, int port) implements DelegatedCall {
     /** For each of the two ports. It leaves time for one retransmission. */

@@ -18,13 +18,4 @@ public record AgentStatus(
     List<FaultStatus> activeFaults,
     long freeDiskBytes,
     @Nullable CpuTimes machineCpuTimes,
-    List<LogMatch> logMatches) {
-  /** Creates a status without log matches. */
-  public AgentStatus(
-      List<ProcessStatus> processes,
-      List<FaultStatus> activeFaults,
-      long freeDiskBytes,
-      @Nullable CpuTimes machineCpuTimes) {
-    this(processes, activeFaults, freeDiskBytes, machineCpuTimes, List.of());
-  }
-}
+    List<LogMatch> logMatches) {}

@@ -144,7 +144,7 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public AgentStatus createStatus(List<ProcessStatus> statuses, List<FaultStatus> activeFaults) {
-      return new AgentStatus(statuses, activeFaults, 0, null);
+      return new AgentStatus(statuses, activeFaults, 0, null, List.of());
     }
 
     @Override
