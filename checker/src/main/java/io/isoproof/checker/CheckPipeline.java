@@ -113,7 +113,8 @@ final class CheckPipeline implements AutoCloseable {
                 .getLostWriteDetector()
                 .explainUnprovenLoss(AnomalyPolicy.permitsDirtyReads(types))
                 .or(() -> digestMismatch)
-                .or(() -> explainUndecidedType(types, proofs)));
+                .or(() -> explainUndecidedType(types))
+                .or(() -> explainUncertainCommit(types, proofs)));
   }
 
   private List<Proof> collectFinalProofs(boolean hasGaps) {
@@ -133,18 +134,16 @@ final class CheckPipeline implements AutoCloseable {
   }
 
   /** Returns why one of {@code types} may occur in reads that those types otherwise permit. */
-  private Optional<String> explainUndecidedType(Set<AnomalyType> types, List<Proof> proofs) {
+  private Optional<String> explainUndecidedType(Set<AnomalyType> types) {
+    if (types.contains(AnomalyType.INCOMPATIBLE_ORDER) || !hasUnorderedKey()) {
+      return Optional.empty();
+    }
     return VERSION_ORDER_TYPES.stream()
-        .filter(
-            type ->
-                types.contains(type)
-                    && !types.contains(AnomalyType.INCOMPATIBLE_ORDER)
-                    && hasUnorderedKey())
+        .filter(types::contains)
         .findFirst()
         .map(
             "The reads of a key have no single order, so %s is not ruled out. Forbid incompatible-order too."
-                ::formatted)
-        .or(() -> explainUncertainCommit(types, proofs));
+                ::formatted);
   }
 
   /** Unlike G1a, a dirty update does not follow from the rollback of every commit witness. */

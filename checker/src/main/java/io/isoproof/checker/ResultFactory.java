@@ -39,16 +39,10 @@ final class ResultFactory {
       List<Gap> gaps,
       CheckStatistics statistics,
       Function<Set<AnomalyType>, Optional<String>> unknownReasonFinder) {
+    boolean isUndecidable = !gaps.isEmpty() || isEmpty(statistics);
     Function<Set<AnomalyType>, Verdict> verdictFinder =
-        types -> {
-          if (!gaps.isEmpty() || isEmpty(statistics)) {
-            return Verdict.UNKNOWN;
-          }
-          if (violatesAny(proofs, types)) {
-            return Verdict.INVALID;
-          }
-          return unknownReasonFinder.apply(types).isPresent() ? Verdict.UNKNOWN : Verdict.VALID;
-        };
+        types ->
+            isUndecidable ? Verdict.UNKNOWN : decideVerdict(proofs, types, unknownReasonFinder);
     Map<ConsistencyModel, Verdict> modelVerdicts = new EnumMap<>(ConsistencyModel.class);
     policy
         .forbiddenTypesByModel()
@@ -64,22 +58,34 @@ final class ResultFactory {
             proof -> options.allModels() && !forbidden.containsKey(proof.type()),
             AnomalyPolicy.PERMITTED_EXAMPLE_COUNT);
     String reason = explainVerdict(forbidden.keySet(), gaps, statistics);
+    if (forbidden.isEmpty() && !isUndecidable) {
+      reason = unknownReasonFinder.apply(policy.forbiddenTypes()).orElse(reason);
+    }
+    List<Proof> examples =
+        Stream.concat(forbidden.values().stream(), permitted.values().stream())
+            .flatMap(List::stream)
+            .toList();
     return new CheckResult(
         verdictFinder.apply(policy.forbiddenTypes()),
-        forbidden.isEmpty() && gaps.isEmpty() && !isEmpty(statistics)
-            ? unknownReasonFinder.apply(policy.forbiddenTypes()).orElse(reason)
-            : reason,
+        reason,
         options.models(),
         forbidden,
         permitted,
         ViolatedModels.of(
-            model ->
-                Stream.concat(forbidden.values().stream(), permitted.values().stream())
-                    .anyMatch(examples -> violatesAny(examples, model.getForbiddenAnomalies())),
-            options.models()),
+            model -> violatesAny(examples, model.getForbiddenAnomalies()), options.models()),
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
         statistics);
+  }
+
+  private static Verdict decideVerdict(
+      List<Proof> proofs,
+      Set<AnomalyType> types,
+      Function<Set<AnomalyType>, Optional<String>> unknownReasonFinder) {
+    if (violatesAny(proofs, types)) {
+      return Verdict.INVALID;
+    }
+    return unknownReasonFinder.apply(types).isPresent() ? Verdict.UNKNOWN : Verdict.VALID;
   }
 
   private static boolean violatesAny(List<Proof> proofs, Set<AnomalyType> types) {
@@ -121,7 +127,8 @@ final class ResultFactory {
     return statistics.okCount() == 0 || statistics.keyCount() == 0;
   }
 
-  static String explainVerdict(Set<AnomalyType> types, List<Gap> gaps, CheckStatistics statistics) {
+  private static String explainVerdict(
+      Set<AnomalyType> types, List<Gap> gaps, CheckStatistics statistics) {
     String names = types.stream().map(AnomalyType::toString).collect(Collectors.joining(", "));
     if (!gaps.isEmpty()) {
       return "The history has "

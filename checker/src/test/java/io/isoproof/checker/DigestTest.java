@@ -133,7 +133,8 @@ class DigestTest {
   @Test
   void rangesPartitionTheKeysOfEachCluster() {
     long clusterKey = 3 * KeyRanges.KEYS_PER_CLUSTER;
-    for (int range = 0; range < KeyRanges.RANGE_COUNT; range++) {
+    int rangeCount = KeyRanges.findRange(KeyRanges.KEYS_PER_CLUSTER - 1) + 1;
+    for (int range = 0; range < rangeCount; range++) {
       long firstKey = clusterKey + KeyRanges.getFirstKey(range);
       assertThat(KeyRanges.findRange(firstKey)).isEqualTo(range);
       assertThat(KeyRanges.findFirstKey(clusterKey + KeyRanges.getLastKey(range)))

@@ -12,16 +12,6 @@ import java.util.function.Predicate;
  * @param alsoNot the other violated models, each of which implies one in {@code not}
  */
 public record ViolatedModels(List<ConsistencyModel> not, List<ConsistencyModel> alsoNot) {
-  public static ViolatedModels of(Collection<AnomalyType> anomalyTypes) {
-    return of(anomalyTypes, List.of());
-  }
-
-  /** Returns the violated ones of {@link ConsistencyModel#listReportedModels}. */
-  public static ViolatedModels of(
-      Collection<AnomalyType> anomalyTypes, Collection<ConsistencyModel> requested) {
-    return of(model -> anomalyTypes.stream().anyMatch(model::forbids), requested);
-  }
-
   /** Returns those of {@link ConsistencyModel#listReportedModels} that pass {@code isViolated}. */
   public static ViolatedModels of(
       Predicate<ConsistencyModel> isViolated, Collection<ConsistencyModel> requested) {

@@ -34,13 +34,13 @@ class ConsistencyModelTest {
       G2-item-realtime            | [strict-serializable]
       """)
   void namesTheWeakestViolatedModels(String typeName, String expectedModels) {
-    assertThat(ViolatedModels.of(List.of(AnomalyType.findByName(typeName).orElseThrow())).not())
+    assertThat(findViolatedModels(AnomalyType.findByName(typeName).orElseThrow(), List.of()).not())
         .hasToString(expectedModels);
   }
 
   @Test
   void listsTheStrongerViolatedModelsSeparately() {
-    assertThat(ViolatedModels.of(List.of(AnomalyType.G2_ITEM)).alsoNot())
+    assertThat(findViolatedModels(AnomalyType.G2_ITEM, List.of()).alsoNot())
         .hasToString("[serializable, strict-serializable, strong-session-serializable]");
   }
 
@@ -81,9 +81,9 @@ class ConsistencyModelTest {
   @Test
   void reportsConsistentViewOnlyOnRequest() {
     List<ConsistencyModel> requested = List.of(ConsistencyModel.CONSISTENT_VIEW);
-    assertThat(ViolatedModels.of(List.of(AnomalyType.G_SINGLE_ITEM), requested).not())
+    assertThat(findViolatedModels(AnomalyType.G_SINGLE_ITEM, requested).not())
         .hasToString("[consistent-view, repeatable-read]");
-    assertThat(ViolatedModels.of(List.of(AnomalyType.G_NONADJACENT_ITEM), requested).not())
+    assertThat(findViolatedModels(AnomalyType.G_NONADJACENT_ITEM, requested).not())
         .hasToString("[repeatable-read, snapshot-isolation]");
   }
 
@@ -92,5 +92,10 @@ class ConsistencyModelTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ConsistencyModel.parseName("snapshot"))
         .withMessageContainingAll("'snapshot'", "snapshot-isolation");
+  }
+
+  private static ViolatedModels findViolatedModels(
+      AnomalyType type, List<ConsistencyModel> requested) {
+    return ViolatedModels.of(model -> model.forbids(type), requested);
   }
 }

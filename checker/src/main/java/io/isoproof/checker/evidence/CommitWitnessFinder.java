@@ -2,7 +2,6 @@ package io.isoproof.checker.evidence;
 
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyView;
-import io.isoproof.checker.inference.grouping.ElementPools;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
@@ -124,7 +123,18 @@ final class CommitWitnessFinder {
                     && block.getKeys()[block.getKeyIndexes()[operation]] == append.key())
         .anyMatch(
             operation ->
-                ElementPools.containsValue(
+                containsValue(
                     block.getElements(), block.getArguments()[operation], append.value()));
+  }
+
+  /** Returns whether the read whose packed range is {@code range} returned {@code value}. */
+  private static boolean containsValue(long[] pool, long range, long value) {
+    int start = TransactionBlock.getReadOffset(range);
+    for (int index = start + TransactionBlock.getReadLength(range) - 1; index >= start; index--) {
+      if (pool[index] == value) {
+        return true;
+      }
+    }
+    return false;
   }
 }

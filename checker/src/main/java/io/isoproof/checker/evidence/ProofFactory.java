@@ -176,6 +176,14 @@ public final class ProofFactory {
             candidate.type());
   }
 
+  /** Prefers a witness in the sweep, with which the proof also holds where reads are dirty. */
+  private static Optional<CommitWitness> findEarlierWitness(
+      CommitWitnessFinder finder, long writer, long reader) {
+    return finder
+        .findWitnessBefore(writer, reader, /* requiresSweep= */ true)
+        .or(() -> finder.findWitnessBefore(writer, reader, /* requiresSweep= */ false));
+  }
+
   private Proof proveClaim(int workerIndex, Claim claim) {
     CommitWitnessFinder finder = createWitnessFinder(workerIndex);
     // The sweep's transactions are large. As witnesses, they make these claims hold with dirty
@@ -184,14 +192,7 @@ public final class ProofFactory {
         !claim.classifyAnomaly().isCycle() || claim.classifyAnomaly().isWriteCycle();
     LongFunction<Optional<CommitWitness>> witnesses =
         claim instanceof Claim.LostWrite lostWrite
-            ? rank ->
-                finder
-                    .findWitnessBefore(
-                        rank, lostWrite.read().transaction(), /* requiresSweep= */ true)
-                    .or(
-                        () ->
-                            finder.findWitnessBefore(
-                                rank, lostWrite.read().transaction(), /* requiresSweep= */ false))
+            ? rank -> findEarlierWitness(finder, rank, lostWrite.read().transaction())
             : rank -> finder.findWitness(rank, prefersSweep);
     Proof proof = assembler.assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());
 

@@ -38,9 +38,11 @@ final class DigestCoverage {
     }
   }
 
+  private final List<Entry> entries;
   private final Long2ObjectMap<List<Entry>> entriesByRange = new Long2ObjectOpenHashMap<>();
 
   DigestCoverage(List<Entry> entries) {
+    this.entries = entries;
     for (Entry entry : entries) {
       entriesByRange
           .computeIfAbsent(entry.read().digest().firstKey(), _ -> new ArrayList<>())
@@ -63,17 +65,14 @@ final class DigestCoverage {
 
   /** Returns the keys that a digest of their range leaves out. */
   LongStream streamExcludedKeys() {
-    return entriesByRange.values().stream()
-        .flatMap(List::stream)
+    return entries.stream()
         .flatMap(entry -> entry.read().digest().excludedKeys().stream())
         .mapToLong(Long::longValue);
   }
 
   /** Returns the keys for which a digest of their range may not denote the version order. */
   LongStream streamLaterKeys() {
-    return entriesByRange.values().stream()
-        .flatMap(List::stream)
-        .flatMapToLong(entry -> entry.laterKeys().longStream());
+    return entries.stream().flatMapToLong(entry -> entry.laterKeys().longStream());
   }
 
   /** Returns the length of the shortest list that the sweep returned, or 0 if it returned none. */

@@ -1,10 +1,8 @@
 package io.isoproof.checker.inference;
 
-import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNull;
 
 import io.isoproof.checker.inference.archive.RangeTotals;
-import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRead;
@@ -12,20 +10,15 @@ import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.history.digest.ListSum;
 import io.isoproof.history.digest.LongestReads;
-import io.isoproof.history.digest.ReleasedDigests;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.LongStream;
 
 /**
  * Finds the lists that a history's digests denote. A digest that equals the running sum of its
@@ -57,49 +50,22 @@ final class DigestResolver {
     reads.addAll(DigestRead.findReads(history, searchedBlockCount));
     searchedBlockCount = history.getBlockCount();
     RangeTotals totals = reads.isEmpty() ? new RangeTotals() : keys.sumLongestReads();
-    Map<Boolean, List<DigestCoverage.Entry>> entriesByMatch =
-        reads.stream()
-            .map(read -> new DigestCoverage.Entry(read, LongSet.of(), Long2ObjectMaps.emptyMap()))
-            .collect(partitioningBy(entry -> matchesDigest(entry, totals)));
-    List<DigestCoverage.Entry> entries = new ArrayList<>(entriesByMatch.get(true));
-    DigestRead.groupByBatchCounts(
-            entriesByMatch.getOrDefault(false, List.of()).stream()
-                .map(DigestCoverage.Entry::read)
-                .toList())
-        .forEach(
-            (batchCounts, outdated) ->
-                resolveLaterKeys(batchCounts, outdated).stream()
-                    .filter(entry -> matchesDigest(entry, totals))
-                    .forEach(entries::add));
+    List<DigestCoverage.Entry> entries = new ArrayList<>();
+    List<DigestRead> outdatedReads = new ArrayList<>();
+    for (DigestRead read : reads) {
+      var entry = new DigestCoverage.Entry(read, LongSet.of(), Long2ObjectMaps.emptyMap());
+      if (matchesDigest(entry, totals)) {
+        entries.add(entry);
+      } else {
+        outdatedReads.add(read);
+      }
+    }
+    for (List<DigestRead> group : DigestRead.groupByBatchCounts(outdatedReads)) {
+      resolveLaterKeys(group).stream()
+          .filter(entry -> matchesDigest(entry, totals))
+          .forEach(entries::add);
+    }
     return new DigestCoverage(entries);
-  }
-
-  /** Describes the first of a stored history's {@link ReleasedDigests} that does not match. */
-  Optional<String> explainReleasedMismatch() {
-    Map<Long, ListDigest> digests = ReleasedDigests.readDigests(history);
-    RangeTotals totals = new RangeTotals();
-    keys.visitAllKeys(
-        (_, state) -> {
-          if (state.sweepReader == KeyState.NONE && state.length > 0) {
-            synchronized (totals) {
-              totals.getSum(state.key).addList(state.key, state.copyOrder());
-            }
-          }
-        });
-    return LongStream.concat(
-            Arrays.stream(totals.listRanges()),
-            digests.keySet().stream().mapToLong(Long::longValue))
-        .sorted()
-        .mapToObj(range -> digests.getOrDefault(range, new ListDigest(range, 0, 0, List.of())))
-        .filter(digest -> !totals.getSum(digest.firstKey()).matchesDigest(digest))
-        .findFirst()
-        .map(
-            digest ->
-                ("The final sweep's digest of the keys %d to %d differs from their recorded reads, and their lists were not read again."
-                        + " A lost write would go unnoticed; inspect the database or repeat the run.")
-                    .formatted(
-                        digest.firstKey(),
-                        KeyRanges.getLastKey(KeyRanges.findRange(digest.firstKey()))));
   }
 
   private boolean matchesDigest(DigestCoverage.Entry entry, RangeTotals totals) {
@@ -118,11 +84,12 @@ final class DigestResolver {
     return sum.matchesDigest(digest);
   }
 
-  private List<DigestCoverage.Entry> resolveLaterKeys(
-      Map<Integer, Long> batchCounts, List<DigestRead> outdated) {
-    Map<Long, LongSet> laterKeysByRange =
-        findLaterKeys(
-            batchCounts, outdated.stream().map(read -> read.digest().firstKey()).collect(toSet()));
+  /** Returns an entry for each of {@code outdated}, which have the same batch counts. */
+  private List<DigestCoverage.Entry> resolveLaterKeys(List<DigestRead> outdated) {
+    Map<Integer, Long> batchCounts = outdated.getFirst().batchCounts();
+    Map<Long, LongSet> laterKeysByRange = new HashMap<>();
+    outdated.forEach(read -> laterKeysByRange.put(read.digest().firstKey(), new LongOpenHashSet()));
+    collectLaterKeys(batchCounts, laterKeysByRange);
     EarlierLists earlier =
         earlierListsByBatchCounts.computeIfAbsent(
             batchCounts,
@@ -132,8 +99,7 @@ final class DigestResolver {
     for (DigestRead read : outdated) {
       LongSet laterKeys =
           LongOpenHashSet.toSet(
-              laterKeysByRange
-                  .getOrDefault(read.digest().firstKey(), LongSet.of())
+              requireNonNull(laterKeysByRange.get(read.digest().firstKey()))
                   .longStream()
                   .filter(read.digest()::includesKey));
       laterKeys.longStream().filter(earlier.searchedKeys()::add).forEach(unsearchedKeys::add);
@@ -143,9 +109,8 @@ final class DigestResolver {
     return entries;
   }
 
-  /** Returns the keys of {@code ranges} that the rows after {@code batchCounts} name. */
-  private Map<Long, LongSet> findLaterKeys(Map<Integer, Long> batchCounts, Set<Long> ranges) {
-    Map<Long, LongSet> keysByRange = new HashMap<>();
+  /** Adds each key that a row after {@code batchCounts} names to its range's set, if it has one. */
+  private void collectLaterKeys(Map<Integer, Long> batchCounts, Map<Long, LongSet> keysByRange) {
     TransactionBlock block = new TransactionBlock();
     for (int blockIndex = 0; blockIndex < history.getBlockCount(); blockIndex++) {
       int[] rows = history.selectRowsAfter(blockIndex, batchCounts).stream().toArray();
@@ -156,15 +121,13 @@ final class DigestResolver {
         int[] offsets = block.getOperationOffsets();
         for (int operation = offsets[row]; operation < offsets[row + 1]; operation++) {
           long key = block.getKeys()[block.getKeyIndexes()[operation]];
-          if (ranges.contains(KeyRanges.findFirstKey(key))) {
-            keysByRange
-                .computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new LongOpenHashSet())
-                .add(key);
+          LongSet rangeKeys = keysByRange.get(KeyRanges.findFirstKey(key));
+          if (rangeKeys != null) {
+            rangeKeys.add(key);
           }
         }
       }
     }
-    return keysByRange;
   }
 
   /** Reads the history from the first use of any of {@code selectedKeys} on. */

@@ -175,9 +175,11 @@ public final class Inference {
     boolean hasReleasedDigests =
         hasSweepBegun() && !ReleasedDigests.selectRecords(history).isEmpty();
     Optional<String> mismatch =
-        hasReleasedDigests ? digestResolver.explainReleasedMismatch() : Optional.empty();
+        hasReleasedDigests
+            ? ReleasedDigests.explainMismatch(history, keys.sumUnsweptReads().getSumsByRange())
+            : Optional.empty();
     UnfinishedKeys unfinished =
-        UnfinishedKeys.select(context, keys, digestResolver.resolveDigests(), _ -> true);
+        UnfinishedKeys.selectKeys(context, keys, digestResolver.resolveDigests(), _ -> true);
     keys.visitPartitions(
         (worker, partition) ->
             partition.finishKeys(unfinished, worker.finisher, worker.archive, hasReleasedDigests));

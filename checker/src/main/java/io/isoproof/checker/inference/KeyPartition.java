@@ -127,7 +127,7 @@ final class KeyPartition {
         };
     activeKeys.getStates().forEach(collector);
     LongSet candidates = index.listUnfinishedKeys(observedRanks, null);
-    index.collectIrregularKeys(candidates);
+    index.collectNonOkVersionKeys(candidates);
     visitArchivedKeys(index.sortByAddress(candidates.toLongArray()), archive, collector);
     return keys;
   }
@@ -135,12 +135,10 @@ final class KeyPartition {
   /** Sums the longest read of each key that {@link KeyArchive#getTotals} omits. */
   RangeTotals sumRemainingKeys(KeyArchive archive) {
     RangeTotals totals = new RangeTotals();
-    Consumer<KeyState> adder =
-        state -> totals.getSum(state.key).addList(state.key, state.copyOrder());
-    activeKeys.getStates().forEach(adder);
+    activeKeys.getStates().forEach(totals::addLongestRead);
     LongSet keys = index.listUnfinishedKeys(context.graph().getObservedRanks(), null);
     keys.removeIf(key -> ArchiveHandle.isSummed(index.getEntry(key)));
-    visitArchivedKeys(index.sortByAddress(keys.toLongArray()), archive, adder);
+    visitArchivedKeys(index.sortByAddress(keys.toLongArray()), archive, totals::addLongestRead);
     return totals;
   }
 

@@ -59,6 +59,20 @@ record KeyPartitions(
     return totals;
   }
 
+  /** Returns the sums of the non-empty longest reads of the keys that the sweep has not read. */
+  RangeTotals sumUnsweptReads() {
+    RangeTotals totals = new RangeTotals();
+    visitAllKeys(
+        (_, state) -> {
+          if (state.sweepReader == KeyState.NONE && state.length > 0) {
+            synchronized (totals) {
+              totals.addLongestRead(state);
+            }
+          }
+        });
+    return totals;
+  }
+
   /** Removes the longest read of {@code key} from {@code sum}, if the history has that key. */
   void subtractLongestRead(long key, ListSum sum) {
     findPartition(key).subtractLongestRead(key, workers.get(0).archive, sum);

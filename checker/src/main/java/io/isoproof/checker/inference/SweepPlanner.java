@@ -15,13 +15,13 @@ import io.isoproof.history.digest.ListSum;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,30 +48,25 @@ final class SweepPlanner {
    */
   List<ListDigest> computeDigests(LongStream recentKeys) {
     Map<Long, LongSet> excludedByRange = new HashMap<>();
+    LongConsumer excluder =
+        key ->
+            excludedByRange
+                .computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new LongOpenHashSet())
+                .add(key);
+    recentKeys.forEach(excluder);
     RankSet observedRanks = context.graph().getObservedRanks();
-    LongStream.concat(
-            recentKeys,
-            keys
-                .mapPartitions(
-                    (worker, partition) ->
-                        partition.listKeysRequiringLists(observedRanks, worker.archive))
-                .stream()
-                .flatMapToLong(list -> list.longStream()))
-        .forEach(
-            key ->
-                excludedByRange
-                    .computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new LongOpenHashSet())
-                    .add(key));
+    keys.mapPartitions(
+            (worker, partition) -> partition.listKeysRequiringLists(observedRanks, worker.archive))
+        .forEach(partitionKeys -> partitionKeys.forEach(excluder));
     RangeTotals totals = keys.sumLongestReads();
+    List<Long> ranges = new ArrayList<>(totals.getSumsByRange().keySet());
+    ranges.sort(
+        Comparator.<Long>comparingInt(
+                range -> excludedByRange.getOrDefault(range, LongSet.of()).size())
+            .thenComparing(Comparator.naturalOrder()));
     List<ListDigest> digests = new ArrayList<>();
     long excludedCount = 0;
-    for (long range :
-        Arrays.stream(totals.listRanges())
-            .boxed()
-            .sorted(
-                Comparator.comparingInt(
-                    firstKey -> excludedByRange.getOrDefault(firstKey, LongSet.of()).size()))
-            .toList()) {
+    for (long range : ranges) {
       LongSet excludedKeys = excludedByRange.getOrDefault(range, LongSet.of());
       excludedCount += excludedKeys.size();
       if (excludedCount > MAX_EXCLUDED_KEY_COUNT) {
@@ -97,8 +92,7 @@ final class SweepPlanner {
     Map<Integer, Long> nextKeys = new HashMap<>();
     if (context.hasSweep()) {
       UnfinishedKeys unfinished =
-          UnfinishedKeys.select(
-              context, keys, digests, cluster -> firstKeyByCluster.containsKey(cluster));
+          UnfinishedKeys.selectKeys(context, keys, digests, firstKeyByCluster::containsKey);
       long quota = 2L * pageSize / keys.partitions().size() + PARTITION_QUOTA_MARGIN;
       for (PartitionPage page :
           keys.mapPartitions(

@@ -29,7 +29,7 @@ record UnfinishedKeys(
     boolean needsScan) {
 
   /** Selects at least the keys of the clusters that satisfy {@code isSelectedCluster}. */
-  static UnfinishedKeys select(
+  static UnfinishedKeys selectKeys(
       InferenceContext context,
       KeyPartitions keys,
       DigestCoverage digests,

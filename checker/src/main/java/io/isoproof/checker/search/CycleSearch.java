@@ -163,27 +163,21 @@ public final class CycleSearch {
             .stream()
             .filter(page -> graph.getPage(page).getBaseVertex() < endRank)
             .toList();
-    Optional<CycleCandidate> cycle = Optional.empty();
-    for (int from = 0;
-        cycle.isEmpty() && from < pageIndexes.size();
-        from += pool.getWorkerCount()) {
-      cycle =
-          pool
-              .mapInputs(
-                  pageIndexes.subList(
-                      from, Math.min(pageIndexes.size(), from + pool.getWorkerCount())),
-                  (worker, page) ->
-                      createFinder(worker)
-                          .findEarliestCycle(
-                              type,
-                              page,
-                              Math.min(endRank, (page + 2L) * graph.getPageSize()),
-                              visitsPerPage))
-              .stream()
-              .flatMap(Optional::stream)
-              .findFirst();
+    for (int from = 0; from < pageIndexes.size(); from += pool.getWorkerCount()) {
+      List<Optional<CycleCandidate>> cycles =
+          pool.mapInputs(
+              pageIndexes.subList(from, Math.min(pageIndexes.size(), from + pool.getWorkerCount())),
+              (worker, page) -> {
+                long endVertex = Math.min(endRank, (page + 2L) * graph.getPageSize());
+                return createFinder(worker).findEarliestCycle(type, page, endVertex, visitsPerPage);
+              });
+      for (Optional<CycleCandidate> cycle : cycles) {
+        if (cycle.isPresent()) {
+          return cycle;
+        }
+      }
     }
-    return cycle;
+    return Optional.empty();
   }
 
   /**

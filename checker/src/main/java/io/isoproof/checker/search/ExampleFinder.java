@@ -148,7 +148,6 @@ final class ExampleFinder {
     RankedSubgraph subgraph =
         RankedSubgraph.create(
             graph, timeline, root, automaton.usesRealtime() ? root + realtimeWindow : -1);
-
     LongList vertices =
         breadthFirst.findCycle(
             subgraph.createSource(), automaton, getStartNode(type, node), visitBudget);

@@ -58,10 +58,10 @@ public record DigestRead(long rank, Map<Integer, Long> batchCounts, ListDigest d
   }
 
   /** Groups {@code reads} by their batch counts. A run with one sweep has one group. */
-  public static Map<Map<Integer, Long>, List<DigestRead>> groupByBatchCounts(
-      Collection<DigestRead> reads) {
+  public static Collection<List<DigestRead>> groupByBatchCounts(List<DigestRead> reads) {
     return reads.stream()
-        .collect(groupingBy(DigestRead::batchCounts, LinkedHashMap::new, Collectors.toList()));
+        .collect(groupingBy(DigestRead::batchCounts, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   private static Map<String, DigestRead> decodeRecords(HistorySource history) {

@@ -11,8 +11,6 @@ public final class KeyRanges {
   private static final int MIN_WIDTH_BITS = 10;
   private static final int MANTISSA_BITS = 9;
 
-  public static final int RANGE_COUNT = findRange(KEYS_PER_CLUSTER - 1) + 1;
-
   private KeyRanges() {}
 
   public static int findCluster(long key) {

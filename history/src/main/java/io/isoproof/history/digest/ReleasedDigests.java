@@ -9,9 +9,10 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Decodes the {@code RangesDigested} records of stored histories. Such a digest is the sum of a
@@ -44,9 +45,34 @@ public final class ReleasedDigests {
         .toList();
   }
 
-  /** Returns the last recorded digest of each range, by the range's first key. */
-  public static Map<Long, ListDigest> readDigests(HistorySource history) {
-    Map<Long, ListDigest> digests = new HashMap<>();
+  /**
+   * Describes the first range whose digest differs from its recorded reads.
+   *
+   * @param sumsByRange by the first key of a range, the sum that its digest should have
+   */
+  public static Optional<String> explainMismatch(
+      HistorySource history, Map<Long, ListSum> sumsByRange) {
+    Map<Long, ListDigest> digests = readDigests(history);
+    for (long firstKey : sumsByRange.keySet()) {
+      digests.putIfAbsent(firstKey, new ListDigest(firstKey, 0, 0, List.of()));
+    }
+    return digests.values().stream()
+        .filter(
+            digest ->
+                !sumsByRange.getOrDefault(digest.firstKey(), new ListSum()).matchesDigest(digest))
+        .findFirst()
+        .map(
+            digest ->
+                ("The final sweep's digest of the keys %d to %d differs from their recorded reads, and their lists were not read again."
+                        + " A lost write would go unnoticed; inspect the database or repeat the run.")
+                    .formatted(
+                        digest.firstKey(),
+                        KeyRanges.getLastKey(KeyRanges.findRange(digest.firstKey()))));
+  }
+
+  /** Returns the last recorded digest of each range, ordered by the range's first key. */
+  private static Map<Long, ListDigest> readDigests(HistorySource history) {
+    Map<Long, ListDigest> digests = new TreeMap<>();
     for (String json : selectRecords(history)) {
       try {
         for (Entry entry : Contents.READER.<Contents>readValue(json).digests()) {

@@ -16,6 +16,7 @@ import io.isoproof.history.digest.LongestReads;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class DigestExpander implements AutoCloseable {
   private static final long MAX_BUFFERED_VALUE_COUNT = 2 << 20;
 
-  private final Map<Long, Expansion> expansionsByRank = new HashMap<>();
+  private final Long2ObjectMap<Expansion> expansionsByRank = new Long2ObjectOpenHashMap<>();
   private @Nullable BlockStore store;
 
   /** A digest, and the blocks of the store that have lists of its range. */
@@ -42,11 +43,11 @@ final class DigestExpander implements AutoCloseable {
 
   DigestExpander(HistorySource history) {
     DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0))
-        .forEach((batchCounts, reads) -> storeLists(history, batchCounts, reads));
+        .forEach(reads -> storeLists(history, reads));
   }
 
   boolean isDigest(long rank) {
-    return !expansionsByRank.isEmpty() && expansionsByRank.containsKey(rank);
+    return expansionsByRank.containsKey(rank);
   }
 
   /** Returns at least the number of keys and elements that {@link #listReads} returns. */
@@ -71,13 +72,12 @@ final class DigestExpander implements AutoCloseable {
     }
     ListSum sum = new ListSum();
     lists.forEach(sum::addList);
-    return sum.matchesDigest(expansion.read().digest())
-        ? lists.entrySet().stream()
-            .map(
-                list ->
-                    new MicroOperation.Read(list.getKey(), LongImmutableList.of(list.getValue())))
-            .toList()
-        : List.of();
+    if (!sum.matchesDigest(expansion.read().digest())) {
+      return List.of();
+    }
+    return lists.entrySet().stream()
+        .map(list -> new MicroOperation.Read(list.getKey(), LongImmutableList.of(list.getValue())))
+        .toList();
   }
 
   /** Returns {@code transaction}, which is the digest at {@code rank}, with its reads. */
@@ -101,8 +101,9 @@ final class DigestExpander implements AutoCloseable {
     }
   }
 
-  private void storeLists(
-      HistorySource history, Map<Integer, Long> batchCounts, List<DigestRead> reads) {
+  /** Stores the lists of {@code reads}, which have the same batch counts. */
+  private void storeLists(HistorySource history, List<DigestRead> reads) {
+    Map<Integer, Long> batchCounts = reads.getFirst().batchCounts();
     Set<Long> firstKeys = reads.stream().map(read -> read.digest().firstKey()).collect(toSet());
     Map<Long, IntList> blocksByRange = new HashMap<>();
     LongestReads longestReads =

@@ -3,7 +3,7 @@ package io.isoproof.history.jepsen;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * What an export needs to order a transaction, and where to find the rest of it.
@@ -16,8 +16,7 @@ record ExportedTransaction(
     long earliestStart,
     long latestEnd,
     long weight,
-    IntFunction<RecordedTransaction> rows,
-    int row) {
+    Supplier<RecordedTransaction> decoder) {
   private static final int FIXED_FIELD_WEIGHT = 16;
   private static final int MICRO_OPERATION_WEIGHT = 3;
 
@@ -30,24 +29,22 @@ record ExportedTransaction(
         block.getEarliestStarts()[row],
         block.getLatestEnds()[row],
         computeWeight(block, row),
-        rows::get,
-        row);
+        () -> rows.get(row));
   }
 
   RecordedTransaction decodeTransaction() {
-    return rows.apply(row);
+    return decoder.get();
   }
 
   /** Returns a copy that does not reference the other transactions of the block. */
   ExportedTransaction detachFromBlock() {
     RecordedTransaction recorded = decodeTransaction();
-    return new ExportedTransaction(
-        rank, process, earliestStart, latestEnd, weight, _ -> recorded, 0);
+    return new ExportedTransaction(rank, process, earliestStart, latestEnd, weight, () -> recorded);
   }
 
   /** Returns a detached copy with the reads that this digest denotes, which it loads lazily. */
   ExportedTransaction expandDigest(DigestExpander digests) {
-    long digestRank = rank;
+    long digestRank = rank; // Capturing the field would keep the block reachable.
     RecordedTransaction recorded = decodeTransaction();
     return new ExportedTransaction(
         rank,
@@ -55,8 +52,7 @@ record ExportedTransaction(
         earliestStart,
         latestEnd,
         weight + digests.estimateValueCount(rank),
-        _ -> digests.expandTransaction(digestRank, recorded),
-        0);
+        () -> digests.expandTransaction(digestRank, recorded));
   }
 
   int compareStarts(ExportedTransaction other) {

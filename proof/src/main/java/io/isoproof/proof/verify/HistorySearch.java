@@ -70,8 +70,7 @@ final class HistorySearch {
 
   /** Returns the rank of a digest that denotes a list of {@code key} with {@code element}. */
   Optional<Long> findDigestWithElement(String key, String element) {
-    for (List<DigestRead> reads :
-        DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0)).values()) {
+    for (List<DigestRead> reads : DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0))) {
       LongestReads longestReads =
           new LongestReads(
               history,

@@ -37,7 +37,6 @@ final class KeyDetailsCodec {
 
   /** Writes {@code state}, without its key and its first {@code omittedCount} values. */
   void writeDetails(KeyState state, int omittedCount) {
-
     int entryCount =
         state.elements.size()
             + state.tailReaders.size()
@@ -51,7 +50,6 @@ final class KeyDetailsCodec {
             | (state.sweepReader != KeyState.NONE ? SWEPT : 0)
             | (state.elements.hasNotes() ? HAS_NOTES : 0));
     writeFields(state);
-
     writeReaders(state);
     writeRank(state.firstRank);
     writeElements(state.elements, omittedCount);
@@ -66,7 +64,6 @@ final class KeyDetailsCodec {
     state.interleaved = (flags & INTERLEAVED) != 0;
     state.isListed = (flags & LISTED) != 0;
     readFields(state, (flags & SWEPT) != 0);
-
     readReaders(state);
     state.firstRank = readRank();
     int size = reader.readCount();

@@ -1,9 +1,11 @@
 package io.isoproof.checker.inference.archive;
 
+import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListSum;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -19,9 +21,13 @@ public final class RangeTotals {
     return sums.computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new ListSum());
   }
 
-  /** Returns the first key of each range that has a sum, in ascending order. */
-  public long[] listRanges() {
-    return sums.keySet().longStream().sorted().toArray();
+  /** Returns the sums by the first key of their ranges. */
+  public Map<Long, ListSum> getSumsByRange() {
+    return sums;
+  }
+
+  public void addLongestRead(KeyState state) {
+    getSum(state.key).addList(state.key, state.copyOrder());
   }
 
   /** Returns the first key of each range that has unswept keys. */
