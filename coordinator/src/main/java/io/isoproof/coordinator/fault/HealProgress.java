@@ -194,7 +194,10 @@ final class HealProgress {
     unhealedAgents.forEach(
         (agent, reply) -> {
           if (isAgentStuck(agent)) {
-            boolean lost = effects.isMachineLost(agent) && !failedAgents.contains(agent);
+            boolean lost =
+                effects.isMachineLost(agent)
+                    && !failedAgents.contains(agent)
+                    && listTargetNodes(agent::equals).stream().noneMatch(overdueNodes::contains);
             parts.add(new StuckPart(agent, listStuckNodes(agent, lost), lost));
             problemsByAgent.put(agent, lost ? "the machine is lost" : reply.detail());
             undoCommands.add(

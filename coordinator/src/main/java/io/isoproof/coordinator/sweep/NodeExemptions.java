@@ -40,7 +40,7 @@ final class NodeExemptions {
         node.clearStatus();
         node.deactivate(Status.EXEMPT, "cannot be read by design");
       } else if (isStuck(node)) {
-        node.deactivate(Status.EXEMPT, "has a stuck fault");
+        node.deactivate(Status.STUCK, "has a stuck fault");
       }
     }
   }

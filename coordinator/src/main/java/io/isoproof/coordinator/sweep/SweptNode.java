@@ -129,7 +129,7 @@ final class SweptNode {
   /** Ends the reads on this node. An outage does not excuse a node that was seen to lag. */
   void deactivate(Status newStatus, String reason) {
     active = false;
-    exempted = newStatus == Status.EXEMPT;
+    exempted = newStatus == Status.EXEMPT || newStatus == Status.STUCK;
     setStatus(
         isLagging() && newStatus != Status.FAILED ? status : newStatus,
         isLagging() ? detail + ", and then " + reason : reason);
@@ -143,7 +143,9 @@ final class SweptNode {
   void reactivate() {
     active = true;
     exempted = false;
-    if (status == Status.EXEMPT) {
+    answeredByHost.clear(); // A pass may have been in progress when its reads ended.
+
+    if (status == Status.EXEMPT || status == Status.STUCK) {
       clearStatus();
     }
   }

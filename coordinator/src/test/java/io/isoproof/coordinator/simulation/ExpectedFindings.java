@@ -5,6 +5,7 @@ import static io.isoproof.coordinator.simulation.Certainty.NO;
 import static io.isoproof.coordinator.simulation.Certainty.matchAny;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.config.HealthSection;
@@ -146,6 +147,8 @@ record ExpectedFindings(RunTruth truth) {
     boolean needsAgent = health.nodeExits() || followsLogs();
     boolean isUnobserved =
         health.nodeExits()
+            && truth.mayHideAgent(node.machine())
+            && !truth.hasFailure(truth::disturbsCoordinator)
             && truth
                 .observer
                 .getSamples(node.machine())
@@ -196,7 +199,16 @@ record ExpectedFindings(RunTruth truth) {
         (canLag || isDiverged(node))
             && !truth.isBroken(node)
             && (truth.mayBeExempt(node) || isStuck(node) != NO);
+    // The fault may have been stuck during the sweep, and have healed only after it.
+    boolean healsLate =
+        truth.hasLateFailure(InjectedFailure::isLong)
+            && truth.log.getFaults().stream()
+                .anyMatch(
+                    fault ->
+                        fault.specification().computeClusterIndex() == database.clusterIndex
+                            && truth.observer.lateHealIds.contains(fault.id()));
     return needsWrites
+        || healsLate
         || isCutShort
         || (hasAnomaly(database) != NO && database.defect != DatabaseDefect.DIVERGED_REPLICA)
         || (truth.isImpaired(node) && truth.mayHideAgent(node.machine()))

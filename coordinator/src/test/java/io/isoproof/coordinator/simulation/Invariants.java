@@ -5,6 +5,7 @@ final class Invariants {
   private Invariants() {}
 
   /** Throws an {@link AssertionError} with the formatted {@code violation} unless {@code holds}. */
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   static void require(boolean holds, String violation, Object... arguments) {
     if (!holds) {
       throw new AssertionError(violation.formatted(arguments));

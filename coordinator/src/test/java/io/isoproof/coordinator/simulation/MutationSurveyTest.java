@@ -72,7 +72,7 @@ class MutationSurveyTest {
             .filter(trial -> trial.result() != Result.UNREACHED || trial.site().isBranch())
             .sorted(
                 Comparator.comparing((Trial trial) -> trial.site().className())
-                    .thenComparing(trial -> trial.site().line()))
+                    .thenComparingInt(trial -> trial.site().line()))
             .toList();
 
     trials.stream().filter(trial -> trial.result() != Result.CAUGHT).forEach(System.out::println);

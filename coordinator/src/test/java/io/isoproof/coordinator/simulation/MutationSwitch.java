@@ -29,7 +29,7 @@ public final class MutationSwitch {
   /** Returns the value that replaces {@code value}. A jump is taken, and a method runs, if true. */
   public static boolean decideValue(boolean value, int site) {
     MutationSwitch current = CURRENT.get();
-    return current != null && current.isActive(2 * site + (value ? 0 : 1)) ? !value : value;
+    return value != (current != null && current.isActive(2 * site + (value ? 0 : 1)));
   }
 
   private boolean isActive(int candidate) {

@@ -10,12 +10,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that each invariant of the simulation can fail, by mutating the real classes. */
 class PlantedDefectTest {
-  private static final int MAX_SCHEDULE_COUNT = 20_000;
+  private static final int MAX_SCHEDULE_COUNT = 10_000;
 
   @ParameterizedTest
   @CsvSource({
     "coordinator.fault.FaultEffects$Reply, confirmsAbsence, true, when one is logged as healed",
-    "coordinator.supervisor.JournalReader, logEvent, false, must be one of",
+    "coordinator.supervisor.JournalReader, logEvent, false, the workload starts",
     "run.outcome.Coverage, isMajority, true, the outcome is VALID",
     "coordinator.sweep.IncompleteLists, recordRead, true, nothing justifies",
     "coordinator.phase.ActiveCoordinator, publishStatus, false, the run ends in bounded time",

@@ -2,6 +2,8 @@ package io.isoproof.coordinator.simulation;
 
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +36,9 @@ final class RunObserver {
   long logEndMillis;
 
   long firstRecordMillis = -1;
+
+  /** The faults that were logged as healed after the sweep of their cluster had finished. */
+  final Set<Integer> lateHealIds = new HashSet<>();
 
   final Set<Integer> clustersWithLoggedConfirmation = new HashSet<>();
 
@@ -86,6 +91,11 @@ final class RunObserver {
   void observeRecord(ControlRecord record) {
     logEndMillis = run.simulator.getNowMillis();
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
+    if (record instanceof FaultRecord fault
+        && fault.state() == FaultState.HEALED
+        && sweptClusters.contains(fault.specification().computeClusterIndex())) {
+      lateHealIds.add(fault.id());
+    }
     if (record instanceof ClusterSwept sweep) {
       if (!sweptClusters.contains(sweep.clusterIndex())) {
         sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);

@@ -127,8 +127,9 @@ final class SimulatedChecker extends SimulatedProcess {
     records.addAll(run.history.activities);
     RunLog log = new RunLog(records);
     CheckOutcome outcome = CheckOutcome.decideOutcome(run.history.checkHistory(), log);
-    // A history without a single record is empty, which the real checker calls unknown.
-    RunOutcome.Kind kind = log.findRunStart().isEmpty() ? RunOutcome.Kind.UNKNOWN : outcome.kind();
+    // The real checker finds a gap at the end of a history without a seal.
+    RunOutcome.Kind kind =
+        finish.sealedLengths() == null ? RunOutcome.Kind.UNKNOWN : outcome.kind();
     run.observeResults(log, kind);
     output.accept(
         new CheckerMessage.CheckFinished(

@@ -65,6 +65,11 @@ final class SimulatedDatabase {
   /** Whether a readiness check has never returned, so that the harness noticed a recovery late. */
   boolean hasHungCheck;
 
+  /**
+   * Whether an append of the sweep committed without an answer, and so looks like a revealed one.
+   */
+  boolean hasIndeterminateSweepAppend;
+
   /** When the last node was last seen to run without serving because of the defect, or -1. */
   long brokenMillis = -1;
 
@@ -359,6 +364,8 @@ final class SimulatedDatabase {
     if (isDefectDue && defect == DatabaseDefect.ANOMALY) {
       outcome = Outcome.FAIL;
     }
+    hasIndeterminateSweepAppend |=
+        !isWorkload && outcome == Outcome.INDETERMINATE && reads.firstReadMillis >= 0;
     SimulatedReplica primary = replicas.get(primaryIndex);
     copyLog(nodes[primaryIndex]);
     primary.applyEntries(log, Long.MAX_VALUE);

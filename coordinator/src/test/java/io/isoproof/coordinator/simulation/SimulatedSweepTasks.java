@@ -121,7 +121,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
       }
       case KeySelection.Older older -> {
         RangeKeys keys = new RangeKeys(worker.keySpace, older.retiredTotal());
-        yield older.ranges().stream().flatMap(range -> keys.listKeys(range).stream()).toList();
+        yield older.ranges().stream()
+            .flatMap(range -> keys.listKeys(range).longStream().boxed())
+            .toList();
       }
     };
   }

@@ -28,6 +28,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         "a cluster with defect %s has the outcome %s",
         database.defect,
         kind);
+    require(
+        hasAnomaly != Certainty.YES || !outcome.formatOutcome().equals("valid"),
+        "a cluster with an anomaly is shown as valid");
     Certainty isUnhealthy =
         Certainty.matchAny(
             expected.evaluateHealthChecks(List.of(database)).values().stream(), each -> each);
@@ -105,6 +108,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   : before != ClusterSwept.Status.LAGGING
                       || after != ClusterSwept.Status.EXEMPT
                       || !database.reads.lacksAppend(index)
+                      || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
+                      || database.publishDelayMillis > 0
+                      || database.defect.expectedKind == RunOutcome.Kind.INVALID
                       || database.hasUnreadableNode,
               "a node that was %s ends as %s",
               before,
@@ -169,6 +175,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
               database.hasDefectOccurred()
                   && (node.isDefective() || database.defect == DatabaseDefect.HIDES_LAST_APPENDS);
           case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
+          case STUCK -> false; // The log resolves it.
           case EXEMPT -> mayBeExempt(node) && !new ExpectedFindings(truth).wasSeenToLag(node);
         };
     require(

@@ -44,7 +44,7 @@ final class SweepReads {
 
   /** Notes an append after the workload: a confirmation if it also reads, and else a probe. */
   void addCommit(long timeMillis, long key, boolean alsoReads) {
-    if (firstReadMillis < 0) {
+    if (!alsoReads) {
       probedKey = key;
     }
     if (firstCommitMillis < 0) {

@@ -64,6 +64,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             || database.defect == DatabaseDefect.ANOMALY)
         && database.lagMillis + database.recoveryMillis + database.publishDelayMillis <= 2_500
         && !database.alsoStalls
+        && !(database.hasDefectOccurred() && database.hasIndeterminateSweepAppend)
         && database.cutOffMachine == null;
   }
 

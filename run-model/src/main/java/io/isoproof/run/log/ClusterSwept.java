@@ -3,6 +3,7 @@ package io.isoproof.run.log;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.run.schedule.Keywords;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,27 @@ public record ClusterSwept(
    */
   public record NodeResult(String node, long readKeyCount, Status status, String detail) {}
 
+  /** Returns this result with each stuck node exempt if {@code isExempt}, and else not checked. */
+  ClusterSwept resolveStuckNodes(Predicate<String> isExempt) {
+    List<NodeResult> resolved =
+        nodes.stream()
+            .map(
+                node ->
+                    node.status() != Status.STUCK
+                        ? node
+                        : isExempt.test(node.node())
+                            ? new NodeResult(
+                                node.node(), node.readKeyCount(), Status.EXEMPT, node.detail())
+                            : new NodeResult(
+                                node.node(),
+                                node.readKeyCount(),
+                                Status.NOT_CHECKED,
+                                "had a stuck fault until after the sweep"))
+            .toList();
+    return new ClusterSwept(
+        timeMillis, clusterIndex, durationMillis, keyCount, resolved, revealedKey, failure);
+  }
+
   /** Whether a node converged. */
   public enum Status {
     PASSED,
@@ -41,7 +63,9 @@ public record ClusterSwept(
     LAGGING,
     NOT_CHECKED,
     /** Not checked, and need not be: the node is lost or stuck, or the plugin cannot read it. */
-    EXEMPT;
+    EXEMPT,
+    /** Exempt only while its fault is stuck. {@link RunLog#listSweeps} resolves this status. */
+    STUCK;
 
     @JsonValue
     @Override

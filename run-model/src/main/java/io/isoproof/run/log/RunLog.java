@@ -229,7 +229,13 @@ public final class RunLog {
                 requireNonNullElseGet(
                     sweepsByClusterIndex.get(index),
                     () -> legacyRecords.convertSweep(configuration, index)))
+        .map(sweep -> sweep.resolveStuckNodes(this::isNodeStuckOrLost))
         .toList();
+  }
+
+  private boolean isNodeStuckOrLost(String node) {
+    return getMachines().isNodeLost(node)
+        || getStuckFaults().stream().anyMatch(fault -> fault.listStuckNodes().contains(node));
   }
 
   public Optional<ControlRecord.DurabilityUndecided> findUndecidedDurability() {
