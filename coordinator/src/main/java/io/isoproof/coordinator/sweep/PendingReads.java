@@ -56,6 +56,7 @@ final class PendingReads {
       node.unansweredHosts.clear();
       keys.forEach(part -> reads.add(new NodeRead(node.index, part)));
     }
+    ranges.clear();
     ranges.addAll(olderRanges);
     judge = newJudge;
   }
