@@ -27,7 +27,7 @@ public final class LogPaths {
   }
 
   /** Returns the files of {@link #expandPath} and their rotated forms, unless compressed. */
-  static List<Path> listTextFiles(Path path) throws IOException {
+  public static List<Path> listTextFiles(Path path) throws IOException {
     List<Path> files = new ArrayList<>(listMatches(path));
     Pattern rotatedName =
         Pattern.compile(Pattern.quote(String.valueOf(path.getFileName())) + ROTATION_SUFFIX);

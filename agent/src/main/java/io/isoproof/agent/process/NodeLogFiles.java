@@ -46,6 +46,8 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
         Path target = resolveOutput(name).resolveSibling(name + "." + source.getFileName());
         Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
         redactor.redactFile(target);
+      }
+      for (Path source : LogPaths.listTextFiles(logFile)) {
         if (source.normalize().startsWith(runDirectory.resolveNode(name))) {
           redactor.redactFile(source);
         }

@@ -57,6 +57,21 @@ class AgentGuardTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void rotatedLogInAKeptNodeDirectoryIsRedacted(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "secret-4711"));
+      Path rotatedLog = agent.resolveRunFile("nodes/n1/initializations.1");
+      Files.writeString(rotatedLog, "login with secret-4711\n");
+
+      agent.call(new AgentRequest.EndRun(false, false));
+
+      assertThat(rotatedLog).hasContent("login with [redacted]");
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = "FLEET")
   void laterRunsStopLeftoverNodesAndApplyRetention(Environment environment, @TempDir Path directory)
       throws Exception {
