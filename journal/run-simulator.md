@@ -53,3 +53,40 @@ sweep has pinned reads and finds the same hung nodes. With routed reads, only th
 A later run of 100,000 failed at seed 34497. A coordinator without a standby was cut off before the end of its rereads was recorded.
 It gave that record to its checker directly and reported `valid`, while the stored history was `unknown`. That record now counts only
 once a majority has it.
+
+## Real lists, the real checker and a three-valued oracle
+
+**Problem.** The database had only list lengths and the checker was a model, so five of seven planted defects survived. The oracle
+accepted `unknown` whenever a run had several clusters.
+
+| Option | Result |
+|---|---|
+| Predict one exit code from the injected failures | Not built. Races decide many runs, and the prediction would be a second implementation |
+| Give each finding `YES`, `MAYBE` or `NO` from sampled ground truth, and fold them through the outcome's table | Chosen. It leaves one exit code in about half of the schedules |
+| Also check the logged figures against the truth with a tolerance, and the exit code against the figures exactly | Chosen. It covers the boundaries that `MAYBE` hides, and findings that an earlier row masks |
+
+Each query opens a new check of an in-memory history with one partition. Checks were about 15% of a profile. Closing one ends three shared
+arenas, each with a handshake of all threads: 14 for each schedule, which took 1 to 2 ms each on an oversubscribed machine.
+On 8 threads, 6,000 schedules took 60 s while the machine was quiet, and 10,000 took 225 s beside other load.
+
+| Defect that it found | Fix |
+|---|---|
+| A successor dated journal entries before its clock ran, so a held node counted as up | Entries wait for the clock |
+| A panic in the final stop was seen and passed | The final stop is judged |
+| A successor listed the final stop as an interruption, read the logs again, and awaited the readiness of stopped nodes | It takes over what the log has |
+| A node stayed exempt after its fault had healed, so the run passed without reading it | The sweep starts again. A fault that heals after the sweep leaves the node not checked |
+| One failed read and one broken route blamed a correct node, and so did a stale pass after a machine's return | A host that gets answers, and an ended pass, no longer count |
+| A coordinator's stall made a fault stuck | The stall is not in the heal timeout |
+| After a takeover, a later loss excused a node that had missed its deadline | It stays stuck |
+| Proofs are sampled over all clusters, so one with a confirmed loss was shown as valid | Its row is undecided |
+
+Known and accepted by the oracle: an indeterminate confirming append looks like a revealed one, which can delay the proof of a lost
+write by `timeouts.recovery`. A hang of an agent or a coordinator shifts the times in a node's timeline by its length.
+
+Wrong guesses: time under a fault includes the nodes' recovery, so commits in a third of a run can fill both of its windows. The plan's
+clock pauses while no worker measures it. The model's own node exit inside a commit once lost a write, which the real checker proved.
+
+`MutationSurveyTest` compiles a switch into each branch once, so that all mutants share one warm JVM, and runs a mutant only in schedules
+that it changes. A first survey of the sweep and the outcome (1,200 schedules, at most 25 for each mutant) caught 440 of 717 reached mutants.
+Many survivors change only a message or a delay. Boolean methods then counted as changed in every schedule, which wasted their attempts.
+The others led to the checks of earlier sweep results, of confirmations, of windows without reads, and of each cluster's row.

@@ -45,7 +45,10 @@ public interface FaultEffects {
 
   boolean isMachineLost(String agent);
 
-  /** Returns whether {@code node} cannot be expected to recover, because machines are lost. */
+  /**
+   * Returns whether {@code node} cannot be expected to recover, because machines are lost, or
+   * because a predecessor has stopped the nodes and begun the seal.
+   */
   boolean isNodeExempt(String node, int clusterIndex);
 
   /**

@@ -143,7 +143,9 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public boolean isNodeExempt(String node, int clusterIndex) {
-    return nodes.isNodeLost(node) || context.machines().hasLostMajority(clusterIndex);
+    return nodes.isNodeLost(node)
+        || context.machines().hasLostMajority(clusterIndex)
+        || !context.log().canWorkersRecord();
   }
 
   @Override

@@ -74,10 +74,15 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private void checkTimeline(Node node) {
     List<NodeInterval> intervals = truth.log.getNodeTimeline().listIntervals(node.name());
-    // An agent that hangs cannot know when its node exited meanwhile.
+    // An agent that hangs cannot know when its node exited meanwhile, nor a coordinator that hangs
+    // how long a report has waited.
     boolean hasExactTimes =
         !run.hasClockPaused
             && !truth.healed
+            && !truth.hasFailure(
+                failure ->
+                    truth.disturbsCoordinator(failure)
+                        && failure.kind() != FailureInjector.FailureKind.CRASH)
             && !(node.database().hasNodeExited
                 && truth.hasFailure(
                     failure ->

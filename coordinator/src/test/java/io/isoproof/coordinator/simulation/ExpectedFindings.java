@@ -357,6 +357,7 @@ record ExpectedFindings(RunTruth truth) {
       return Certainty.of(
           false,
           (hidesAppend && database.canReadDefectiveNode())
+              || (hasAnomaly(database) != NO && database.hasIndeterminateSweepAppend)
               || (completes != Certainty.YES && database.defect != DatabaseDefect.NONE));
     }
     return Certainty.of(

@@ -353,6 +353,7 @@ final class SimulatedDatabase {
     boolean isDefectDue = isWorkload && isDefectDue();
     if (isDefectDue && primaryIndex >= 0) {
       startLastingDefect();
+      primaryIndex = findPrimary(client);
     }
     if (primaryIndex < 0 || (isWorkload && isRefused(operations))) {
       return new Reply(Outcome.FAIL, operations, 0);
