@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -95,7 +96,8 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
     SweepShare allKeys = new SweepShare(keySpace, 0, transactionCount, 0, 1, KEYS_PER_CHECKPOINT);
     try (CheckpointStore store = new CheckpointStore(directory)) {
       long logIndex = 0;
-      for (LongList keys = allKeys.pollChunk(); !keys.isEmpty(); keys = allKeys.pollChunk()) {
+      for (Iterator<LongList> chunks = allKeys.streamChunks().iterator(); chunks.hasNext(); ) {
+        LongList keys = chunks.next();
         store.writeCheckpoint(
             new Checkpoint(
                 new LogPosition(1, ++logIndex),

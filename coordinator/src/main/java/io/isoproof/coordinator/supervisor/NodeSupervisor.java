@@ -29,7 +29,7 @@ public final class NodeSupervisor {
   private boolean stopped;
 
   /** {@code elapsedMillis} returns the time since the workload started, and 0 before that. */
-  public NodeSupervisor(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
+  NodeSupervisor(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
     this.context = context;
     observer = new NodeObserver(context, predecessorLog, elapsedMillis);
     context
@@ -82,8 +82,8 @@ public final class NodeSupervisor {
   }
 
   /**
-   * Returns whether the plugin has found the node ready since {@code sinceMillis}, and no agent
-   * doubts that this run's process answered. Otherwise starts a check, if it is due.
+   * Returns whether the plugin has found the node ready since {@code sinceMillis}, and no agent's
+   * report contradicts that this run's process answered. Otherwise starts a check, if it is due.
    */
   public boolean pollReadiness(String name, long sinceMillis) {
     NodeTimeline timeline = getTimeline();

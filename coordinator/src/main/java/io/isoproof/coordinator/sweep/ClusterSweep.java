@@ -284,7 +284,7 @@ public final class ClusterSweep {
     readStartMillis = OptionalLong.of(stateStartMillis);
   }
 
-  /** Starts a pass over the pending reads, or judges the one that has ended. */
+  /** Starts a pass over the pending reads, or evaluates the one that has ended. */
   private void pollReads() {
     long nowMillis = context.getClockMillis();
     if (tasks.hasTasks() || nowMillis < nextPassMillis) {
@@ -313,14 +313,14 @@ public final class ClusterSweep {
                     + reads.countListedKeys() / READS_PER_DELAY_MILLISECOND,
                 Math::min);
     if (!listActiveNodes().isEmpty()) {
-      judgePass(startMillis);
+      evaluatePass(startMillis);
     }
   }
 
-  private void judgePass(long startMillis) {
+  private void evaluatePass(long startMillis) {
     List<SweptNode> pendingNodes = reads.listPendingNodes();
     boolean awaitsNode =
-        pendingNodes.stream().anyMatch(node -> node.isSilent() || node.isLagging());
+        pendingNodes.stream().anyMatch(node -> node.hasUnansweredRead() || node.isLagging());
     if (awaitsNode && hasLostMajority()) {
       finishSweep(name + " lost most of its machines, and the others do not answer completely");
     } else if (state == State.MARKER && reads.isEmpty()) {
@@ -328,7 +328,7 @@ public final class ClusterSweep {
     } else if (state == State.MARKER
         && startMillis - stateStartMillis >= timeouts.resolveReread().toMillis()) {
       pendingNodes.stream()
-          .filter(node -> !node.isSilent())
+          .filter(node -> !node.hasUnansweredRead())
           .findFirst()
           .ifPresent(
               node ->
@@ -395,9 +395,9 @@ public final class ClusterSweep {
     for (SweptNode node : listActiveNodes()) {
       List<Long> keys = lists.listLaggingKeys(node.index);
       if (!keys.isEmpty()) {
-        boolean hasFailed = isOverdue && !node.isSilent();
+        boolean hasFailed = isOverdue && !node.hasUnansweredRead();
         node.setStatus(hasFailed ? Status.FAILED : Status.LAGGING, describeLag(keys, hasFailed));
-      } else if (!node.isSilent()) {
+      } else if (!node.hasUnansweredRead()) {
         node.clearStatus();
       }
     }

@@ -27,10 +27,10 @@ final class PendingReads {
   /** Ranges of older keys, which any one node may answer. */
   private final List<Integer> ranges = new ArrayList<>();
 
-  private LengthJudge judge = (_, _, _) -> true;
+  private LengthValidator validator = (_, _, _) -> true;
 
   /** Receives the length of each list of a marker or a listed key. */
-  interface LengthJudge {
+  interface LengthValidator {
     /** Returns whether the node need not read {@code key} again. */
     boolean acceptLength(int nodeIndex, long key, int length);
   }
@@ -50,7 +50,7 @@ final class PendingReads {
 
   /** Replaces the pending reads by {@code keys} on every node and {@code olderRanges} on one. */
   void replaceReads(
-      List<? extends KeySelection> keys, List<Integer> olderRanges, LengthJudge newJudge) {
+      List<? extends KeySelection> keys, List<Integer> olderRanges, LengthValidator newValidator) {
     reads.clear();
     for (SweptNode node : nodes) {
       node.unansweredHosts.clear();
@@ -58,7 +58,7 @@ final class PendingReads {
     }
     ranges.clear();
     ranges.addAll(olderRanges);
-    judge = newJudge;
+    validator = newValidator;
   }
 
   /** Returns the active nodes with a pending read. */
@@ -83,7 +83,8 @@ final class PendingReads {
   /** Divides the pending reads among the worker processes. Requires an active node. */
   void startPass() {
     List<SweptNode> activeNodes = nodes.stream().filter(SweptNode::isActive).toList();
-    List<SweptNode> answeringNodes = activeNodes.stream().filter(node -> !node.isSilent()).toList();
+    List<SweptNode> answeringNodes =
+        activeNodes.stream().filter(node -> !node.hasUnansweredRead()).toList();
     List<SweptNode> rangeNodes = answeringNodes.isEmpty() ? activeNodes : answeringNodes;
     List<List<Integer>> parts = splitList(ranges, rangeNodes.size() * getParallelism());
     for (int index = 0; index < parts.size(); index++) {
@@ -117,7 +118,8 @@ final class PendingReads {
     long ownKeyCount = result.status() == ReadResult.Status.ROUTED ? 0 : result.keyCount();
     switch (read.keys()) {
       case KeySelection.Marker(long key) -> {
-        if (!isAnswered || !judge.acceptLength(node.index, key, result.listLengths().getFirst())) {
+        if (!isAnswered
+            || !validator.acceptLength(node.index, key, result.listLengths().getFirst())) {
           reads.add(read);
         }
       }
@@ -129,7 +131,8 @@ final class PendingReads {
       case KeySelection.Listed(var keys) -> {
         List<Long> incompleteKeys = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
-          if (!judge.acceptLength(node.index, keys.get(index), result.listLengths().get(index))) {
+          if (!validator.acceptLength(
+              node.index, keys.get(index), result.listLengths().get(index))) {
             incompleteKeys.add(keys.get(index));
           }
         }

@@ -37,7 +37,7 @@ final class SweptNode {
   private boolean active = true;
   private boolean exempted;
   private boolean routed;
-  private long silenceStartMillis;
+  private long firstUnansweredMillis;
   private String lastError = "";
 
   SweptNode(RunContext context, NodeSupervisor supervisor, int index, String name) {
@@ -53,7 +53,7 @@ final class SweptNode {
     return active;
   }
 
-  boolean isSilent() {
+  boolean hasUnansweredRead() {
     return !unansweredHosts.isEmpty();
   }
 
@@ -75,14 +75,16 @@ final class SweptNode {
       answeredByHost.putIfAbsent(host, true);
       return true;
     }
-    silenceStartMillis = isSilent() ? silenceStartMillis : context.getClockMillis();
+    firstUnansweredMillis = hasUnansweredRead() ? firstUnansweredMillis : context.getClockMillis();
     unansweredHosts.add(host);
     lastError = Objects.requireNonNullElse(result.error(), "not ready");
     answeredByHost.put(host, false);
     return false;
   }
 
-  /** Has another machine try a silent node, and gives up on it once its time is over. */
+  /**
+   * Has another machine try a node that does not answer, and gives up on it once its time is over.
+   */
   void finishPass(long passStartMillis, WorkerTasks tasks) {
     if (answeredByHost.containsValue(false)) {
       unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
@@ -91,13 +93,13 @@ final class SweptNode {
           !INTERRUPTED_STATES.contains(supervisor.getTimeline().getState(name))
               && (!context.host().getManifest().usesFleet()
                   || unansweredHosts.size() > 1
-                  || !supervisor.pollReadiness(name, silenceStartMillis));
+                  || !supervisor.pollReadiness(name, firstUnansweredMillis));
       // It takes more than timeouts.agent to find that the node's machine is lost.
       long timeoutMillis =
           Math.max(
               context.getTimeouts().recovery().toMillis(),
               2 * context.getTimeouts().agent().toMillis());
-      if (passStartMillis - silenceStartMillis >= timeoutMillis || status == Status.FAILED) {
+      if (passStartMillis - firstUnansweredMillis >= timeoutMillis || status == Status.FAILED) {
         deactivate(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,
             "did not answer the reads from %s for %s (last error: %s)"
@@ -106,7 +108,7 @@ final class SweptNode {
                     Quantities.formatMillis(timeoutMillis),
                     lastError));
       } else if (unansweredHosts.size() == 1) {
-        tasks.provideOtherHost(unansweredHosts.iterator().next(), silenceStartMillis);
+        tasks.provideOtherHost(unansweredHosts.iterator().next(), firstUnansweredMillis);
       }
     } else if (!answeredByHost.isEmpty()) {
       unansweredHosts.clear();

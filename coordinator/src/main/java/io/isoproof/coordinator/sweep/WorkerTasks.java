@@ -17,7 +17,7 @@ import java.util.function.LongFunction;
 
 /**
  * Runs tasks on the worker processes of one cluster, one at a time on each. A task also goes to
- * another process when its holders die or make no progress. Owned by the event loop.
+ * another process when its processes die or make no progress. Owned by the event loop.
  */
 final class WorkerTasks {
   private static final int MAX_STALL_TIMEOUT_FACTOR = 6;
@@ -38,9 +38,9 @@ final class WorkerTasks {
       WorkerRequest request,
       Set<String> avoidedHosts,
       BiConsumer<TaskResult, String> listener,
-      List<Holder> holders) {}
+      List<Assignment> assignments) {}
 
-  private record Holder(WorkerSlot process, long startMillis) {}
+  private record Assignment(WorkerSlot process, long startMillis) {}
 
   WorkerTasks(RunContext context, WorkerSupervisor workers, int clusterIndex) {
     this.context = context;
@@ -81,8 +81,8 @@ final class WorkerTasks {
   void pollTasks() {
     for (Task task : List.copyOf(tasks)) {
       Optional<WorkerSlot> finisher =
-          task.holders().stream()
-              .map(Holder::process)
+          task.assignments().stream()
+              .map(Assignment::process)
               .filter(process -> process.findResult(task.id()).isPresent())
               .findFirst();
       if (finisher.isPresent()) {
@@ -91,7 +91,7 @@ final class WorkerTasks {
             .accept(finisher.get().findResult(task.id()).orElseThrow(), getHost(finisher.get()));
       } else {
         assignTask(task);
-        task.holders().forEach(holder -> holder.process().sendRequest(task.request()));
+        task.assignments().forEach(assignment -> assignment.process().sendRequest(task.request()));
       }
     }
   }
@@ -110,17 +110,18 @@ final class WorkerTasks {
 
   private void assignTask(Task task) {
     int stalledCount = 0;
-    for (Holder holder : task.holders()) {
-      if (holder.process().isAvailable()) {
-        long progressMillis = Math.max(holder.startMillis(), holder.process().getProgressMillis());
-        // Each further holder gets more time, because a slow database stalls a task on every
+    for (Assignment assignment : task.assignments()) {
+      if (assignment.process().isAvailable()) {
+        long progressMillis =
+            Math.max(assignment.startMillis(), assignment.process().getProgressMillis());
+        // Each further assignment gets more time, because a slow database stalls a task on every
         // process.
         if (context.getClockMillis() - progressMillis
             < WorkerSlot.STALL_TIMEOUT_MILLIS * Math.min(++stalledCount, MAX_STALL_TIMEOUT_FACTOR)
                 + context.fleet().getReportDelayMillis()) {
           return;
         }
-        provideOtherHost(getHost(holder.process()), progressMillis);
+        provideOtherHost(getHost(assignment.process()), progressMillis);
       }
     }
     List<WorkerSlot> available = listAvailableProcesses();
@@ -130,7 +131,7 @@ final class WorkerTasks {
             .toList();
     for (WorkerSlot process : stalledCount > 0 || preferred.isEmpty() ? available : preferred) {
       if (busyProcesses.add(process)) {
-        task.holders().add(new Holder(process, context.getClockMillis()));
+        task.assignments().add(new Assignment(process, context.getClockMillis()));
         return;
       }
     }
@@ -138,9 +139,9 @@ final class WorkerTasks {
 
   private void removeTask(Task task) {
     tasks.remove(task);
-    for (Holder holder : task.holders()) {
-      busyProcesses.remove(holder.process());
-      holder.process().sendRequest(new WorkerRequest.Stop());
+    for (Assignment assignment : task.assignments()) {
+      busyProcesses.remove(assignment.process());
+      assignment.process().sendRequest(new WorkerRequest.Stop());
     }
   }
 

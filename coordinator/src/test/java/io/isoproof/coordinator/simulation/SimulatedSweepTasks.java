@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The tasks that a worker process runs outside the workload. */
 record SimulatedSweepTasks(SimulatedWorker worker) {
@@ -114,10 +113,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
                 recent.shareIndex(),
                 recent.shareCount(),
                 CHUNK_KEY_COUNT);
-        yield Stream.generate(share::pollChunk)
-            .takeWhile(chunk -> !chunk.isEmpty())
-            .flatMap(List::stream)
-            .toList();
+        yield share.streamChunks().flatMap(List::stream).toList();
       }
       case KeySelection.Older older -> {
         RangeKeys keys = new RangeKeys(worker.keySpace, older.retiredTotal());

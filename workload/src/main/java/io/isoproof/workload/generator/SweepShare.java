@@ -1,95 +1,61 @@
 package io.isoproof.workload.generator;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Yields one share of the keys of a range of invocation totals, in chunks. Thread-safe.
+ * One share of the keys that are live at any total from {@code firstTotal} to {@code lastTotal}.
  *
  * <p>Keys are grouped by time of retirement, and ascend within a group. The live checker archives
  * keys in order of retirement, so it needs only one group's state in memory at a time. Databases
  * store keys in ascending order, so a chunk consists of a few contiguous ranges.
  */
-public final class SweepShare {
-  private static final int MIN_GROUP_KEY_COUNT = 1 << 20;
+public record SweepShare(
+    KeySpace keySpace,
+    long firstTotal,
+    long lastTotal,
+    int shareIndex,
+    int shareCount,
+    int chunkSize) {
+  /** About this many keys retire in each group. */
+  private static final int GROUP_KEY_COUNT = 1 << 20;
 
-  private final KeySpace keySpace;
-  private final long invocationTotal;
-  private final int shareIndex;
-  private final int shareCount;
-  private final int chunkSize;
-  private final long[] nextGenerations;
-  private final LongArrayList groupKeys = new LongArrayList();
-  private int nextKeyIndex;
-  private long windowEnd;
-  private long chunkIndex;
-
-  /**
-   * Creates a share of the keys that are live at any total from {@code firstTotal} to {@code
-   * invocationTotal}.
-   */
-  public SweepShare(
-      KeySpace keySpace,
-      long firstTotal,
-      long invocationTotal,
-      int shareIndex,
-      int shareCount,
-      int chunkSize) {
+  public SweepShare {
     if (shareIndex < 0 || shareIndex >= shareCount) {
       throw new IllegalArgumentException(
           "shareIndex " + shareIndex + " is out of range for shareCount " + shareCount);
     }
-    this.keySpace = keySpace;
-    this.invocationTotal = invocationTotal;
-    this.shareIndex = shareIndex;
-    this.shareCount = shareCount;
-    this.chunkSize = chunkSize;
-    nextGenerations = new long[keySpace.getSlotCount()];
-    Arrays.setAll(nextGenerations, slot -> keySpace.getGeneration(slot, firstTotal));
-    windowEnd = firstTotal;
   }
 
-  /** Returns the next chunk of this share, or an empty list after the last. */
-  public synchronized LongList pollChunk() {
-    LongList chunk = new LongArrayList(chunkSize);
-    do {
-      chunk.clear();
-      while (chunk.size() < chunkSize && hasPendingKey()) {
-        chunk.add(groupKeys.getLong(nextKeyIndex++));
-      }
-    } while (!chunk.isEmpty() && chunkIndex++ % shareCount != shareIndex);
-    return chunk;
+  /** Returns the chunks of this share, computing one group at a time. */
+  public Stream<LongList> streamChunks() {
+    double rotationCount = Math.ceilDiv(GROUP_KEY_COUNT, keySpace.getSlotCount());
+    long groupPeriod =
+        (long) Math.min(lastTotal + 1.0, rotationCount * keySpace.getRotationPeriod());
+    return Stream.iterate(firstTotal, total -> total <= lastTotal, total -> total + groupPeriod)
+        .flatMap(total -> selectChunks(listGroupKeys(total, total + groupPeriod)));
   }
 
-  private boolean hasPendingKey() {
-    if (nextKeyIndex == groupKeys.size()) {
-      loadNextGroup();
-    }
-    return nextKeyIndex < groupKeys.size();
+  /** Returns the keys that retire between the two totals. The last group includes the live keys. */
+  private LongList listGroupKeys(long startTotal, long endTotal) {
+    LongList keys =
+        LongArrayList.toList(
+            keySpace
+                .streamLiveKeys(startTotal, Math.min(endTotal, lastTotal))
+                .filter(key -> endTotal > lastTotal || keySpace.hasRetired(key, endTotal)));
+    keys.unstableSort(null);
+    return keys;
   }
 
-  private void loadNextGroup() {
-    groupKeys.clear();
-    nextKeyIndex = 0;
-    while (groupKeys.size() < MIN_GROUP_KEY_COUNT && windowEnd <= invocationTotal) {
-      addNextWindow();
-    }
-    LongArrays.radixSort(groupKeys.elements(), 0, groupKeys.size());
-  }
-
-  /** Adds the keys that retire in the next window. The last window includes the live keys. */
-  private void addNextWindow() {
-    windowEnd += keySpace.getRotationPeriod();
-    for (int slot = 0; slot < nextGenerations.length; slot++) {
-      long endGeneration =
-          windowEnd > invocationTotal
-              ? keySpace.getGeneration(slot, invocationTotal) + 1
-              : keySpace.getGeneration(slot, windowEnd);
-      while (nextGenerations[slot] < endGeneration) {
-        groupKeys.add(keySpace.getKey(slot, nextGenerations[slot]++));
-      }
-    }
+  private Stream<LongList> selectChunks(LongList keys) {
+    return IntStream.iterate(
+            shareIndex * chunkSize,
+            start -> start < keys.size(),
+            start -> start + shareCount * chunkSize)
+        .mapToObj(
+            start ->
+                new LongArrayList(keys.subList(start, Math.min(keys.size(), start + chunkSize))));
   }
 }

@@ -46,9 +46,7 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
             recent.shareIndex(),
             recent.shareCount(),
             chunkSize);
-    return Stream.generate(share::pollChunk)
-        .takeWhile(keys -> !keys.isEmpty())
-        .map(keys -> createChunk(keys, List.of()));
+    return share.streamChunks().map(keys -> createChunk(keys, List.of()));
   }
 
   /** The keys that digests leave out come first, so that the checker analyzes them meanwhile. */

@@ -24,8 +24,9 @@ class KeyCoverageTest {
     LongList keys = new LongArrayList();
 
     for (int shareIndex = 0; shareIndex < shareCount; shareIndex++) {
-      drainKeys(
-          new SweepShare(keySpace, 0, invocationTotal, shareIndex, shareCount, 7)::pollChunk, keys);
+      new SweepShare(keySpace, 0, invocationTotal, shareIndex, shareCount, 7)
+          .streamChunks()
+          .forEach(keys::addAll);
     }
 
     assertThat(keys.longStream().sorted().toArray())
@@ -38,7 +39,9 @@ class KeyCoverageTest {
     LongList keys = new LongArrayList();
 
     for (int shareIndex = 0; shareIndex < 2; shareIndex++) {
-      drainKeys(new SweepShare(keySpace, 0, 70_000_000, shareIndex, 2, 999)::pollChunk, keys);
+      new SweepShare(keySpace, 0, 70_000_000, shareIndex, 2, 999)
+          .streamChunks()
+          .forEach(keys::addAll);
     }
 
     assertThat(keys.longStream().sorted().toArray())
