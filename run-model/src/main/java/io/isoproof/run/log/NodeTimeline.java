@@ -129,6 +129,19 @@ public final class NodeTimeline {
         .toList();
   }
 
+  /** Returns the last change of each node whose last {@code exitCount} changes are all exits. */
+  public List<NodeChanged> listRepeatedExits(int exitCount) {
+    return observedByNode.values().stream()
+        .filter(
+            changes ->
+                changes.reversed().stream()
+                        .takeWhile(change -> change.state() == NodeState.EXITED)
+                        .count()
+                    >= exitCount)
+        .map(List::getLast)
+        .toList();
+  }
+
   /** Returns the last change of each node that is unobserved now. */
   public List<NodeChanged> listUnobserved() {
     return List.copyOf(unobservedByNode.values());

@@ -4,6 +4,7 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 /** The health check {@code node-exits}. */
 final class NodeExitCheck {
   private static final String NAME = "node-exits";
+
+  /** A single start can fail for a transient reason, such as a port that is still in use. */
+  private static final int MIN_FAILED_START_COUNT = 3;
 
   private NodeExitCheck() {}
 
@@ -30,12 +34,18 @@ final class NodeExitCheck {
     Predicate<String> isExempt =
         node -> log.getMachines().isNodeLost(node) || stuckNodes.contains(node);
     List<NodeChanged> unobserved = timeline.listUnobserved();
+    List<String> failures =
+        new ArrayList<>(describeChanges(timeline.listFailures(), includedNodes).toList());
+    failures.addAll(LogPatternCheck.listCrashes(log, includedNodes));
+    timeline.listRepeatedExits(MIN_FAILED_START_COUNT).stream()
+        .filter(change -> timeline.hasBeenUp(change.node()))
+        .filter(change -> includedNodes.and(isExempt.negate()).test(change.node()))
+        .forEach(
+            change ->
+                failures.add(change.node() + " never became ready again: it " + change.reason()));
     return HealthCheck.createResult(
             NAME,
-            Stream.concat(
-                    describeChanges(timeline.listFailures(), includedNodes),
-                    LogPatternCheck.listCrashes(log, includedNodes).stream())
-                .toList(),
+            failures,
             Stream.concat(
                     describeChanges(unobserved, includedNodes.and(isExempt.negate())),
                     LogPatternCheck.listMissingCrashEvidence(log, includedNodes).stream())

@@ -47,6 +47,20 @@ class NodeExitCheckTest {
   }
 
   @Test
+  void nodeThatKeepsFailingToStartAfterARebootFailsUntilItIsReady() {
+    LoggedRun run = new LoggedRun();
+    run.addRecord(createChange(NodeState.UP, 1L, false));
+    run.addRecord(createChange(NodeState.STOPPED, 2L, false));
+    List.of(3L, 4L, 5L).forEach(id -> run.addRecord(createChange(NodeState.EXITED, id, false)));
+    assertThat(NodeExitCheck.evaluateCheck(run.createLog(), _ -> true).status())
+        .isEqualTo(Status.FAILED);
+
+    run.addRecord(createChange(NodeState.UP, 6L, false));
+    assertThat(NodeExitCheck.evaluateCheck(run.createLog(), _ -> true).status())
+        .isEqualTo(Status.PASSED);
+  }
+
+  @Test
   void laterLossOfTheMachineDoesNotWithdrawAFailure() {
     assertThat(evaluateCheck(CRASH, SILENCE, LOSS).status()).isEqualTo(Status.FAILED);
   }
