@@ -345,7 +345,7 @@ class RunScenarioTest {
 
     awaitOutcome(RunOutcome.Kind.VALID);
     assertThat(run.millisByVerdictPhase.keySet())
-        .containsExactly("takeover", "heal", "settle", "sweep", "rereads", "seal", "check");
+        .containsExactly("takeover", "heal", "settle", "sweep", "rereads", "stop", "seal", "check");
     assertThat(run.millisByVerdictPhase.values().stream().mapToLong(Long::longValue).sum())
         .isCloseTo(measureMillisToVerdict(), within(500L));
   }
