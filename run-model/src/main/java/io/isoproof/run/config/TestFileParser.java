@@ -205,10 +205,6 @@ public final class TestFileParser {
         // Off, because it multiplies the sweep's time by the node count. Set it to find a replica
         // that lost only a few old keys (journal/durability.md).
         root.getBoolean("sweep-all-nodes", false),
-        // Digests make a night's sweep three times as fast. They are off because a clean reread
-        // clears a mismatch,
-        // which can hide one replica's wrong read. Turn them on once that is solved
-        // (journal/sweep-digests.md).
         root.getBoolean("fail-fast", false),
         database,
         workload,
