@@ -61,6 +61,7 @@ final class Standby {
     long deadlineMillis =
         loop.getClockMillis() + (needsContact ? computeContactTimeout().toMillis() : 0);
     while (true) {
+      boolean knewRun = runId != null;
       Optional<RunStatus> status = pollCoordinators();
       host.printStatus(status.orElse(RunStatus.createIdle(manifest, null)));
       if (status.map(RunStatus::outcome).isPresent()) {
@@ -70,7 +71,8 @@ final class Standby {
         printUnknownOutcome("This standby was stopped.");
         return false;
       }
-      if (status.isPresent()) {
+      // The coordinator can fail between its description of the run and its first status.
+      if (status.isPresent() || (!knewRun && runId != null)) {
         sawCoordinator = true;
         deadlineMillis = loop.getClockMillis() + computeTakeoverDelay().toMillis();
       } else if (loop.getClockMillis() >= deadlineMillis) {

@@ -234,9 +234,11 @@ public final class ClusterSweep {
   }
 
   private Optional<String> findTimeout(Duration timeout, String problem) {
-    return getStateMillis() > timeout.toMillis()
-        ? Optional.of("%s %s (waited %s)".formatted(name, problem, formatDuration(timeout)))
-        : Optional.empty();
+    if (getStateMillis() <= timeout.toMillis()) {
+      return Optional.empty();
+    }
+    String cause = tasks.listAvailableProcesses().isEmpty() ? "had no worker process" : problem;
+    return Optional.of("%s %s (waited %s)".formatted(name, cause, formatDuration(timeout)));
   }
 
   private void pollHeals() {

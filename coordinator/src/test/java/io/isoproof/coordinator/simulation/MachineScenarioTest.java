@@ -411,4 +411,18 @@ class MachineScenarioTest {
     assertThat(awaitOutcome(Kind.VALID).getCoordinatorStarts()).hasSize(2);
     assertThat(phaseMillis.getLast() - phaseMillis.getFirst()).isCloseTo(30_000, within(1_500L));
   }
+
+  @Test
+  void standbyThatGotOnlyTheRunsDescriptionTakesOver() {
+    fleet.machines.forEach(SimulatedMachine::cutPower);
+    fleet = new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, true);
+    startRun();
+    SimulatedMachine machine = fleet.getMachine("coordinator-1");
+    runWhen(
+        () -> fleet.listenersByMachine.containsKey(machine),
+        () -> fleet.listenersByMachine.get(machine).answersStatusRequests = false);
+    run.scheduleInPhase(RunPhase.RUNNING, 0, () -> destroyMachine(machine.name));
+
+    assertThat(awaitOutcome(Kind.VALID).getCoordinatorStarts()).hasSize(2);
+  }
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /** A coordinator process, which runs the real {@link Coordinator} as a coroutine. */
 final class SimulatedCoordinator extends SimulatedProcess
     implements CoordinatorHost, CoordinatorHost.Server {
+  boolean answersStatusRequests = true;
 
   private final SimulatedRun run;
   private final SimulatedRunDirectory directory;
@@ -207,7 +208,7 @@ final class SimulatedCoordinator extends SimulatedProcess
             ? null
             : request instanceof StatusRequest.DescribeRun
                 ? peer.publishedDescription
-                : peer.publishedStatus;
+                : peer.answersStatusRequests ? peer.publishedStatus : null;
     return reply == null ? simulator.failLater(1) : CompletableFuture.completedFuture((R) reply);
   }
 

@@ -230,6 +230,22 @@ class SweepScenarioTest {
   }
 
   @Test
+  void clusterIsNotBlamedIfNoWorkerMachineIsLeft() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () ->
+            List.of("worker-1", "worker-2")
+                .forEach(
+                    name ->
+                        injector.injectMachineFailure(
+                            fleet.getMachine(name), FailureKind.CRASH, PERMANENT)));
+
+    assertThat(awaitOutcome(Kind.UNKNOWN).failure()).contains("had no worker process");
+  }
+
+  @Test
   void shortOutageDoesNotExcuseAReplicaThatLags() {
     startRun(DatabaseDefect.STALLED_REPLICA);
     runWhenLagIsLogged(() -> failNodeMachine("n3", FailureKind.PARTITION, 4_000));
