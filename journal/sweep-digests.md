@@ -103,7 +103,7 @@ Three decisions make the equivalence exact.
 
 `DigestEquivalenceTest` records each random run twice, and compares the incomplete keys, the live result, a cold result under other models and another block order, and the text of the export. 5,000 seeds had 20,607 digests, of which 1,835 matched on a stale node, and 2,028 valid, 2,280 invalid and 692 unknown verdicts, with no difference. Its default 600 seeds caught each of nine planted defects, at seeds 0 to 411.
 
-The first version also compared the anomaly types of the cold checks, and seed 172 differed by a G1b. A key with incompatible reads shows further anomalies only along the order that is analyzed first, and the shuffled blocks put the sweep's list before the read that it repeats. The verdicts were equal. The cold comparison now skips the types of such runs.
+The first version also compared the anomaly types of the cold checks, and seed 172 differed by a G1b. A key with incompatible reads shows further anomalies only along the order that is analyzed first, and the shuffled blocks put the sweep's list before the read that it repeats. The verdicts were equal. The G1b is real, and it is the run with lists that misses it: the sweep's `[30, 31]` has rank 5, before the `[30, 33]` at rank 12 that shows it. That is the checker's stated limit for incompatible reads, not a defect of digests. In 3,000 seeds, two runs differed by a G1b and three by a cycle type, all with `incompatible-order` and equal verdicts. For such runs the cold comparison skips cycles, G1b, `dirty-update` and `lost-update`, and compares the other types.
 
 A synthetic live check on one thread, on a machine with a load of 60 to 80, once each. Times are wall seconds, without JIT warm-up:
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +33,8 @@ class DigestEquivalenceTest {
           Histories.ALL_MODELS,
           CheckOptions.forModels(ConsistencyModel.READ_COMMITTED).withThreadCount(2),
           CheckOptions.forModels(ConsistencyModel.READ_UNCOMMITTED).withThreadCount(1));
+  private static final Set<AnomalyType> ORDER_DEPENDENT_TYPES =
+      Set.of(AnomalyType.G1B, AnomalyType.DIRTY_UPDATE, AnomalyType.LOST_UPDATE);
 
   @TempDir Path directory;
 
@@ -43,13 +46,21 @@ class DigestEquivalenceTest {
     }
 
     /**
-     * Which other anomalies a key with incompatible reads shows depends on which read has the lower
-     * rank, and a cold check may rank a sweep's read before the read that it repeats.
+     * The lowest-ranked of a key's incompatible reads selects the order that gives edges and is
+     * searched for {@code ORDER_DEPENDENT_TYPES}. A cold check may rank a sweep's list before the
+     * read that it repeats.
      */
     Summary ignoreRankOrder() {
       return types.contains(INCOMPATIBLE_ORDER) || permitted.contains(INCOMPATIBLE_ORDER)
-          ? new Summary(verdicts, Set.of(INCOMPATIBLE_ORDER), Set.of())
+          ? new Summary(
+              verdicts, removeOrderDependentTypes(types), removeOrderDependentTypes(permitted))
           : this;
+    }
+
+    private static Set<AnomalyType> removeOrderDependentTypes(Set<AnomalyType> types) {
+      return types.stream()
+          .filter(type -> !type.isCycle() && !ORDER_DEPENDENT_TYPES.contains(type))
+          .collect(Collectors.toSet());
     }
   }
 

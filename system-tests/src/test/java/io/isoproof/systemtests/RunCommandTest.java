@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
@@ -17,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,8 +186,31 @@ class RunCommandTest {
           .filteredOn(RunCommandTest::isHealedAfterEffect)
           .map(fault -> fault.specification().kind())
           .contains(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
+      verifySkippedFaults(run.readLog());
       assertThat(run.runCommand("check").exitCode()).isZero();
     }
+  }
+
+  /** A fault is left out only while an earlier one is not healed, or a node is not ready. */
+  private static void verifySkippedFaults(RunLog log) {
+    List<FaultRecord> faults = log.getFaults();
+    List<Integer> ids =
+        Stream.concat(
+                faults.stream().map(FaultRecord::id),
+                log.getSkippedFaults().stream().map(FaultSkipped::faultId))
+            .sorted()
+            .toList();
+    assertThat(ids).isEqualTo(IntStream.rangeClosed(1, ids.size()).boxed().toList());
+    assertThat(log.getSkippedFaults())
+        .filteredOn(skip -> !skip.reason().endsWith("is no longer ready"))
+        .allMatch(
+            skip ->
+                faults.stream()
+                    .filter(RunCommandTest::isHealedAfterEffect)
+                    .anyMatch(
+                        fault ->
+                            fault.id() < skip.faultId()
+                                && fault.healedAtMillis() >= skip.timeMillis()));
   }
 
   @ExtendedTest

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.history.digest.ReleasedDigests;
+import io.isoproof.history.run.RunHistory;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -13,27 +15,41 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens run directories that release 0.1.0 wrote. They must never be regenerated. In each archive,
- * {@code expected/} holds that release's results, proofs and export.
+ * Opens run directories that earlier releases wrote. They must never be regenerated. In each
+ * archive, {@code expected/} holds that release's results, proofs and export.
  *
  * <p>{@code sealed} (segments) and {@code unsealed} (logs of killed recorders) are runs with stale
  * reads and a crashed worker. {@code imported} is a Jepsen history with 14 types of anomaly. {@code
  * valid}, which the user stopped, and {@code lost-write} are runs with faults of commit 052ded1.
+ *
+ * <p>Commit dc4477f wrote {@code digests}, which has {@code sweep-list-limit: 0}, and two runs of
+ * two clusters: {@code clusters} has a pause in each, and {@code stale-cluster} has stale reads in
+ * c2.
  */
 class StoredRunTest {
-  private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
+  private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources");
   private static final List<String> RESULT_FIELDS =
       List.of("valid?", "consistency-models", "model-verdicts", "gaps");
 
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"sealed, 1", "unsealed, 1", "imported, 1", "valid, 0", "lost-write, 1"})
+  @CsvSource({
+    "sealed, 1",
+    "unsealed, 1",
+    "imported, 1",
+    "valid, 0",
+    "lost-write, 1",
+    "digests, 0",
+    "clusters, 0",
+    "stale-cluster, 1"
+  })
   void storedRunKeepsItsTransactionsResultsAndProofs(String name, int exitCode) throws Exception {
     Path run = extractArchive(name, directory);
     Path expected = run.resolve("expected");
@@ -50,6 +66,14 @@ class StoredRunTest {
     }
   }
 
+  @Test
+  void storedRunHasTheDigestsOfItsRelease() throws Exception {
+    try (RunHistory history = RunHistory.open(extractArchive("digests", directory))) {
+      assertThat(ReleasedDigests.readDigests(history).values())
+          .anyMatch(digest -> digest.low() != 0);
+    }
+  }
+
   /** A later release may add fields. */
   private static void verifyResults(JsonNode actual, JsonNode expected) {
     for (String field : RESULT_FIELDS) {
@@ -59,6 +83,7 @@ class StoredRunTest {
         .containsExactlyInAnyOrderElementsOf(listAnomalyTypes(expected));
     assertThat(actual.get("statistics").properties())
         .containsAll(expected.get("statistics").properties());
+    assertThat(listProvenClusters(actual)).isEqualTo(listProvenClusters(expected));
     assertThat(actual.path("faults").findValuesAsText("state"))
         .isEqualTo(expected.path("faults").findValuesAsText("state"));
   }
@@ -77,6 +102,15 @@ class StoredRunTest {
       results.withObjectProperty("statistics").put("dependency-count", 1318);
     }
     return results.set("anomaly-types", Json.MAPPER.valueToTree(types));
+  }
+
+  private static List<String> listProvenClusters(JsonNode results) {
+    return results
+        .path("clusters")
+        .valueStream()
+        .filter(cluster -> cluster.has("proofs"))
+        .map(cluster -> cluster.required("name").asText())
+        .toList();
   }
 
   private static List<String> listAnomalyTypes(JsonNode results) {
@@ -100,9 +134,17 @@ class StoredRunTest {
     return result.standardOutput();
   }
 
+  private static Path findArchive(String name) {
+    return Stream.of("release-0.1.0", "release-dc4477f")
+        .map(release -> ARCHIVE_DIRECTORY.resolve(release, name + ".zip"))
+        .filter(Files::exists)
+        .findFirst()
+        .orElseThrow();
+  }
+
   static Path extractArchive(String name, Path directory) throws IOException {
     Path run = directory.resolve(name);
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(name + ".zip"));
+    try (FileSystem archive = FileSystems.newFileSystem(findArchive(name));
         Stream<Path> entries = Files.walk(archive.getPath(""))) {
       for (Path entry : entries.toList()) {
         Files.copy(entry, run.resolve(entry.toString()));

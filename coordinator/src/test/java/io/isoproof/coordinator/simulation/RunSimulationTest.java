@@ -68,7 +68,7 @@ class RunSimulationTest {
 
   @Test
   void seedDeterminesEveryEvent() {
-    for (long seed = 0; seed < 50; seed++) {
+    for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));
     }
   }
