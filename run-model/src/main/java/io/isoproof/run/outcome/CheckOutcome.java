@@ -6,11 +6,10 @@ import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable RunEvidence run) {
   /**
    * Returns the first outcome that applies: unknown for gaps, invalid, unknown for a run that
-   * tested too little, a stuck fault, unhealthy, valid. It depends on the arguments alone, and is
-   * the same for its own {@link #result}.
+   * tested too little, a stuck fault, unhealthy, valid. It depends on the arguments alone.
+   *
+   * @param result a result that ignores the log
    */
   public static CheckOutcome decideOutcome(CheckResult result, RunLog log) {
     List<Integer> invalidClusters = ProofClusters.listClusterIndexes(log, result);
@@ -36,9 +36,7 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
       String origin = "The proofs are from " + ClusterNames.describeClusters(invalidClusters) + ".";
       return new CheckOutcome(
           RunOutcome.Kind.INVALID,
-          invalidClusters.isEmpty() || result.reason().endsWith(origin)
-              ? result
-              : result.withReason(result.reason() + " " + origin),
+          invalidClusters.isEmpty() ? result : result.withReason(result.reason() + " " + origin),
           run);
     }
     List<Finding> findings =
@@ -55,16 +53,9 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
             : Finding.decideKind(findings);
     // Gaps are a cause of their own, and a stuck fault or a failed check never causes an unknown.
     boolean leadsWithFindings = result.gaps().isEmpty() && Finding.decideKind(findings) == kind;
-    String causes =
-        Finding.listTexts(findings).stream()
-            .filter(text -> !result.reason().contains(text))
-            .collect(Collectors.joining(" "));
-    String reason =
-        (leadsWithFindings
-                ? Stream.of(causes, result.reason())
-                : Stream.of(result.reason(), causes))
-            .collect(Collectors.joining(" "))
-            .strip();
+    List<String> sentences = new ArrayList<>(Finding.listTexts(findings));
+    sentences.add(leadsWithFindings ? sentences.size() : 0, result.reason());
+    String reason = String.join(" ", sentences);
     return new CheckOutcome(
         kind,
         kind == RunOutcome.Kind.UNKNOWN

@@ -26,7 +26,6 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.MachineRecord;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
-import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
@@ -59,10 +58,7 @@ class CheckOutcomeTest {
     CheckResult result =
         new CheckResult(
             verdict, "Checked.", List.of(), proofs, Map.of(), null, Map.of(), List.of(), null);
-    RunLog log = run.createLog();
-    CheckOutcome outcome = CheckOutcome.decideOutcome(result, log);
-    assertThat(CheckOutcome.decideOutcome(outcome.result(), log)).isEqualTo(outcome);
-    return outcome;
+    return CheckOutcome.decideOutcome(result, run.createLog());
   }
 
   private static CheckOutcome verifyOutcome(
