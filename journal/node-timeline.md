@@ -8,7 +8,7 @@ only before a restart, silent-poll counts, and fault records. Scripted runs foun
 | A node segfaults under a hung agent, which is then killed | Exit 0: the next agent took the dead node for a power loss |
 | An agent gets SIGTERM and never returns | The stop of its node was in no output |
 | A node exits with 101 in a restart, or ignores SIGTERM | Exit 0: only six signal codes counted |
-| A helper listens on the port before the server starts | Exit 4 |
+| Another process of the node listens on the port before the server starts | Exit 4 |
 | An earlier run's server holds the port | It was probed and tested |
 
 **Decision.** The agent journals each transition in the same write as the process's state, and repeats the entry in every report until the

@@ -21,6 +21,14 @@ import org.jspecify.annotations.Nullable;
  * every checksum and sequence number, and reports what no copy has as gaps.
  *
  * <p>One thread calls {@link #refresh} and {@link #finishReading}; any thread reads.
+ *
+ * <p>A follower reads one directory's segments as they appear. If none appears for 5 s, it reads
+ * the logs and the other copies. A block is published once the clocks have run 3.5 s past it, or at
+ * once and without times by {@code StreamedHistory.publishUnsettledBlocks()}. Its rows never change
+ * afterwards, but their times do when clock samples arrive later, as those of a paused worker do.
+ * {@code takeRetimedBlocks()} names such blocks. After the seal, all times equal those of a cold
+ * reading. If the seal leaves out records that {@code follow} already published, {@code
+ * matchesColdReading()} returns false.
  */
 public final class RunHistory extends BlockHistory {
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(5);

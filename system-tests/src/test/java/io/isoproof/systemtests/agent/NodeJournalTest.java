@@ -114,7 +114,7 @@ class NodeJournalTest {
       throws Exception {
     try (AgentFixture agent = startWithWrapper(environment, directory, "SERVER; sleep 2; SERVER")) {
       agent.startRun(RUN_ID, 1, Map.of());
-      Thread.sleep(Duration.ofSeconds(2)); // The helper listens across many supervision rounds.
+      Thread.sleep(Duration.ofSeconds(2)); // That listener outlasts many supervision rounds.
       killProcess(findServer(agent).pid());
       agent.awaitNode("n1");
       agent.markReady("n1");
