@@ -36,6 +36,9 @@ One replica that was paused for 29 s of 30 left a single window, so a database t
 | Excuse the first half of the fault time | Rejected on paper: commits in the first seconds and none after them would fill the early windows |
 | Excuse every fault in the same proportion, half of the run in all | Chosen. Under a whole-run fault the windows are even again. An outage of 40 s in 60 passes, and one of 50 s no longer does |
 
+**Wrong guess:** that the limit alone was enough. The hung database still answered 8% of its calls within the timeout, about two commits in each 15 s window, and
+passed. A window now needs one append for each unexcused second, or a tenth of a slower plan's rate. Shorter windows were rejected on paper: at 4 s, about half still have a commit.
+
 Faults are now counted over the whole run instead of for each cluster, because one lost machine can void most faults of one cluster in a hundred.
 
 ## The workers' time axis

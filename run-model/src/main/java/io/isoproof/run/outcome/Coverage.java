@@ -1,6 +1,7 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.ClusterWorkload.PlannedFault;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -56,10 +57,13 @@ public record Coverage(
             schedule.specification().kind().toString(), effective ? 1L : 0L, Long::sum);
       }
     }
-    List<Interval> windows = CoverageWindows.listWindows(workload);
+    CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);
+    double minAppendCount =
+        computeMinAppendRate(workload.configuration()) * windows.unexcusedMillis() / 1_000;
     return new Coverage(
-        windows.size(),
-        windows.stream()
+        windows.intervals().size(),
+        windows.intervals().stream()
+            .filter(window -> timeline.countAppends(window) >= minAppendCount)
             .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
             .filter(window -> options.readFraction() == 0 || !timeline.lacksReads(window))
             .count(),
@@ -67,8 +71,15 @@ public record Coverage(
         effectiveCountByKind.values().stream().mapToLong(Long::longValue).sum(),
         workload.faults().stream().filter(PlannedFault::skipped).count(),
         effectiveCountByKind,
-        timeline.getAppendOkCount(),
+        timeline.countAppends(new Interval(0, Long.MAX_VALUE)),
         timeline.computeLongestOutageMillis());
+  }
+
+  /** Returns the appends a second below which a cluster counts as hung, not as committing. */
+  private static double computeMinAppendRate(TestConfiguration configuration) {
+    double plannedRate = configuration.workload().rate() / configuration.database().countClusters();
+    double appendFraction = 1 - configuration.workload().options().readFraction();
+    return Math.min(1, (plannedRate == 0 ? Double.MAX_VALUE : plannedRate) * appendFraction / 10);
   }
 
   /**

@@ -19,10 +19,13 @@ final class CoverageWindows {
   /** A plan with few cycles gets this many windows, if it is long enough. */
   private static final int MIN_WINDOW_COUNT = 4;
 
+  /** Consecutive windows, each with {@code unexcusedMillis}. */
+  record Windows(List<Interval> intervals, double unexcusedMillis) {}
+
   private CoverageWindows() {}
 
   /** Returns consecutive windows over the judged time. */
-  static List<Interval> listWindows(ClusterWorkload workload) {
+  static Windows listWindows(ClusterWorkload workload) {
     long durationMillis = workload.duration().computeJudgedMillis();
     List<Interval> faultFree = collectFaultTimes(workload).listGaps(durationMillis);
     long faultMillis =
@@ -59,7 +62,7 @@ final class CoverageWindows {
       }
     }
     windows.add(new Interval(startMillis, durationMillis));
-    return windows;
+    return new Windows(windows, windowMillis);
   }
 
   /** A fault lasts as planned, and until each node that it held is ready again. */

@@ -28,8 +28,9 @@ final class WorkloadTimeline {
 
   private final IntervalSet timesWithReads = new IntervalSet();
   private final IntervalSet timesWithoutReads = new IntervalSet();
+  private final CommitCounts sampledCounts;
+  private final CommitCounts recordedCounts;
   private final long workloadMillis;
-  private final long appendOkCount;
 
   /**
    * Combines the {@code activities} of the cluster's processes with its part of {@code samples}.
@@ -40,7 +41,8 @@ final class WorkloadTimeline {
       int clusterIndex,
       long workloadMillis) {
     this.workloadMillis = workloadMillis;
-    long sampledCount = 0;
+    sampledCounts = new CommitCounts(workloadMillis);
+    recordedCounts = new CommitCounts(workloadMillis);
     for (MetricsSample sample : samples) {
       long endMillis = sample.elapsedMillis() - REPORT_DELAY_MILLIS;
       long startMillis = endMillis - sample.intervalMillis();
@@ -48,7 +50,8 @@ final class WorkloadTimeline {
         break;
       }
       MetricsSample.ClusterProgress progress = sample.clusters().get(clusterIndex);
-      sampledCount += progress.appendOkCount();
+      sampledCounts.addCount(
+          new Interval(startMillis, endMillis), (double) progress.appendOkCount());
       if (sample.intervalMillis() > MAX_SAMPLE_INTERVAL_MILLIS && !activities.isEmpty()) {
         continue;
       }
@@ -64,14 +67,13 @@ final class WorkloadTimeline {
         addInterval(startMillis, endMillis, Level.APPENDS_COMMITTED);
       }
     }
-    activities.forEach(activity -> activity.periods().forEach(this::addPeriod));
-    appendOkCount =
-        Math.max(sampledCount, activities.stream().mapToLong(WorkerActivity::appendOkCount).sum());
+    activities.forEach(this::addActivity);
   }
 
-  /** Returns how many transactions with an append committed. */
-  long getAppendOkCount() {
-    return appendOkCount;
+  /** Returns about how many transactions with an append committed in {@code interval}. */
+  long countAppends(Interval interval) {
+    return Math.round(
+        Math.max(sampledCounts.sumCounts(interval), recordedCounts.sumCounts(interval)));
   }
 
   /** Returns whether the activity had at least {@code level} at some time in {@code interval}. */
@@ -100,6 +102,21 @@ final class WorkloadTimeline {
         .mapToLong(getTimes(Level.RUNNING)::measureOverlapMillis)
         .max()
         .orElse(0);
+  }
+
+  private void addActivity(WorkerActivity activity) {
+    activity.periods().forEach(this::addPeriod);
+    List<Interval> commitTimes =
+        activity.periods().stream()
+            .filter(period -> period.level() == Level.APPENDS_COMMITTED)
+            .map(period -> new Interval(period.startMillis(), period.endMillis()))
+            .toList();
+    double totalMillis =
+        Math.max(1, (double) commitTimes.stream().mapToLong(Interval::getLengthMillis).sum());
+    commitTimes.forEach(
+        time ->
+            recordedCounts.addCount(
+                time, activity.appendOkCount() * (time.getLengthMillis() / totalMillis)));
   }
 
   private void addPeriod(WorkerActivity.Period period) {

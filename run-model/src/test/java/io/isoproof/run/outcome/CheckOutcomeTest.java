@@ -194,6 +194,18 @@ class CheckOutcomeTest {
     verifyOutcome(run, exitCode, "Checked.");
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 2", "0, 2", "1, 0"})
+  void occasionalCommitsCountOnlyInAPlanOfThatRate(int plannedRate, int exitCode) {
+    LoggedRun run =
+        new LoggedRun(
+            "workload.rate=" + plannedRate,
+            "faults.schedule=[{at: 1s, duration: 59s, kind: pause}]");
+    run.transactionCount = second -> second < 2 ? 100 : 1;
+    run.appendsCommit = second -> second < 2 || second % 5 == 0;
+    verifyOutcome(run, exitCode, "Checked.");
+  }
+
   @Test
   void recoveryIsExcusedUntilTheNodeIsReady() {
     LoggedRun run = new LoggedRun("faults.schedule=[{at: 10s, duration: 1s, kind: crash}]");

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,6 +30,7 @@ final class LoggedRun {
 
   IntPredicate transactionsEnd = _ -> true;
   IntToLongFunction sampleIntervalMillis = _ -> 1000;
+  IntUnaryOperator transactionCount = _ -> RATE;
   IntPredicate readsCommit = _ -> true;
   IntPredicate appendsCommit = _ -> true;
   IntPredicate coordinatorRuns = _ -> true;
@@ -112,7 +114,9 @@ final class LoggedRun {
   }
 
   private int countTransactions(int second) {
-    return workersRun.test(second) && transactionsEnd.test(second) ? RATE : 0;
+    return workersRun.test(second) && transactionsEnd.test(second)
+        ? transactionCount.applyAsInt(second)
+        : 0;
   }
 
   private WorkerActivity createActivity(int second) {
