@@ -2,6 +2,7 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchException;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -19,6 +20,8 @@ import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.NodeProbe;
+import io.isoproof.history.Texts;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,9 +113,19 @@ final class LoopbackCluster implements AutoCloseable {
     IsoproofProcess.waitUntil(
         "each node is ready",
         () -> {
-          assertThat(processes).as("the servers are running").allMatch(Process::isAlive);
+          assertThat(processes)
+              .as(() -> "the servers are running; their logs end with " + readLogTails())
+              .allMatch(Process::isAlive);
           return NodeProbe.selectNodes(nodes, getDatabase()::isReady).equals(nodes);
         });
+  }
+
+  private List<String> readLogTails() {
+    return nodes.stream()
+        .map(node -> directory.resolve(node.name() + ".log").toFile())
+        .filter(File::exists)
+        .map(log -> Texts.takeSuffix(contentOf(log), 2_000))
+        .toList();
   }
 
   /** Waits for the nodes, forms the cluster, and creates {@link #TABLE}. */

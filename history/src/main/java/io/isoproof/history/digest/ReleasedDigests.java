@@ -71,7 +71,7 @@ public final class ReleasedDigests {
   }
 
   /** Returns the last recorded digest of each range, ordered by the range's first key. */
-  private static Map<Long, ListDigest> readDigests(HistorySource history) {
+  public static Map<Long, ListDigest> readDigests(HistorySource history) {
     Map<Long, ListDigest> digests = new TreeMap<>();
     for (String json : selectRecords(history)) {
       try {
