@@ -159,9 +159,15 @@ class DigestTest {
     }
   }
 
+  /** Returns the result, whose reason must be the same if every key is archived. */
   private CheckResult checkRecording() {
     try (HistorySource history = openHistory()) {
-      return Checker.check(history, Histories.ALL_MODELS);
+      CheckResult result = Checker.check(history, Histories.ALL_MODELS);
+      assertThat(
+              Histories.checkWithTuning(history, Histories.ALL_MODELS, Histories.MINIMAL_TUNING)
+                  .reason())
+          .isEqualTo(result.reason());
+      return result;
     }
   }
 

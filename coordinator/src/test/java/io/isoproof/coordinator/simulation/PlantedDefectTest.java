@@ -51,6 +51,8 @@ class PlantedDefectTest {
   @CsvSource({
     "coordinator.fault.OpenFault, isIntentDurable, true, P4: fault",
     "agent.fault.FaultStateMachine, replayEntry, false, P4",
+    "coordinator.run.ReadinessProbe, pollReadiness, true, must be one of",
+    "coordinator.supervisor.Supervisors, isNodeExempt, false, must be one of [VALID]",
     "coordinator.run.MachineMonitor, isLost, false, must be one of [VALID]",
     "coordinator.sweep.ClusterSweep, restoreEvidence, false, ends as",
     "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, needs no heal"
