@@ -419,7 +419,9 @@ class FleetRunTest {
     }
     try (TestRun second = startRun("second", "--duration=5s", "--leave-db-running")) {
       second.awaitExit(0);
-      assertThat(TestRun.listMarkedProcesses(resolveAgent(4))).hasSize(2);
+      assertThat(TestRun.listMarkedProcesses(resolveAgent(4)))
+          .as("the agent, the node and its exit watcher")
+          .hasSize(3);
       assertThat(second.runCommand("heal").exitCode()).isZero();
       assertThat(TestRun.listMarkedProcesses(resolveAgent(4))).hasSize(1);
     }

@@ -188,6 +188,7 @@ public final class TestRun implements AutoCloseable {
                       (coverage.plannedFaultCount() == 0
                               || 2 * coverage.effectiveFaultCount()
                                   > coverage.plannedFaultCount() + 1)
+                          && !coverage.effectiveFaultCountByKind().containsValue(0L)
                           && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1)
               .isPresent();
         });
