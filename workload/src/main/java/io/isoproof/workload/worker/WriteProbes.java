@@ -2,9 +2,13 @@ package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.SweepKind;
+import io.isoproof.workload.TaskResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -54,21 +58,25 @@ final class WriteProbes {
   static List<Integer> confirmKeys(
       WorkerContext context, List<Long> keys, BooleanSupplier isCancelled)
       throws InterruptedException {
-    List<Integer> lengths = new ArrayList<>();
+    List<Long> pendingKeys = new ArrayList<>(keys);
+    Map<Long, Integer> lengthsByKey = new HashMap<>();
     SessionThreads.runSessions(
         context,
         1,
         session ->
             () -> {
-              while (lengths.size() < keys.size() && !isCancelled.getAsBoolean()) {
-                long key = keys.get(lengths.size());
+              while (!pendingKeys.isEmpty() && !isCancelled.getAsBoolean()) {
+                // In a fixed order, one key that refuses appends would hide the others' losses.
+                int index = ThreadLocalRandom.current().nextInt(pendingKeys.size());
+                long key = pendingKeys.get(index);
                 MicroOperation.Read read = new MicroOperation.Read(key);
                 if (session.tryCommit(
                     List.of(context.generator.generateAppendTo(key), read), SweepKind.CONCLUSIVE)) {
-                  lengths.add(Objects.requireNonNull(read.getResult()).length);
+                  lengthsByKey.put(key, Objects.requireNonNull(read.getResult()).length);
+                  pendingKeys.remove(index);
                 }
               }
             });
-    return lengths;
+    return keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList();
   }
 }

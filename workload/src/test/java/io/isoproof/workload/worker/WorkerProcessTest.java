@@ -282,6 +282,25 @@ class WorkerProcessTest {
   }
 
   @Test
+  void keyThatRefusesAppendsDoesNotBlockTheConfirmationOfAnother() throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    List<Long> keys = List.of(MARKER_KEY - 1, MARKER_KEY);
+    AtomicBoolean triedLastKey = new AtomicBoolean();
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getOperations().getFirst().key() == MARKER_KEY) {
+            triedLastKey.set(true);
+          } else if (!triedLastKey.get()) {
+            throw new IOException("the key is corrupt");
+          }
+        };
+
+    assertThat(runTask(taskId -> new WorkerRequest.AppendAndRead(taskId, keys)).listLengths())
+        .containsExactly(1, 1);
+  }
+
+  @Test
   void sweepSplitsTransactionsThatAreTooLargeForTheDatabase() throws Exception {
     plugin.interceptor =
         transaction -> {
