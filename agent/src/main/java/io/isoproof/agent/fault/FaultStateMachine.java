@@ -3,10 +3,12 @@ package io.isoproof.agent.fault;
 import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class FaultStateMachine {
   private final LongSupplier clockMillis;
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
+  private final Set<Long> receivedFaultIds = new HashSet<>();
   private long currentEpoch;
   private long durableEpoch;
 
@@ -128,6 +131,7 @@ public final class FaultStateMachine {
         }
         existing = openFaults.get(faultId);
         if (existing == null) {
+          receivedFaultIds.add(faultId);
           log.appendEntry(new UndoLog.Intent(faultId, fault));
           openFaults.put(faultId, created);
         }
@@ -176,7 +180,10 @@ public final class FaultStateMachine {
         FaultStatus status = resolvedFaults.get(faultId);
         if (status == null) {
           status = new FaultStatus(faultId, State.HEALED, "never applied");
-          log.appendEntry(new UndoLog.Resolution(status));
+          // A request that has already failed here, as on a full disk, cannot arrive late.
+          if (!receivedFaultIds.contains(faultId)) {
+            log.appendEntry(new UndoLog.Resolution(status));
+          }
           resolvedFaults.put(faultId, status);
         }
         return status;

@@ -103,7 +103,7 @@ final class PendingReads {
     tasks.addTask(
         taskId -> new WorkerRequest.Read(taskId, taskReads),
         taskReads.stream()
-            .flatMap(read -> nodes.get(read.nodeIndex()).unansweredHosts.stream())
+            .flatMap(read -> nodes.get(read.nodeIndex()).lastFailedHosts.stream())
             .collect(toSet()),
         (result, host) -> {
           for (int index = 0; index < taskReads.size(); index++) {

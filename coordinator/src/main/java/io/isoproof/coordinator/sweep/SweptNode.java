@@ -7,6 +7,7 @@ import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.workload.ReadResult;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class SweptNode {
 
   /** The hosts that have got no answer since the node last answered all reads of a pass. */
   final Set<String> unansweredHosts = new TreeSet<>();
+
+  /** Those that failed in the last pass. The next avoids only them, so the others try again. */
+  List<String> lastFailedHosts = List.of();
 
   long readKeyCount;
   private final RunContext context;
@@ -86,7 +90,11 @@ final class SweptNode {
    * Has another machine try a node that does not answer, and gives up on it once its time is over.
    */
   void finishPass(long passStartMillis, WorkerTasks tasks) {
-    if (answeredByHost.containsValue(false)) {
+    lastFailedHosts =
+        answeredByHost.keySet().stream()
+            .filter(host -> !answeredByHost.getOrDefault(host, true))
+            .toList();
+    if (!lastFailedHosts.isEmpty()) {
       unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
       // It is not to blame if the harness may have stopped it, or if only one route to it failed.
       boolean isConfirmed =
