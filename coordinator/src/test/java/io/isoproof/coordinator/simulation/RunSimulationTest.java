@@ -59,7 +59,12 @@ class RunSimulationTest {
     List<String> labels = new ArrayList<>();
     for (FailureInjector.Victim victim : FailureInjector.Victim.values()) {
       for (FailureInjector.FailureKind kind : victim.listKinds()) {
+        // Workers are stopped before the seal.
         Stream.of(RunPhase.values())
+            .filter(
+                phase ->
+                    victim != FailureInjector.Victim.WORKER
+                        || phase.compareTo(RunPhase.SEALING) < 0)
             .forEach(phase -> labels.add(RandomSchedule.formatLabel(victim, kind, phase)));
       }
     }
