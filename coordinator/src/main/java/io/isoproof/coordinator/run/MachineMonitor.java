@@ -75,9 +75,12 @@ public final class MachineMonitor {
     }
   }
 
-  /** Adopts the predecessors' machines, and logs from now on. A loss lasts until it is refuted. */
+  /**
+   * Adopts the predecessors' machines, and logs from now on, unless one of them began the seal: it
+   * may have published an outcome that depends on its losses. A loss lasts until it is refuted.
+   */
   public void startLogging(MachineLog predecessorLog) {
-    logging = true;
+    logging = context.log().canWorkersRecord();
     addressesByAgent.putAll(predecessorLog.getAddressesByAgent());
     predecessorLog.getLostMachines().stream()
         .filter(machine -> !context.fleet().hasContactSince(machine.agent(), Long.MIN_VALUE))

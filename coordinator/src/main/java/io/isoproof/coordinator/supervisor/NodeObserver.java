@@ -65,6 +65,12 @@ final class NodeObserver {
   /** Whether the run's final stop has begun, which is no interruption. */
   private boolean stopping;
 
+  /** Whether each node's next report is its last, so that a silence after it hides nothing. */
+  private boolean finishing;
+
+  /** When no node's agent last reported, for which this coordinator's own link may be the cause. */
+  private long isolatedClockMillis = Long.MIN_VALUE;
+
   /** After the seal has begun, the nodes' end is not a part of the run. */
   private boolean finished;
 
@@ -191,11 +197,18 @@ final class NodeObserver {
 
   private void detectSilence() {
     long timeoutMillis = REPORT_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
-    for (Observation observation : observationsByNode.values()) {
-      if (context.getClockMillis() - observation.reportClockMillis > timeoutMillis
-          || context.fleet().findConnectedAgent(observation.agent).isEmpty()) {
-        logSilence(observation);
-      }
+    List<Observation> silent =
+        observationsByNode.values().stream()
+            .filter(observation -> observation.awaitsReport || !finishing)
+            .filter(
+                observation ->
+                    context.getClockMillis() - observation.reportClockMillis > timeoutMillis
+                        || context.fleet().findConnectedAgent(observation.agent).isEmpty())
+            .toList();
+    silent.forEach(this::logSilence);
+    if (silent.size() == observationsByNode.size()
+        && silent.stream().noneMatch(observation -> observation.awaitsReport)) {
+      isolatedClockMillis = context.getClockMillis();
     }
   }
 
@@ -253,6 +266,7 @@ final class NodeObserver {
   }
 
   void finishTimeline() {
+    finishing = true;
     awaitReports();
     finished = true;
   }
@@ -283,7 +297,9 @@ final class NodeObserver {
                             observation.awaitsReport
                                 && observation.mayRun
                                 && !context.isMachineLost(observation.agent)
-                                && context.getClockMillis() - observation.reportClockMillis
+                                && context.getClockMillis()
+                                        - Math.max(
+                                            observation.reportClockMillis, isolatedClockMillis)
                                     < timeout.toMillis()),
             timeout);
     observations.stream().filter(observation -> observation.awaitsReport).forEach(this::logSilence);

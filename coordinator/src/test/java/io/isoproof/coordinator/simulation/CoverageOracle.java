@@ -28,8 +28,12 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
   void checkCoverage() {
     if (run.hasClockPaused) {
       require(
-          truth.log.getCoordinatorStarts().size() > 1,
-          "the plan's clock pauses without a takeover");
+          truth.log.getCoordinatorStarts().size() > 1
+              || truth.hasFailure(
+                  failure ->
+                      truth.disturbsCoordinator(failure)
+                          && failure.kind() == FailureInjector.FailureKind.HANG),
+          "the plan's clock pauses without a takeover or a hang of the coordinator");
     } else {
       ExpectedCoverage expected = new ExpectedCoverage(truth);
       run.databases.forEach(database -> checkCommits(database, expected));

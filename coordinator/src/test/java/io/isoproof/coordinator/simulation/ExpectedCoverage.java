@@ -51,8 +51,11 @@ record ExpectedCoverage(RunTruth truth) {
     TickSet commits = truth.observer.getSamples(database).commits();
     long startMillis = getStartMillis();
     long durationMillis = getEndMillis() - startMillis;
+    // A worker's origin differs from the plan's by the delay of its fastest report.
     boolean endsEarly =
-        !commits.containsAny(startMillis + computeMinorityMillis(database), getEndMillis());
+        !commits.containsAny(
+            startMillis + computeMinorityMillis(database),
+            getEndMillis() + SimulatedFleet.TICK_MILLIS);
     if (database.hasOccurred(DatabaseDefect.FAILS_READS) && !endsEarly) {
       // Only the workers' own records tell reads from appends, and a killed worker loses some.
       return Certainty.of(
@@ -60,10 +63,12 @@ record ExpectedCoverage(RunTruth truth) {
               && database.getDefectMillis() < startMillis + computeMinorityMillis(database),
           true);
     }
+    // A window of less than 8 s needs at most one append for each of its seconds.
+    long minCommitMillis = 8L * SimulatedFleet.TICK_MILLIS / truth.run.transactionWeight;
     return Certainty.of(
         endsEarly && !truth.run.isStoppedByUser(),
         durationMillis - commits.measureMillis(startMillis, getEndMillis())
-            > computeMinorityMillis(database) + 1_000);
+            > computeMinorityMillis(database) + 1_000 - minCommitMillis);
   }
 
   /** Returns a time that is clearly below half of the time that no fault excuses. */

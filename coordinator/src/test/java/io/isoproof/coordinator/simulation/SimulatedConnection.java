@@ -15,7 +15,8 @@ import java.util.function.Supplier;
 
 /**
  * An agent's connection to a coordinator. Messages wait during a partition or a hang, and may
- * overtake each other. Each end closes on its own: after a reset, or after the idle timeout.
+ * overtake each other. Those of a machine that loses power are dropped. Each end closes on its own:
+ * after a reset, or after the idle timeout.
  */
 final class SimulatedConnection {
   abstract class Endpoint {
@@ -172,7 +173,8 @@ final class SimulatedConnection {
     simulator.scheduleAction(
         delayMillis,
         () -> {
-          if (!receiver.isOpen()) {
+          Endpoint sender = receiver.equals(agentEndpoint) ? coordinatorEndpoint : agentEndpoint;
+          if (!receiver.isOpen() || sender.process.lostPower) {
             return;
           }
           if (receiver.process.isRunning() && agent.hasRoute(coordinatorEndpoint.process)) {

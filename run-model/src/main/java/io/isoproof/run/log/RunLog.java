@@ -57,6 +57,9 @@ public final class RunLog {
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
 
+  /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
+  private boolean hasMeasuredEarlyEnd;
+
   /** The time of the current coordinator's last sample or phase, on its own wall clock. */
   private @Nullable Long progressTimeMillis;
 
@@ -93,6 +96,9 @@ public final class RunLog {
         if (getLastPhase() == RunPhase.RUNNING && progressTimeMillis != null) {
           workloadMillis +=
               Math.clamp(phase.timeMillis() - progressTimeMillis, 0, MAX_UNSAMPLED_MILLIS);
+          hasMeasuredEarlyEnd =
+              phase.reason() != null
+                  && phase.timeMillis() - progressTimeMillis <= MAX_UNSAMPLED_MILLIS;
         }
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);
@@ -256,6 +262,9 @@ public final class RunLog {
    * activity.
    */
   public long getWorkloadMillis() {
+    if (hasMeasuredEarlyEnd) {
+      return workloadMillis; // Workers record their activity until their last transaction ends.
+    }
     return activities.stream()
         .flatMap(recorded -> recorded.activity().periods().stream())
         .mapToLong(WorkerActivity.Period::endMillis)

@@ -31,6 +31,8 @@ final class WorkloadTimeline {
   private final CommitCounts sampledCounts;
   private final CommitCounts recordedCounts;
   private final long workloadMillis;
+  private long sampledTotal;
+  private long recordedTotal;
 
   /**
    * Combines the {@code activities} of the cluster's processes with its part of {@code samples}.
@@ -50,8 +52,11 @@ final class WorkloadTimeline {
         break;
       }
       MetricsSample.ClusterProgress progress = sample.clusters().get(clusterIndex);
-      sampledCounts.addCount(
-          new Interval(startMillis, endMillis), (double) progress.appendOkCount());
+      sampledTotal += progress.appendOkCount();
+      if (sample.elapsedMillis() <= workloadMillis) {
+        sampledCounts.addCount(
+            new Interval(startMillis, endMillis), (double) progress.appendOkCount());
+      }
       if (sample.intervalMillis() > MAX_SAMPLE_INTERVAL_MILLIS && !activities.isEmpty()) {
         continue;
       }
@@ -70,7 +75,15 @@ final class WorkloadTimeline {
     activities.forEach(this::addActivity);
   }
 
-  /** Returns about how many transactions with an append committed in {@code interval}. */
+  /** Returns about how many of the workload's transactions with an append committed. */
+  long countAppends() {
+    return Math.max(sampledTotal, recordedTotal);
+  }
+
+  /**
+   * Returns about how many committed in {@code interval}. That excludes a report that ends after
+   * the workload, because its commits may have followed the final heal.
+   */
   long countAppends(Interval interval) {
     return Math.round(
         Math.max(sampledCounts.sumCounts(interval), recordedCounts.sumCounts(interval)));
@@ -113,10 +126,18 @@ final class WorkloadTimeline {
             .toList();
     double totalMillis =
         Math.max(1, (double) commitTimes.stream().mapToLong(Interval::getLengthMillis).sum());
-    commitTimes.forEach(
-        time ->
-            recordedCounts.addCount(
-                time, activity.appendOkCount() * (time.getLengthMillis() / totalMillis)));
+    recordedTotal += activity.appendOkCount();
+    for (Interval time : commitTimes) {
+      long endMillis =
+          time.endMillis() <= workloadMillis
+              ? time.endMillis()
+              : Math.min(workloadMillis, time.endMillis() - REPORT_DELAY_MILLIS);
+      if (endMillis > time.startMillis()) {
+        recordedCounts.addCount(
+            new Interval(time.startMillis(), endMillis),
+            activity.appendOkCount() * ((endMillis - time.startMillis()) / totalMillis));
+      }
+    }
   }
 
   private void addPeriod(WorkerActivity.Period period) {

@@ -30,6 +30,8 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkerActivity;
+import io.isoproof.workload.WorkerActivity.Level;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -131,6 +133,31 @@ class CheckOutcomeTest {
     run.coordinatorRuns = run.appendsCommit;
     run.sampleIntervalMillis = second -> second == 55 ? 51_000 : 1_000;
     verifyOutcome(run, 2, "committed appends and reads in only");
+  }
+
+  @Test
+  void commitsThatMayFollowTheFinalHealCoverNoWindow() {
+    LoggedRun run =
+        new LoggedRun("duration=16s", "faults.schedule=[{at: 1s, duration: 15s, kind: pause}]");
+    run.appendsCommit = second -> second < 1;
+    run.addRecord(createActivity(15_500, 16_500, Level.APPENDS_COMMITTED, 100));
+    verifyOutcome(run, 2, "appends and reads in only 1 of the plan's 2 windows");
+  }
+
+  @Test
+  void workerThatIsSlowToStopDoesNotProlongAStoppedRun() {
+    LoggedRun run = new LoggedRun("faults=none").endEarly(10, "a stop was requested", true);
+    run.addRecord(createActivity(10_000, 30_000, Level.RUNNING, 0));
+    assertThat(run.createLog().getWorkloadMillis()).isEqualTo(10_000);
+  }
+
+  private static ControlRecord createActivity(
+      long startMillis, long endMillis, Level level, int appendOkCount) {
+    return new ControlRecord.ActivityRecorded(
+        0,
+        new WorkerActivity(
+            List.of(new WorkerActivity.Period(startMillis, endMillis, level, false)),
+            appendOkCount));
   }
 
   @Test
