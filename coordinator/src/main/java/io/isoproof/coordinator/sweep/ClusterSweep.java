@@ -323,7 +323,10 @@ public final class ClusterSweep {
     List<SweptNode> pendingNodes = reads.listPendingNodes();
     boolean awaitsNode =
         pendingNodes.stream().anyMatch(node -> node.hasUnansweredRead() || node.isLagging());
-    if (awaitsNode && hasLostMajority()) {
+    // Older keys are pending on no particular node.
+    boolean awaitsAnyNode =
+        !reads.isEmpty() && listActiveNodes().stream().allMatch(SweptNode::hasUnansweredRead);
+    if ((awaitsNode || awaitsAnyNode) && hasLostMajority()) {
       finishSweep(name + " lost most of its machines, and the others do not answer completely");
     } else if (state == State.MARKER && reads.isEmpty()) {
       enterState(State.PROBE);

@@ -255,10 +255,20 @@ record ExpectedFindings(RunTruth truth) {
     if (!node.isDefective() || database.brokenMillis < 0) {
       return Certainty.of(false, lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
     }
+    // No heal awaits a target that counts as lost, as all do for an isolated coordinator's agent.
     return Certainty.of(
         database.isBrokenByFault
-            && !truth.hasFailure(failure -> failure.hidesAgent(node.machine())),
+            && !truth.hasFailure(
+                failure -> failure.hidesAgent(node.machine()) || isolatesWitness(failure)),
         true);
+  }
+
+  private boolean isolatesWitness(InjectedFailure failure) {
+    return failure.silencesMachine()
+        && failure.kind() == FailureKind.PARTITION
+        && failure.isLong()
+        && truth.run.fleet.coordinatorMachines.contains(failure.machine())
+        && !failure.machine().roles.isEmpty();
   }
 
   /** Returns, for each enabled check, whether it must fail. */
@@ -354,9 +364,12 @@ record ExpectedFindings(RunTruth truth) {
       boolean hidesAppend =
           database.hasOccurred(DatabaseDefect.DIVERGED_REPLICA)
               || database.hasOccurred(DatabaseDefect.STALLED_REPLICA);
+      // What a sweep saw before a heal stays in the log.
+      boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
       return Certainty.of(
           false,
-          (hidesAppend && database.canReadDefectiveNode())
+          wasBroken
+              || (hidesAppend && database.canReadDefectiveNode())
               || (hasAnomaly(database) != NO && database.hasIndeterminateSweepAppend)
               || (completes != Certainty.YES && database.defect != DatabaseDefect.NONE));
     }
