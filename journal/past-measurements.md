@@ -125,3 +125,12 @@ One two-hour run of `examples/fleet.yaml`'s layout: nine 4-core database machine
 | History on one recorder | 14.6 bytes a transaction | 24 |
 | Live checker, at 286 million | 0.17 cores, 1.8 GiB of memory | 1 core |
 | `report.html` | 1.0 MB | 5 MB |
+
+## To the verdict, before digests were always on
+
+| Run | Transactions | Keys | Total (target 15 s) | Sweep | After the sweep (target 3 s) | Commit |
+|---|---|---|---|---|---|---|
+| A full night, 800 workers | 404 million | | **63 s** | 54 s | **6.2 s** | `2bde166` |
+| 7 minutes, 800 workers | 33 million | 1.3 million | 10.2 s | 5.8 s | 1.8 s | `f0cfbed` |
+| The same with digests | 33 million | 1.3 million | 7.5 s | 1.5 s | **3.6 s** | `f0cfbed` |
+| The same with digests and `appends-per-key: 2` | 26 million | 14.5 million | 10.6 s | 3.2 s | **3.8 s** | `f0cfbed` |
