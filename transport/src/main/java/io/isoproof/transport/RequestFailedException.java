@@ -18,7 +18,9 @@ public final class RequestFailedException extends IOException {
     /** The request needs an open run, and the connection has none. */
     NOT_OPEN,
     /** The data that the request needs is gone for good. */
-    DATA_LOST
+    DATA_LOST,
+    /** The peer could not log the request, and so has not executed it. */
+    NOT_LOGGED
   }
 
   private final Reason reason;

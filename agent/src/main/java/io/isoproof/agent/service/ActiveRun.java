@@ -158,8 +158,13 @@ final class ActiveRun {
         actuator.prepareFault(fault);
         yield null;
       }
-      case AgentRequest.ApplyFault(long faultId, var fault, var lease) ->
-          faults.applyFault(epoch, faultId, fault, lease.toMillis());
+      case AgentRequest.ApplyFault(long faultId, var fault, var lease) -> {
+        try {
+          yield faults.applyFault(epoch, faultId, fault, lease.toMillis());
+        } catch (IOException e) {
+          throw new RequestFailedException(Reason.NOT_LOGGED, String.valueOf(e.getMessage()));
+        }
+      }
       case AgentRequest.HealFault(long faultId) -> faults.healFault(epoch, faultId);
       case AgentRequest.HealAllFaults _ -> faults.healAllFaults("requested");
       case AgentRequest.SendToWorker(var name, var message) -> {

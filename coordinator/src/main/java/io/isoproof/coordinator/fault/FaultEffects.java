@@ -46,7 +46,7 @@ public interface FaultEffects {
   boolean isMachineLost(String agent);
 
   /**
-   * Returns whether {@code node} cannot be expected to recover, because machines are lost, or
+   * Returns whether {@code node} cannot be expected to recover, because it has never been up, because machines are lost, or
    * because a predecessor has stopped the nodes and begun the seal.
    */
   boolean isNodeExempt(String node, int clusterIndex);

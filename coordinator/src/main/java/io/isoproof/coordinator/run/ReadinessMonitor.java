@@ -99,6 +99,9 @@ public final class ReadinessMonitor {
     @Nullable AgentSession reachingAgent;
     private int agentCheckCount;
 
+    /** The host of the latest agent's check, unless that has succeeded. */
+    private @Nullable String failedHost;
+
     NodeChecks(Node node) {
       this.node = node;
       ownProbe =
@@ -116,9 +119,10 @@ public final class ReadinessMonitor {
      */
     private CompletableFuture<Boolean> startAgentCheck() {
       Predicate<AgentDescription> isRemote = agent -> !agent.host().equals(node.host());
+      Predicate<AgentDescription> isUntried = isRemote.and(agent -> !agent.host().equals(failedHost));
       AgentSession agent =
           Stream.<Predicate<AgentDescription>>of(
-                  isRemote.and(other -> other.roles().contains(Role.WORKER)), isRemote, _ -> true)
+                  isUntried.and(other -> other.roles().contains(Role.WORKER)), isUntried, isRemote, _ -> true)
               .skip(agentCheckCount++ % 2)
               .flatMap(condition -> context.fleet().selectAgents(1, condition).stream())
               .findFirst()
@@ -126,12 +130,13 @@ public final class ReadinessMonitor {
       if (agent == null) {
         return CompletableFuture.completedFuture(false);
       }
+      failedHost = agent.getDescription().host();
       CompletableFuture<Boolean> reply =
           agent.sendRequest(new AgentRequest.CheckReadiness(node.name()));
       return reply.whenComplete(
           (ready, _) -> {
             if (Boolean.TRUE.equals(ready)) {
-              context.loop().execute(() -> reachingAgent = agent);
+              context.loop().execute(() -> { reachingAgent = agent; failedHost = null; });
             }
           });
     }

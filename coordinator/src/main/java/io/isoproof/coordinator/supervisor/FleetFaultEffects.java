@@ -16,12 +16,14 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -34,10 +36,15 @@ final class FleetFaultEffects implements FaultEffects {
   private final Map<String, String> loggedDirectoriesByAgent;
   private final Map<Integer, Map<String, Fault>> partsByFaultId = new HashMap<>();
 
+  /** The faults that a predecessor may have sent to their agents. */
+  private final Set<Integer> inheritedFaultIds;
+
   FleetFaultEffects(RunContext context, NodeSupervisor nodes, RunLog predecessorLog) {
     this.context = context;
     this.nodes = nodes;
     loggedDirectoriesByAgent = new HashMap<>(predecessorLog.getDirectoriesByAgent());
+    inheritedFaultIds =
+        predecessorLog.getLoggedFaults().stream().map(FaultRecord::id).collect(Collectors.toSet());
   }
 
   /** Stores each agent's part of a fault until the fault is applied. */
@@ -144,6 +151,7 @@ final class FleetFaultEffects implements FaultEffects {
   @Override
   public boolean isNodeExempt(String node, int clusterIndex) {
     return nodes.isNodeLost(node)
+        || !nodes.getTimeline().hasBeenUp(node)
         || context.machines().hasLostMajority(clusterIndex)
         || !context.log().canWorkersRecord();
   }
@@ -165,6 +173,7 @@ final class FleetFaultEffects implements FaultEffects {
         role == TargetRole.AGENT && context.fleet().findReadyAgent(agent).isPresent();
     sendRequest(
         agent,
+        fault.id(),
         new AgentRequest.ApplyFault(fault.id(), part, Duration.ofMillis(leaseMillis)),
         reply -> {
           // An agent cannot confirm its own crash, so the closed connection is the evidence.
@@ -183,12 +192,13 @@ final class FleetFaultEffects implements FaultEffects {
               () ->
                   onReply.accept(new Reply(FaultStatus.State.HEALED, "a coordinator is running")));
     } else {
-      sendRequest(agent, new AgentRequest.HealFault(fault.id()), onReply);
+      sendRequest(agent, fault.id(), new AgentRequest.HealFault(fault.id()), onReply);
     }
   }
 
+  /** A fault whose only request to apply it was refused as not logged needs no heal. */
   private void sendRequest(
-      String agentName, AgentRequest<FaultStatus> request, Consumer<Reply> onReply) {
+      String agentName, int faultId, AgentRequest<FaultStatus> request, Consumer<Reply> onReply) {
     context
         .loop()
         .handleCompletion(
@@ -209,7 +219,8 @@ final class FleetFaultEffects implements FaultEffects {
                         status.confirmationMillis())),
             error ->
                 onReply.accept(
-                    Reply.fromFailure(
+                    new Reply(
+                        RequestFailedException.hasReason(error, RequestFailedException.Reason.NOT_LOGGED) && !inheritedFaultIds.contains(faultId) ? FaultStatus.State.NO_EFFECT : null,
                         context.database().redactSecrets(EventLoop.describeError(error)))));
   }
 }

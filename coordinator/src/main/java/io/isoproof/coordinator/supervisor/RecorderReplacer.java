@@ -148,7 +148,10 @@ final class RecorderReplacer {
 
   /** Returns whether nothing can have been recorded, because no coordinator has had an epoch. */
   private boolean isFirstStart(List<RecorderStatus> statuses) {
-    if (context.log().getEpoch() > 0 || statuses.stream().anyMatch(RecorderStatus::complete)) {
+    // A broken route between two recorders lets only the others complete their first start.
+    if (context.log().getEpoch() > 0
+        || isMajority(statuses, RecorderStatus::complete)
+        || (hasPredecessor && statuses.stream().anyMatch(RecorderStatus::complete))) {
       return false;
     }
     List<AgentSession> serving = listServingAgents();

@@ -132,6 +132,20 @@ class FaultScenarioTest {
   }
 
   @Test
+  void faultThatAFullDiskPreventsIsNotStuck() {
+    startRun(
+        1,
+        createFault(2, 4, FaultKind.PAUSE, false, "n1"),
+        createFault(6, 8, FaultKind.PAUSE, false, "n1"),
+        createFault(20, 22, FaultKind.PAUSE, false, "n1"));
+    scheduleAt(12_000, () -> run.database.getNode(0).machine.diskFull = true);
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(log.getFaults()).extracting(FaultRecord::effective).containsExactly(true, true, false);
+  }
+
+  @Test
   void nodeMayRecoverForLongerThanTheHealTimeout() {
     startRun(1, createFault(56, 58, FaultKind.CRASH, false, "n1"));
     run.database.recoveryMillis = 2 * (int) run.configuration.timeouts().heal().toMillis();
