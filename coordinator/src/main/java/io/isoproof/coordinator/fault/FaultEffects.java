@@ -46,8 +46,8 @@ public interface FaultEffects {
   boolean isMachineLost(String agent);
 
   /**
-   * Returns whether {@code node} cannot be expected to recover, because it has never been up, because machines are lost, or
-   * because a predecessor has stopped the nodes and begun the seal.
+   * Returns whether {@code node} cannot be expected to recover, because it has never been up,
+   * because machines are lost, or because a predecessor has stopped the nodes and begun the seal.
    */
   boolean isNodeExempt(String node, int clusterIndex);
 

@@ -264,13 +264,14 @@ public final class AgentSession {
                           event.id() > known.last().id()
                               ? new Exits(known.count() + 1, event)
                               : known));
-      processes.merge(
-          reported.name(),
-          reported,
-          (known, _) ->
-              startMillisByProcess.containsKey(known.name()) && known.pid() != reported.pid()
-                  ? known
-                  : reported);
+      // Reports arrive in order, so none is stale after one that has the started process.
+      ProcessStatus current = processes.get(reported.name());
+      if (current == null || current.pid() == reported.pid()) {
+        startMillisByProcess.remove(reported.name());
+      }
+      if (!startMillisByProcess.containsKey(reported.name())) {
+        processes.put(reported.name(), reported);
+      }
     }
   }
 }

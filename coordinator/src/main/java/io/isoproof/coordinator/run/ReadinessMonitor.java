@@ -119,10 +119,14 @@ public final class ReadinessMonitor {
      */
     private CompletableFuture<Boolean> startAgentCheck() {
       Predicate<AgentDescription> isRemote = agent -> !agent.host().equals(node.host());
-      Predicate<AgentDescription> isUntried = isRemote.and(agent -> !agent.host().equals(failedHost));
+      Predicate<AgentDescription> isUntried =
+          isRemote.and(agent -> !agent.host().equals(failedHost));
       AgentSession agent =
           Stream.<Predicate<AgentDescription>>of(
-                  isUntried.and(other -> other.roles().contains(Role.WORKER)), isUntried, isRemote, _ -> true)
+                  isUntried.and(other -> other.roles().contains(Role.WORKER)),
+                  isUntried,
+                  isRemote,
+                  _ -> true)
               .skip(agentCheckCount++ % 2)
               .flatMap(condition -> context.fleet().selectAgents(1, condition).stream())
               .findFirst()
@@ -136,7 +140,13 @@ public final class ReadinessMonitor {
       return reply.whenComplete(
           (ready, _) -> {
             if (Boolean.TRUE.equals(ready)) {
-              context.loop().execute(() -> { reachingAgent = agent; failedHost = null; });
+              context
+                  .loop()
+                  .execute(
+                      () -> {
+                        reachingAgent = agent;
+                        failedHost = null;
+                      });
             }
           });
     }

@@ -220,7 +220,11 @@ final class FleetFaultEffects implements FaultEffects {
             error ->
                 onReply.accept(
                     new Reply(
-                        RequestFailedException.hasReason(error, RequestFailedException.Reason.NOT_LOGGED) && !inheritedFaultIds.contains(faultId) ? FaultStatus.State.NO_EFFECT : null,
+                        RequestFailedException.hasReason(
+                                    error, RequestFailedException.Reason.NOT_LOGGED)
+                                && !inheritedFaultIds.contains(faultId)
+                            ? FaultStatus.State.NO_EFFECT
+                            : null,
                         context.database().redactSecrets(EventLoop.describeError(error)))));
   }
 }

@@ -142,7 +142,9 @@ class FaultScenarioTest {
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
 
-    assertThat(log.getFaults()).extracting(FaultRecord::effective).containsExactly(true, true, false);
+    assertThat(log.getFaults())
+        .extracting(FaultRecord::effective)
+        .containsExactly(true, true, false);
   }
 
   @Test
