@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 /**
  * Decides which machines are lost, and logs them. A machine is lost while its agent has not
  * reported for {@code timeouts.agent}, and two other machines get no answer from it. If only one
- * other machine responds, that one decides. If none does, as in a local run, nothing is lost. Owned
- * by the event loop.
+ * other machine responds, that one decides while the log is written. If none does, as in a local
+ * run, nothing is lost. Owned by the event loop.
  */
 public final class MachineMonitor {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
@@ -163,16 +163,19 @@ public final class MachineMonitor {
   private ProbeRound startRound(String agentName, MachineAddress address) {
     Predicate<AgentDescription> sharesHost = agent -> agent.host().equals(address.host());
     AgentRequest<Boolean> probe = new AgentRequest.ProbeMachine(address.host(), address.port());
+    if (!context
+        .fleet()
+        .selectAgents(1, sharesHost.and(agent -> !agent.name().equals(agentName)))
+        .isEmpty()) {
+      return new ProbeRound(
+          context.getClockMillis(), List.of(CompletableFuture.completedFuture(true)));
+    }
+    List<AgentSession> probers = context.fleet().selectAgents(PROBER_COUNT, sharesHost.negate());
+    // A coordinator that reaches one machine and no recorder majority may itself be cut off.
+    boolean mayBeCutOff = probers.size() < PROBER_COUNT && context.log().isStalled();
     return new ProbeRound(
         context.getClockMillis(),
-        context
-                .fleet()
-                .selectAgents(1, sharesHost.and(agent -> !agent.name().equals(agentName)))
-                .isEmpty()
-            ? context.fleet().selectAgents(PROBER_COUNT, sharesHost.negate()).stream()
-                .map(agent -> agent.sendRequest(probe))
-                .toList()
-            : List.of(CompletableFuture.completedFuture(true)));
+        mayBeCutOff ? List.of() : probers.stream().map(agent -> agent.sendRequest(probe)).toList());
   }
 
   private void addLoss(String agentName, MachineAddress address) {

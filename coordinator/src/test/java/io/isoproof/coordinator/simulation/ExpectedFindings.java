@@ -9,6 +9,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -129,8 +130,18 @@ record ExpectedFindings(RunTruth truth) {
     if (!sweeps()) {
       return NO;
     }
+    // A hung worker process is restarted only after minutes, and its cluster cannot start
+    // meanwhile.
+    boolean lacksWorker =
+        !truth.log.isClusterStarted(database.clusterIndex)
+            && truth.hasFailure(
+                failure ->
+                    failure.victim() == Victim.WORKER
+                        && failure.kind() == FailureKind.HANG
+                        && failure.phase() == RunPhase.STARTING
+                        && failure.isLong());
     // Lost appends that cannot be confirmed leave it unfinished too.
-    return truth.canCommit(database).negate();
+    return truth.canCommit(database).negate().or(Certainty.of(false, lacksWorker));
   }
 
   /** Returns whether a check cannot see a node that is neither lost nor stuck. */
@@ -223,7 +234,9 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   private boolean isUndisturbed(Node node) {
-    return !truth.hasFailure(failure -> failure.hidesAgent(node.machine())) && isStuck(node) == NO;
+    return !truth.hasFailure(failure -> failure.hidesAgent(node.machine()))
+        && isStuck(node) == NO
+        && keepsFault(node.machine()) == NO;
   }
 
   Certainty hasStuckFault() {
