@@ -90,3 +90,46 @@ clock pauses while no worker measures it. The model's own node exit inside a com
 that it changes. A first survey of the sweep and the outcome (1,200 schedules, at most 25 for each mutant) caught 440 of 717 reached mutants.
 Many survivors change only a message or a delay. Boolean methods then counted as changed in every schedule, which wasted their attempts.
 The others led to the checks of earlier sweep results, of confirmations, of windows without reads, and of each cluster's row.
+
+## Twenty defects from an independent reviewer
+
+The reviewer chose the defects from the design and the product code, before reading the oracles. Each ran alone, in the random schedules of
+seeds 0 to 4,999. A seed counted only if it passed without the defect. **The first pass caught 16 of 20**, against a target of 18.
+
+| # | Area | Defect | Caught by seed |
+|---|---|---|---|
+| 1 | Exit table | The highest exit code wins, not the lowest | 3 |
+| 2 | Exit table | The checker's unknown verdict for gaps is ignored | **Survived** |
+| 3 | Lost machines | One lost machine excuses a fault that is stuck on another too | **Survived** |
+| 4 | Coverage | Time under a fault is excused without the limit of half | 2 |
+| 5 | Coverage | A planned kind that never took effect is accepted | 34 |
+| 6 | `FAILED` | A failed sweep is ignored if the cluster committed enough | 223 |
+| 7 | Health | Missing evidence takes precedence over a failure | 281 |
+| 8 | Health | `node-exits` ignores crashes that only the log shows | 175 |
+| 9 | `DONE` | A node whose exemption has ended does not restart the sweep | 327 |
+| 10 | Lost machines | `fleet.max-lost` is compared with `>=` | 13 |
+| 11 | Timeline | A report that repeats the last state does not end the unobserved interval | 5 |
+| 12 | Timeline | Only each node's last change can be a failure | 1 |
+| 13 | `MARKER` | An empty list counts as the marker | 7 |
+| 14 | `HEAL` | The sweep does not wait for the cluster's faults to heal | 3,097 |
+| 15 | `PROBE` | The short timeout for a lost majority applies to every cluster | 1,758 |
+| 16 | `SETTLE` | The invocation total is the lower of the recorders' and the workers' | **Survived** |
+| 17 | `READ` | Older ranges that a node left unread are not read again | **Survived** |
+| 18 | `LIST` | Only the first page of incomplete keys is requested | 18 |
+| 19 | `CONVERGE` | An exemption overwrites the status of a node that was seen to lag | 703 |
+| 20 | `CONFIRM` | The length that shows a loss omits the confirming append | 41 |
+
+| Survivor | Cause | Change |
+|---|---|---|
+| 2 | The oracle. The simulated checker replaced the outcome of an unsealed history by `unknown`, so the outcome function never saw a gap | That history now has a gap. Seed 850 catches the defect |
+| 3 | The schedules. They do not combine a lost machine with a failed heal of the same fault | Two failures during one fault, in 5% of the draws, caught it at seed 114. Not merged |
+| 16 | The model, whose workers know the exact total. Real totals hardly differ after the probe either, so this was a poor choice | None |
+| 17 | Probably masked: `LIST` reports unswept keys, and `CONVERGE` reads them. Only read counts would change, and the oracle has no lower bound for them | It also survived 5,000 schedules with random read timeouts |
+
+**The second pass caught 17 of 20.** The sweep's oracle now also requires that a recovering node serves before the probe, which catches 14 at
+seed 109. Defect 15 still needs more than the default 1,000 schedules.
+
+The two failures during one fault and the read timeouts were not merged, because new draws change the schedule of every seed. Five of their
+5,000 schedules failed without a defect. Two showed a defect of the product: after one broken route and one timeout from a second host,
+every retry went to the broken route, and a correct node failed `convergence`. The other three were not diagnosed. In two, a node was logged as
+up for over 3 s after it had ended, once in a reboot and once near a takeover. In one, a node that exits after each restart gave exit 4 instead of 3.
