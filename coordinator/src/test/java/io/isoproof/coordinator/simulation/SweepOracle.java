@@ -155,7 +155,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
   /** Healed means ready again, unless a defect keeps the node from serving. */
   private boolean isHealed(Node node, long timeMillis) {
     RunObserver.NodeSamples samples = truth.getSamples(node);
-    return node.isDefective() && database.brokenMillis >= 0
+    return (node.isDefective() && database.brokenMillis >= 0)
         ? samples.running().containsAny(timeMillis, timeMillis)
         : samples.serving().containsAny(timeMillis, timeMillis + SimulatedFleet.TICK_MILLIS);
   }
