@@ -87,8 +87,21 @@ record ExpectedFindings(RunTruth truth) {
             || database.hasOccurred(DatabaseDefect.LOSES_WRITES_IN_REBOOT);
     boolean isUnconverged =
         hidesAppends(database)
-            || (isDiverged(node) && (!truth.mayBeExempt(node) || wasSeenToLag(node)));
+            || (isDiverged(node)
+                && !isRepairedByReboot(node)
+                && (!truth.mayBeExempt(node) || wasSeenToLag(node)));
     return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
+  }
+
+  /** Returns whether a reboot ended the node's hang before its time to answer was over. */
+  private boolean isRepairedByReboot(Node node) {
+    long brokenMillis = node.database().brokenMillis;
+    return node.database().defect == DatabaseDefect.NODE_HANGS
+        && brokenMillis - truth.observer.attemptStartMillis
+            < truth.run.configuration.timeouts().recovery().toMillis()
+        && truth.hasFailure(
+            failure -> failure.cutsPower() && failure.machine().equals(node.machine()))
+        && truth.getSamples(node).serving().containsAny(brokenMillis, truth.endMillis);
   }
 
   /** Returns whether appends are missing, and none of them appears on its own. */
