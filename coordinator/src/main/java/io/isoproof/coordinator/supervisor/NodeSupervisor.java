@@ -93,6 +93,17 @@ public final class NodeSupervisor {
             || (timeline.getState(name) == NodeState.UNOBSERVED && timeline.hasBeenUp(name)));
   }
 
+  /** Returns whether the harness may have stopped the node, or has no agent to restart it. */
+  public boolean isInterrupted(String name) {
+    NodeState state = getTimeline().getState(name);
+    ManagedNode node = nodesByName.get(name);
+    return state == NodeState.STOPPED
+        || state == NodeState.UNOBSERVED
+        || (state == NodeState.EXITED
+            && node != null
+            && !context.fleet().isAgentResponsive(node.agentName));
+  }
+
   /** Describes the node and why {@link #pollReadiness} is false. */
   public String describeFailure(String name) {
     ManagedNode node = nodesByName.get(name);

@@ -5,7 +5,6 @@ import io.isoproof.coordinator.supervisor.NodeSupervisor;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
-import io.isoproof.run.log.NodeState;
 import io.isoproof.workload.ReadResult;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +15,6 @@ import java.util.TreeSet;
 
 /** The sweep's evidence on one node. A failure is never withdrawn. Owned by the event loop. */
 final class SweptNode {
-  private static final Set<NodeState> INTERRUPTED_STATES =
-      Set.of(NodeState.STOPPED, NodeState.UNOBSERVED);
-
   final int index;
   final String name;
 
@@ -96,9 +92,9 @@ final class SweptNode {
             .toList();
     if (!lastFailedHosts.isEmpty()) {
       unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
-      // It is not to blame if the harness may have stopped it, or if only one route to it failed.
+      // It is not to blame if the harness may keep it down, or if only one route to it failed.
       boolean isConfirmed =
-          !INTERRUPTED_STATES.contains(supervisor.getTimeline().getState(name))
+          !supervisor.isInterrupted(name)
               && (!context.host().getManifest().usesFleet()
                   || unansweredHosts.size() > 1
                   || !supervisor.pollReadiness(name, firstUnansweredMillis));
@@ -115,8 +111,8 @@ final class SweptNode {
                     String.join(", ", unansweredHosts),
                     Quantities.formatMillis(timeoutMillis),
                     lastError));
-      } else if (unansweredHosts.size() == 1) {
-        tasks.provideOtherHost(unansweredHosts.iterator().next(), firstUnansweredMillis);
+      } else if (lastFailedHosts.size() == 1) {
+        tasks.provideOtherHost(lastFailedHosts.getFirst(), firstUnansweredMillis);
       }
     } else if (!answeredByHost.isEmpty()) {
       unansweredHosts.clear();

@@ -362,6 +362,36 @@ class SweepScenarioTest {
   }
 
   @Test
+  void onlyWorkerProcessReturnsToAMachineThatGotNoAnswerEarlier() {
+    startRun(DatabaseDefect.NONE);
+    run.database.cutOffMachine = fleet.getMachine("worker-2");
+    run.scheduleInPhase(RunPhase.RUNNING, 29_000, () -> run.database.getNode(2).hung = true);
+    run.scheduleInPhase(RunPhase.SWEEPING, 16_000, () -> run.database.getNode(2).hung = false);
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+  }
+
+  @Test
+  void exitedNodeWithoutAnAgentToRestartItIsNotBlamedForSilence() {
+    startRun(DatabaseDefect.NODE_EXIT);
+    // The first restart follows at once, but the second one is throttled.
+    runWhen(
+        () -> run.database.hasNodeExited,
+        () -> {
+          SimulatedNode exited = run.database.getNode(2);
+          runWhen(
+              () -> !run.database.getNode(2).equals(exited),
+              () -> {
+                run.database.getNode(2).exitProcess(1);
+                simulator.scheduleAction(
+                    600, () -> failNodeMachine("n3", FailureKind.BROKEN_ROUTE, PERMANENT));
+              });
+        });
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.PASSED, Status.NOT_CHECKED);
+  }
+
+  @Test
   void successorSweepsOnlyTheUnfinishedCluster() {
     startRun(DatabaseDefect.NONE, DatabaseDefect.NONE);
     run.database.lagMillis = 20_000;
