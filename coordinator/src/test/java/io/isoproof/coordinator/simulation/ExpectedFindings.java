@@ -281,20 +281,10 @@ record ExpectedFindings(RunTruth truth) {
     if (!node.isDefective() || database.brokenMillis < 0) {
       return Certainty.of(false, lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
     }
-    // No heal awaits a target that counts as lost, as all do for an isolated coordinator's agent.
     return Certainty.of(
         database.isBrokenByFault
-            && !truth.hasFailure(
-                failure -> failure.hidesAgent(node.machine()) || isolatesWitness(failure)),
+            && !truth.hasFailure(failure -> failure.hidesAgent(node.machine())),
         true);
-  }
-
-  private boolean isolatesWitness(InjectedFailure failure) {
-    return failure.silencesMachine()
-        && failure.kind() == FailureKind.PARTITION
-        && failure.isLong()
-        && truth.run.fleet.coordinatorMachines.contains(failure.machine())
-        && !failure.machine().roles.isEmpty();
   }
 
   /** Returns, for each enabled check, whether it must fail. */

@@ -108,8 +108,14 @@ final class RunTruth {
   /** Returns whether the machine is lost at the end of the log. */
   Certainty isLost(SimulatedMachine machine) {
     RunObserver.MachineSamples samples = observer.getSamples(machine);
+    // A successor keeps the losses with which a predecessor began the seal.
+    long sealMillis =
+        log.getCoordinatorStarts().size() > 1 && run.getPhase().compareTo(RunPhase.SEALING) >= 0
+            ? run.getStartMillis(RunPhase.SEALING)
+            : endMillis;
     boolean possible =
-        samples.silent().containsAny(endMillis - DETECTION_MILLIS, endMillis)
+        (samples.silent().containsAny(endMillis - DETECTION_MILLIS, endMillis)
+                || samples.silent().containsAny(sealMillis - DETECTION_MILLIS, sealMillis))
             && samples.agentAway().measureMillis(0, endMillis) >= agentTimeoutMillis - 2_000;
     long sinceMillis = endMillis - agentTimeoutMillis - DETECTION_MILLIS;
     boolean certain =
