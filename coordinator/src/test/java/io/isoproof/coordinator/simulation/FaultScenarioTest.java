@@ -148,6 +148,17 @@ class FaultScenarioTest {
   }
 
   @Test
+  void faultIsNotStuckOnATargetThatHasNeverBeenUp() {
+    startRun(1, createFault(2, 4, FaultKind.CRASH, false, "n2", "n3"));
+    simulator.scheduleAction(2_300, () -> fleet.getMachine("node-3").getAgent().hung = true);
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.UNKNOWN);
+
+    assertThat(log.getNodeTimeline().hasBeenUp("n3")).isFalse();
+    assertThat(log.getFaults()).extracting(FaultRecord::state).containsExactly(FaultState.HEALED);
+  }
+
+  @Test
   void nodeMayRecoverForLongerThanTheHealTimeout() {
     startRun(1, createFault(56, 58, FaultKind.CRASH, false, "n1"));
     run.database.recoveryMillis = 2 * (int) run.configuration.timeouts().heal().toMillis();

@@ -9,6 +9,7 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** One seed's simulation: a run with harness failures, a heal if it needs one, and the next run. */
 final class RandomSchedule implements AutoCloseable {
@@ -48,9 +49,14 @@ final class RandomSchedule implements AutoCloseable {
 
   /** Throws {@link AssertionError} if an invariant is violated. */
   void runSchedule() {
+    runSchedule(this::scheduleFailures);
+  }
+
+  /** As {@link #runSchedule()}, with the failures of {@code failureScheduler}. */
+  void runSchedule(BiConsumer<SimulatedRun, FailureInjector> failureScheduler) {
     SimulatedRun run = new RandomTest(simulator, fleet, clusterCount).startRun(seed);
     FailureInjector injector = new FailureInjector(run);
-    scheduleFailures(run, injector);
+    failureScheduler.accept(run, injector);
     if (simulator.drawBoolean(0.04)) {
       run.scheduleInPhase(RunPhase.RUNNING, simulator.drawInteger(0, 16_000), run::requestStop);
     }

@@ -2,14 +2,16 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RunSimulationTest {
@@ -17,6 +19,8 @@ class RunSimulationTest {
   private static final long FIRST_SEED = Long.getLong("isoproof.firstRunSeed", 0);
 
   private static final int MAX_VIOLATION_COUNT = 10;
+
+  private record Failure(Victim victim, FailureKind kind, RunPhase phase) {}
 
   private record ScheduleResult(List<String> labels, AssertionError violation) {}
 
@@ -28,7 +32,8 @@ class RunSimulationTest {
         .boxed()
         .gather(
             Gatherers.mapConcurrent(
-                8 * Runtime.getRuntime().availableProcessors(), RunSimulationTest::runSchedule))
+                8 * Runtime.getRuntime().availableProcessors(),
+                seed -> runSchedule(seed, RandomSchedule::runSchedule)))
         .takeWhile(_ -> violations.size() < MAX_VIOLATION_COUNT)
         .forEach(
             result -> {
@@ -49,26 +54,58 @@ class RunSimulationTest {
     if (!violations.isEmpty()) {
       throw violations.getFirst();
     }
-    if (SCHEDULE_COUNT >= 10_000) {
-      assertThat(labelCounts.keySet()).containsAll(listFailureLabels());
-    }
   }
 
-  /** Returns the label of a crash, a hang and a partition of each role in each phase. */
-  private static List<String> listFailureLabels() {
-    List<String> labels = new ArrayList<>();
-    for (FailureInjector.Victim victim : FailureInjector.Victim.values()) {
-      for (FailureInjector.FailureKind kind : victim.listKinds()) {
-        // Workers are stopped before the seal.
-        Stream.of(RunPhase.values())
-            .filter(
-                phase ->
-                    victim != FailureInjector.Victim.WORKER
-                        || phase.compareTo(RunPhase.SEALING) < 0)
-            .forEach(phase -> labels.add(RandomSchedule.formatLabel(victim, kind, phase)));
+  /** Random schedules reach some of these combinations only once in tens of thousands. */
+  @Test
+  void everyFailureKeepsTheInvariantsInEveryPhase() {
+    List<Failure> failures = new ArrayList<>();
+    for (Victim victim : Victim.values()) {
+      // Workers and nodes are stopped before the seal.
+      boolean stopsEarly = victim == Victim.WORKER || victim == Victim.NODE;
+      for (FailureKind kind : victim.listKinds()) {
+        for (RunPhase phase : RunPhase.values()) {
+          if (!stopsEarly || phase.compareTo(RunPhase.SEALING) < 0) {
+            failures.add(new Failure(victim, kind, phase));
+          }
+        }
       }
     }
-    return labels;
+
+    assertThat(
+            failures.parallelStream()
+                .filter(
+                    failure ->
+                        LongStream.range(0, 500)
+                            .noneMatch(
+                                seed ->
+                                    runFailure(
+                                        seed, failure.victim(), failure.kind(), failure.phase())))
+                .toList())
+        .as("the failures that no schedule has")
+        .isEmpty();
+  }
+
+  /** Returns whether the failure found a victim, and began in {@code phase}. */
+  private static boolean runFailure(long seed, Victim victim, FailureKind kind, RunPhase phase) {
+    String label = RandomSchedule.formatLabel(victim, kind, phase);
+    ScheduleResult result =
+        runSchedule(
+            seed,
+            schedule ->
+                schedule.runSchedule(
+                    (run, injector) ->
+                        run.scheduleInPhase(
+                            phase,
+                            schedule.simulator.drawInteger(
+                                0, phase == RunPhase.STARTING ? 6_000 : 100),
+                            () ->
+                                injector.injectFailure(
+                                    victim, kind, FailureInjector.MAX_SHORT_MILLIS))));
+    if (result.violation() != null) {
+      throw new AssertionError(label, result.violation());
+    }
+    return result.labels().contains(label);
   }
 
   @Test
@@ -85,10 +122,10 @@ class RunSimulationTest {
     }
   }
 
-  private static ScheduleResult runSchedule(long seed) {
+  private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {
     RandomSchedule schedule = new RandomSchedule(seed);
     try (schedule) {
-      schedule.runSchedule();
+      runner.accept(schedule);
       return new ScheduleResult(schedule.labels, null);
     } catch (AssertionError | RuntimeException e) {
       return new ScheduleResult(

@@ -1,0 +1,55 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ScheduleOptions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Routes that fail at the coordinator's machine, which also has an agent and a recorder. */
+class BrokenRouteScenarioTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.SHARED, false);
+  private final SimulatedRun run =
+      new SimulatedRun(
+          fleet,
+          SimulatedRun.createConfiguration(1, 60, 2, ScheduleOptions.NONE, 1),
+          DatabaseDefect.NONE);
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private void failMachine(String name, FailureKind kind, int durationMillis) {
+    new FailureInjector(run).injectMachineFailure(fleet.getMachine(name), kind, durationMillis);
+  }
+
+  @Test
+  void workloadStartsAlthoughTwoRecordersCannotReachEachOther() {
+    simulator.scheduleAction(
+        1_500, () -> failMachine("machine-3", FailureKind.BROKEN_ROUTE, FailureInjector.PERMANENT));
+
+    run.awaitEnd();
+
+    assertThat(run.hasWorkloadStarted()).as(simulator::formatTrace).isTrue();
+    assertThat(run.readLog().getRecorderReplacements()).isNotEmpty();
+  }
+
+  @Test
+  void coordinatorThatIsCutOffDeclaresNoMachineLost() {
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 5_000, () -> failMachine("machine-1", FailureKind.PARTITION, 25_000));
+
+    run.awaitEnd();
+
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(RunOutcome.Kind.VALID);
+    assertThat(run.readLog().getMachines().listReturnedMachines()).isEmpty();
+  }
+}
