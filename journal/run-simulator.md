@@ -129,7 +129,7 @@ seeds 0 to 4,999. A seed counted only if it passed without the defect. **The fir
 **The second pass caught 17 of 20.** The sweep's oracle now also requires that a recovering node serves before the probe, which catches 14 at
 seed 109. Defect 15 still needs more than the default 1,000 schedules.
 
-The two failures during one fault and the read timeouts were not merged, because new draws change the schedule of every seed. Five of their
+The two failures during one fault and the read timeouts (commit 3e8b30b) are not in effect, because new draws change the schedule of every seed. Five of their
 5,000 schedules failed without a defect. Two showed a defect of the product: after one broken route and one timeout from a second host,
 every retry went to the broken route, and a correct node failed `convergence`. The other three were not diagnosed. In two, a node was logged as
 up for over 3 s after it had ended, once in a reboot and once near a takeover. In one, a node that exits after each restart gave exit 4 instead of 3.
