@@ -126,10 +126,13 @@ final class SimulatedChecker extends SimulatedProcess {
         .forEach(records::add);
     records.addAll(run.history.activities);
     RunLog log = new RunLog(records);
-    CheckOutcome outcome = CheckOutcome.decideOutcome(run.history.checkHistory(), log);
-    // The real checker finds a gap at the end of a history without a seal.
-    RunOutcome.Kind kind =
-        finish.sealedLengths() == null ? RunOutcome.Kind.UNKNOWN : outcome.kind();
+    boolean isSealed = finish.sealedLengths() != null;
+    CheckOutcome outcome =
+        CheckOutcome.decideOutcome(
+            isSealed ? run.history.checkHistory() : run.history.checkUnsealedHistory(), log);
+    RunOutcome.Kind kind = outcome.kind();
+    Invariants.require(
+        isSealed || kind == RunOutcome.Kind.UNKNOWN, "a history with a gap is %s", kind);
     run.observeResults(log, kind);
     output.accept(
         new CheckerMessage.CheckFinished(

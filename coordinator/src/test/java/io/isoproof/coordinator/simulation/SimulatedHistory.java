@@ -34,7 +34,8 @@ final class SimulatedHistory {
       CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION).withThreadCount(1);
 
   /** The transactions so far, each in a batch of its own, with the records of their digests. */
-  private record Snapshot(InMemoryHistory transactions, List<ControlRecord> getControlRecords)
+  private record Snapshot(
+      InMemoryHistory transactions, List<ControlRecord> getControlRecords, List<Gap> getGaps)
       implements HistorySource {
     @Override
     public int getBlockCount() {
@@ -66,11 +67,6 @@ final class SimulatedHistory {
       BitSet rows = new BitSet();
       rows.set(Math.toIntExact(batchCounts.get(0)), Math.toIntExact(getTransactionCount()));
       return rows;
-    }
-
-    @Override
-    public List<Gap> getGaps() {
-      return List.of();
     }
   }
 
@@ -156,18 +152,24 @@ final class SimulatedHistory {
 
   /** Starts a check of what is recorded now. The caller closes it. */
   LiveCheck openCheck() {
-    return new LiveCheck(createSnapshot(), OPTIONS);
+    return new LiveCheck(createSnapshot(List.of()), OPTIONS);
   }
 
   CheckResult checkHistory() {
     if (lastResult == null || checkedCount != transactions.size()) {
-      lastResult = Checker.checkTransactions(createSnapshot(), OPTIONS);
+      lastResult = Checker.checkTransactions(createSnapshot(List.of()), OPTIONS);
       checkedCount = transactions.size();
     }
     return lastResult;
   }
 
-  private HistorySource createSnapshot() {
-    return new Snapshot(new InMemoryHistory(transactions), List.copyOf(digestRecords));
+  /** Checks the history with the gap that follows its last batch if it has no seal. */
+  CheckResult checkUnsealedHistory() {
+    Gap gap = new Gap("stream 0", transactions.size(), Gap.UNBOUNDED, "The history has no seal.");
+    return Checker.checkTransactions(createSnapshot(List.of(gap)), OPTIONS);
+  }
+
+  private HistorySource createSnapshot(List<Gap> gaps) {
+    return new Snapshot(new InMemoryHistory(transactions), List.copyOf(digestRecords), gaps);
   }
 }

@@ -136,12 +136,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
             || database.hasNodeExited
             || truth
                 .streamNodes(database)
-                .allMatch(
-                    node ->
-                        truth
-                            .getSamples(node)
-                            .running()
-                            .containsAny(reads.firstCommitMillis, reads.firstCommitMillis)),
+                .allMatch(node -> isHealed(node, reads.firstCommitMillis)),
         "the sweep begins before the faults are healed");
     var timeouts = truth.run.configuration.timeouts();
     require(
@@ -155,6 +150,14 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                 && reads.firstConfirmationMillis - reads.firstReadMillis
                     >= timeouts.resolveReread().toMillis()),
         "the sweep confirms a loss before timeouts.reread");
+  }
+
+  /** Healed means ready again, unless a defect keeps the node from serving. */
+  private boolean isHealed(Node node, long timeMillis) {
+    RunObserver.NodeSamples samples = truth.getSamples(node);
+    return node.isDefective() && database.brokenMillis >= 0
+        ? samples.running().containsAny(timeMillis, timeMillis)
+        : samples.serving().containsAny(timeMillis, timeMillis + SimulatedFleet.TICK_MILLIS);
   }
 
   private void checkNode(Node node, ClusterSwept.NodeResult result) {
