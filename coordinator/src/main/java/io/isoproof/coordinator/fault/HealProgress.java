@@ -61,7 +61,7 @@ final class HealProgress {
     agentByNode = effects.locateNodes(fault);
     undoMillis = effects.getClockMillis();
     for (StuckPart part : record.stuckParts()) {
-      if (record.undoCommand() == null) {
+      if (part.undone()) {
         overdueNodes.addAll(part.nodes());
       } else if (!part.lost()) {
         overdueAgents.add(part.agent());
@@ -198,7 +198,7 @@ final class HealProgress {
                 effects.isMachineLost(agent)
                     && !failedAgents.contains(agent)
                     && listTargetNodes(agent::equals).stream().noneMatch(overdueNodes::contains);
-            parts.add(new StuckPart(agent, listStuckNodes(agent, lost), lost));
+            parts.add(new StuckPart(agent, listStuckNodes(agent, lost), lost, false));
             problemsByAgent.put(agent, lost ? "the machine is lost" : reply.detail());
             undoCommands.add(
                 requireNonNullElseGet(reply.undoCommand(), () -> effects.formatHealCommand(agent))
@@ -214,7 +214,8 @@ final class HealProgress {
             problemsByAgent.merge(getAgent(node), problem, (first, next) -> first + "; " + next);
           }
         });
-    overdueNodesByAgent.forEach((agent, nodes) -> parts.add(new StuckPart(agent, nodes, false)));
+    overdueNodesByAgent.forEach(
+        (agent, nodes) -> parts.add(new StuckPart(agent, nodes, false, true)));
     return parts.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -182,7 +182,7 @@ class FaultScenarioTest {
 
     assertThat(log.getStuckFaults())
         .flatMap(FaultRecord::stuckParts)
-        .containsExactly(new StuckPart("node-2", List.of("n2"), true));
+        .containsExactly(new StuckPart("node-2", List.of("n2"), true, false));
     assertThat(log.getSkippedFaults()).isEmpty();
   }
 
@@ -212,7 +212,25 @@ class FaultScenarioTest {
 
     assertThat(awaitOutcome(RunOutcome.Kind.STUCK_FAULT).getStuckFaults())
         .flatMap(FaultRecord::stuckParts)
-        .containsExactly(new StuckPart("node-2", List.of("n2"), false));
+        .containsExactly(new StuckPart("node-2", List.of("n2"), false, true));
+  }
+
+  @Test
+  void successorKeepsAnUnreadyNodeStuckBesideALostMachine() {
+    startRun(1, createFault(2, 6, FaultKind.CRASH, false, "n1", "n2"));
+    run.database.recoveryMillis = 1_000_000;
+    failMachine(4_000, "node-2", FailureKind.CRASH, FailureInjector.PERMANENT);
+    run.scheduleInPhase(
+        RunPhase.CHECKING,
+        0,
+        () -> new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.UNKNOWN);
+
+    assertThat(log.getCoordinatorStarts()).hasSize(2);
+    assertThat(log.getStuckFaults())
+        .flatMap(FaultRecord::stuckParts)
+        .contains(new StuckPart("node-1", List.of("n1"), false, true));
   }
 
   @Test

@@ -43,7 +43,10 @@ public record FaultRecord(
     if (state == FaultState.STUCK && stuckParts.isEmpty()) {
       List<String> nodes =
           specification.role() == TargetRole.DATABASE ? specification.targets() : List.of();
-      stuckParts = agents.stream().map(agent -> new StuckPart(agent, nodes, false)).toList();
+      stuckParts =
+          agents.stream()
+              .map(agent -> new StuckPart(agent, nodes, false, undoCommand == null))
+              .toList();
     }
   }
 
@@ -52,8 +55,9 @@ public record FaultRecord(
    *
    * @param nodes the database nodes that this affects
    * @param lost whether the machine is lost, and the heal had not failed there before the loss
+   * @param undone whether the fault is undone there, so that only {@code nodes} are not ready
    */
-  public record StuckPart(String agent, List<String> nodes, boolean lost) {}
+  public record StuckPart(String agent, List<String> nodes, boolean lost, boolean undone) {}
 
   /**
    * The steps before a fault's confirmation. Each lateness is the time from the scheduled start.

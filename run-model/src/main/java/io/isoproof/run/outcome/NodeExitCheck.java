@@ -39,7 +39,7 @@ final class NodeExitCheck {
     failures.addAll(LogPatternCheck.listCrashes(log, includedNodes));
     timeline.listRepeatedExits(MIN_FAILED_START_COUNT).stream()
         .filter(change -> timeline.hasBeenUp(change.node()))
-        .filter(change -> includedNodes.and(isExempt.negate()).test(change.node()))
+        .filter(change -> includedNodes.test(change.node()) && !stuckNodes.contains(change.node()))
         .forEach(
             change ->
                 failures.add(change.node() + " never became ready again: it " + change.reason()));

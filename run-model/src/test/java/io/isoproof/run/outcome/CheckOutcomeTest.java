@@ -283,12 +283,12 @@ class CheckOutcomeTest {
     var second = new MachineRecord.LostMachine("a2", "h2", List.of("n2"), List.of());
     LoggedRun run = new LoggedRun().addRecord(new MachineRecord.MachinesLost(0, List.of(first)));
     run.nodeLocations = List.of(locateNode("n1", 1), locateNode("n2", 2), locateNode("n3", 3));
-    run.addRecord(createStuckFault(new FaultRecord.StuckPart("a1", List.of("n1"), true)));
+    run.addRecord(createStuckFault(new FaultRecord.StuckPart("a1", List.of("n1"), true, false)));
     verifyPass(run);
     run.addRecord(
         createStuckFault(
-            new FaultRecord.StuckPart("a1", List.of("n1"), true),
-            new FaultRecord.StuckPart("a3", List.of("n3"), false)));
+            new FaultRecord.StuckPart("a1", List.of("n1"), true, false),
+            new FaultRecord.StuckPart("a3", List.of("n3"), false, false)));
     verifyOutcome(run, 3, "is stuck");
     run.addRecord(new MachineRecord.MachinesLost(0, List.of(first, second)));
     verifyOutcome(run, 2, "2 node machines are lost (a1; a2), and fleet.max-lost is 1");

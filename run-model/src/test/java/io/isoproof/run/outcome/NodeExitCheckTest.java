@@ -54,6 +54,8 @@ class NodeExitCheckTest {
     List.of(3L, 4L, 5L).forEach(id -> run.addRecord(createChange(NodeState.EXITED, id, false)));
     assertThat(NodeExitCheck.evaluateCheck(run.createLog(), _ -> true).status())
         .isEqualTo(Status.FAILED);
+    assertThat(NodeExitCheck.evaluateCheck(run.addRecord(LOSS).createLog(), _ -> true).status())
+        .isEqualTo(Status.FAILED);
 
     run.addRecord(createChange(NodeState.UP, 6L, false));
     assertThat(NodeExitCheck.evaluateCheck(run.createLog(), _ -> true).status())
