@@ -74,6 +74,9 @@ public final class NodeSupervisor {
                     .allMatch(
                         entry -> entry.getValue().isDone() || isNodeLost(entry.getKey().name)),
             timeout.plus(context.getTimeouts().agent()));
+    // An agent has at most one report in flight, which may be older than the stops. Only the report
+    // after it, which finishTimeline awaits, is certain to have their results.
+    observer.awaitReports();
   }
 
   /** Returns whether the node will not serve again: its machine or its directory is lost. */

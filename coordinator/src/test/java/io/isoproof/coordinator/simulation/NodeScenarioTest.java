@@ -109,4 +109,20 @@ class NodeScenarioTest {
     assertThat(timeline.hasLostData("n3")).isTrue();
     assertThat(timeline.getState("n3")).isEqualTo(NodeState.STOPPED);
   }
+
+  @Test
+  void crashInTheFinalStopFailsTheRunDespiteAnOlderReportInFlight() {
+    try (SimulatedFleet slowFleet =
+        new SimulatedFleet(new Simulator(1), SimulatedFleet.Layout.DEDICATED, false)) {
+      slowFleet.getMachine("node-3").reportDelayMillis = 1_200;
+      SimulatedRun slowRun =
+          new SimulatedRun(slowFleet, run.configuration, DatabaseDefect.PANICS_IN_SHUTDOWN);
+
+      slowRun.awaitEnd();
+
+      assertThat(slowRun.findOutcome().map(RunOutcome::kind))
+          .as(slowFleet.simulator::formatTrace)
+          .contains(RunOutcome.Kind.UNHEALTHY);
+    }
+  }
 }

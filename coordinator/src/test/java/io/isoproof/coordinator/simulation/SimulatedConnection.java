@@ -89,7 +89,13 @@ final class SimulatedConnection {
 
     @Override
     public CompletableFuture<Void> sendReport(CoordinatorRequest.Report report) {
-      return sendRequest(report);
+      int delayMillis = agent.machine.reportDelayMillis;
+      if (delayMillis == 0) {
+        return sendRequest(report);
+      }
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      simulator.scheduleAction(delayMillis, () -> delay.complete(null));
+      return delay.thenCompose(_ -> sendRequest(report));
     }
 
     CompletableFuture<Void> sendRequest(CoordinatorRequest request) {

@@ -21,6 +21,10 @@ final class SimulatedMachine {
   final Map<String, SimulatedRunHost> runHostsById = new LinkedHashMap<>();
 
   int wallClockOffsetMillis;
+
+  /** How much longer its agent's reports take than other messages. */
+  int reportDelayMillis;
+
   boolean hung;
   boolean isolated;
   boolean workersCutOff;
