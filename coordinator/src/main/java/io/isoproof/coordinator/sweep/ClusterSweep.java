@@ -237,7 +237,7 @@ public final class ClusterSweep {
     if (getStateMillis() <= timeout.toMillis()) {
       return Optional.empty();
     }
-    String cause = tasks.listAvailableProcesses().isEmpty() ? "had no worker process" : problem;
+    String cause = tasks.lacksProcess() ? "had no worker process" : problem;
     return Optional.of("%s %s (waited %s)".formatted(name, cause, formatDuration(timeout)));
   }
 
@@ -498,7 +498,7 @@ public final class ClusterSweep {
           context.clusters().isStarted(clusterIndex)
               && !supervisors.recorders().isAtSizeLimit()
               && (!supervisors.recorders().acceptsWorkers()
-                  || tasks.listAvailableProcesses().isEmpty()
+                  || tasks.lacksProcess()
                   || supervisors.checker().findReadyAgent().isEmpty());
     }
   }

@@ -33,6 +33,9 @@ final class WorkerTasks {
   private final List<Task> tasks = new ArrayList<>();
   private final Set<WorkerSlot> busyProcesses = new HashSet<>();
 
+  /** Until when the last moved process may still be starting. */
+  private long moveDeadlineMillis = Long.MIN_VALUE;
+
   private record Task(
       long id,
       WorkerRequest request,
@@ -53,6 +56,11 @@ final class WorkerTasks {
 
   List<WorkerSlot> listAvailableProcesses() {
     return processes.stream().filter(WorkerSlot::isAvailable).toList();
+  }
+
+  /** Returns whether no process is available, and no move of this sweep explains that. */
+  boolean lacksProcess() {
+    return listAvailableProcesses().isEmpty() && context.getClockMillis() >= moveDeadlineMillis;
   }
 
   boolean hasTasks() {
@@ -103,8 +111,9 @@ final class WorkerTasks {
     List<WorkerSlot> available = listAvailableProcesses();
     if (context.getClockMillis() - sinceMillis >= moveDelayMillis
         && available.stream().map(WorkerTasks::getHost).distinct().toList().equals(List.of(host))
-        && moveThrottle.tryAcquire()) {
-      workers.moveProcess(available.getFirst());
+        && moveThrottle.tryAcquire()
+        && workers.moveProcess(available.getFirst())) {
+      moveDeadlineMillis = context.getClockMillis() + moveDelayMillis;
     }
   }
 
