@@ -110,7 +110,7 @@ final class RunTruth {
     RunObserver.MachineSamples samples = observer.getSamples(machine);
     // A successor keeps the losses with which a predecessor began the seal.
     long sealMillis =
-        log.getCoordinatorStarts().size() > 1 && run.getPhase().compareTo(RunPhase.SEALING) >= 0
+        log.getCoordinatorStarts().size() > 1 && run.hasStartedPhase(RunPhase.SEALING)
             ? run.getStartMillis(RunPhase.SEALING)
             : endMillis;
     boolean possible =

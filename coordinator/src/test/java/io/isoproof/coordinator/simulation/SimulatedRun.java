@@ -243,7 +243,11 @@ final class SimulatedRun {
   }
 
   boolean hasWorkloadStarted() {
-    return startMillisByPhase.containsKey(RunPhase.RUNNING);
+    return hasStartedPhase(RunPhase.RUNNING);
+  }
+
+  boolean hasStartedPhase(RunPhase candidate) {
+    return startMillisByPhase.containsKey(candidate);
   }
 
   long getStartMillis(RunPhase startedPhase) {
