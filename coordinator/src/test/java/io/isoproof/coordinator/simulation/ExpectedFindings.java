@@ -89,8 +89,18 @@ record ExpectedFindings(RunTruth truth) {
         hidesAppends(database)
             || (isDiverged(node)
                 && !isRepairedByReboot(node)
+                && !isBrokenAfterSweep(database)
                 && (!truth.mayBeExempt(node) || wasSeenToLag(node)));
     return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
+  }
+
+  /** Returns whether a heal's restart broke the node only after its cluster's last sweep. */
+  private boolean isBrokenAfterSweep(SimulatedDatabase database) {
+    return truth.healed
+        && database.hasOccurred(DatabaseDefect.HANGS_AFTER_RESTART)
+        && database.getDefectMillis()
+            > truth.observer.sweptMillisByCluster.getOrDefault(
+                database.clusterIndex, Long.MAX_VALUE);
   }
 
   /** Returns whether a reboot ended the node's hang before its time to answer was over. */
