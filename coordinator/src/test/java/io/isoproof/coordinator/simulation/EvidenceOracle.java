@@ -153,6 +153,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
       case STOPPED ->
           isAgentHit
               || truth.healed
+              || failsStopWithoutStart(node)
               || (truth.log.getCoordinatorStarts().size() > 1
                   && run.databases.stream()
                       .anyMatch(database -> truth.canCommit(database) != Certainty.YES));
@@ -161,6 +162,14 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               || truth.hasFailure(truth::disturbsCoordinator)
               || !truth.log.isClusterStarted(node.database().clusterIndex);
     };
+  }
+
+  /** A node that was never ready has no earlier state, so its failed stop begins an interval. */
+  private boolean failsStopWithoutStart(Node node) {
+    return node.isDefective()
+        && !truth.log.isClusterStarted(node.database().clusterIndex)
+        && (node.database().hasOccurred(DatabaseDefect.HANGS_IN_SHUTDOWN)
+            || node.database().hasOccurred(DatabaseDefect.PANICS_IN_SHUTDOWN));
   }
 
   private void checkStuckPart(FaultRecord.StuckPart part) {
