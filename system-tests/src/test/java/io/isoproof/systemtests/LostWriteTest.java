@@ -83,7 +83,8 @@ class LostWriteTest {
   @Test
   @ExtendedTest
   void writesBeforeAnOutageOfAllProcessesAreProvenLost() throws Exception {
-    try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
+    // The reread timeout also bounds a restarted node's wait for the marker.
+    try (TestRun run = startRun("reread: 15s", List.of(LaggingPlugin.LOSS_FILE))) {
       run.awaitCommits();
       TestRun.killMarkedProcesses(run.getDirectory());
 

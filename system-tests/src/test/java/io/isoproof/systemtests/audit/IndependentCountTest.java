@@ -27,13 +27,19 @@ class IndependentCountTest {
       run.awaitStatus(
           "a coordinator takes over", _ -> run.readProgress().contains("took over the run"));
       run.awaitCommits();
-      killWorkerWhileRecordersArePaused(run);
-      run.awaitCommits();
+      // A kill loses no result if every completion is already in the recorders' socket buffers.
+      for (ProcessHandle worker : run.findProcesses("Main worker")) {
+        killWhileRecordersArePaused(run, worker);
+        run.awaitCommits();
+      }
+      run.awaitStatus(
+          "some keys are old enough for digests",
+          status -> status.sample() != null && status.sample().recordedTotal() > 20_000);
       run.requestStop();
       run.awaitExit(0);
     }
     assertThat(compareHistory("run", 0))
-        .contains("of which 2 died")
+        .containsPattern("of which [23] died")
         .containsPattern("Digests: [1-9]")
         .containsPattern("results that are indeterminate in the history: [1-9]")
         .endsWith("PASSED\n");
@@ -64,13 +70,13 @@ class IndependentCountTest {
         .formatted(IsoproofProcess.HOME, collectorAddress);
   }
 
-  private static void killWorkerWhileRecordersArePaused(TestRun run) throws Exception {
+  private static void killWhileRecordersArePaused(TestRun run, ProcessHandle worker)
+      throws Exception {
     List<ProcessHandle> recorders = run.findProcesses("Main recorder");
     TestRun.sendSignal("STOP", recorders);
     run.awaitStatus(
         "the workers wait",
         status -> status.sample() != null && status.sample().computeRate() == 0);
-    ProcessHandle worker = run.findProcesses("Main worker").getFirst();
     worker.destroyForcibly();
     worker.onExit().get();
     TestRun.sendSignal("CONT", recorders);
