@@ -86,3 +86,15 @@ Rejected on paper:
 - Wrong predictions still cost a page each. With 10% stale snapshots, they took 2 s after the seal at only 10 million transactions.
 - Pages that exceed their search budget are searched in groups only at the end.
 - A checker that restarts late in the run needs over 3 minutes of one core to catch up.
+
+## The final check of a night takes 87 s
+
+On `eb35478`, a valid night of 367 million transactions got its verdict after 104 s, against 63 s on `2bde166`. Digests cut the sweep from 54 s to
+6.5 s, but the final check took 87 s. Runs of 24 million take 1.8 s there, so only a night showed it.
+
+Five stack samples from the two checkers, 60 to 80 s into the check, were all in `Inference.linkCommittedWriters`. That pass loads every archived
+key. `CheckPipeline.collectFinalProofs` runs it if any reported model permits dirty reads and `mayHaveWriteCycles()` holds, although the run asked
+only for snapshot isolation. No profile covers the first minute.
+
+Not yet tried: restrict the pass to the keys of components with a ww cycle, or derive the verdicts of weaker models from a valid stronger one.
+Settling also took 6.9 s instead of 2 s, probably waiting for the checker's digests.

@@ -134,3 +134,15 @@ One two-hour run of `examples/fleet.yaml`'s layout: nine 4-core database machine
 | 7 minutes, 800 workers | 33 million | 1.3 million | 10.2 s | 5.8 s | 1.8 s | `f0cfbed` |
 | The same with digests | 33 million | 1.3 million | 7.5 s | 1.5 s | **3.6 s** | `f0cfbed` |
 | The same with digests and `appends-per-key: 2` | 26 million | 14.5 million | 10.6 s | 3.2 s | **3.8 s** | `f0cfbed` |
+
+### The night of 404 million, on `2bde166`
+
+One unattended run on untuned kernels: `examples/fleet.yaml` with 800 workers and `--seed 1 --duration 102m --rate 68000`. Its crashes of two recorders, a worker process and the coordinator were at minutes 20, 35 and 45.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Workload | 404.3 million transactions, 66,000 a second | 360 million |
+| Outcome | Valid, with all 207 faults healed | |
+| History on one recorder | 6.8 GB, or 17 bytes a transaction | |
+| Disk traffic of each checker's machine, with 4 GiB and `read_ahead_kb` at 8,192 | 1.3 GB read and 24.1 GB written: 3.7 times the history | 5 times |
+| Skew bound | Median 3.3 ms, widest 70 ms | |
