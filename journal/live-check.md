@@ -92,7 +92,8 @@ Rejected on paper:
 On `eb35478`, a valid night of 367 million transactions got its verdict after 104 s, against 63 s on `2bde166`. Digests cut the sweep from 54 s to
 6.5 s, but the final check took 87 s. Runs of 24 million take 1.8 s there, so only a night showed it.
 
-Five stack samples from the two checkers, 60 to 80 s into the check, were all in `Inference.linkCommittedWriters`. That pass loads every archived
+Four stack samples from the two checkers, 60 to 80 s into the check, were in `visitAllKeys`. The two that showed the caller named
+`Inference.linkCommittedWriters`. That pass loads every archived
 key. `CheckPipeline.collectFinalProofs` runs it if any reported model permits dirty reads and `mayHaveWriteCycles()` holds, although the run asked
 only for snapshot isolation. No profile covers the first minute.
 
