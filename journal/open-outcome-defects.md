@@ -9,7 +9,7 @@ The state at commit 9a04985. Remove a row when a test shows its fix.
 | No node can read one key, and other keys lost writes | 2 | 1 | An independent audit, with real processes | A failed read ends a node's reads. `NodeReader`, `ReadResult` and `ClusterSweep` need a result for each key |
 | A node's disk is erased near the final stop, after its sweep | 2 | 0, by the oracle | Simulator seeds 111920 and 135669 | Not decided: the product or the oracle may be wrong |
 | A stuck node heals, but is unreadable or has lost its data | 2 | Not 2 | Code review; not reproduced | "Lost or stuck" is computed in several classes, at different times |
-| After an outage of all processes, a restarted node lacks the marker for `timeouts.reread` | 2 | 1 | `LostWriteTest`, once on a loaded machine, with `reread: 1s`. Lag is the presumed cause | A restarted node should have `timeouts.recovery` for the marker. The test now uses 15 s |
+| After an outage of all processes, a restarted node lacks the marker for `timeouts.reread` | 2 | 1 | `LostWriteTest` with `reread: 1s`, twice on loaded machines. With 15 s it passes 10 of 10, so lag is the probable cause | A restarted node should have `timeouts.recovery` for the marker. The test now uses 15 s |
 | A node exits after each restart, with two failures during one fault | 4 | 2 or 3 | Seed 1236 with the draws of commit 3e8b30b | Not diagnosed. Seeds 622 and 4980 also fail with those draws |
 
 ## Weak checks
