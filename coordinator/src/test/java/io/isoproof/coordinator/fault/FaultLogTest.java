@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -120,7 +119,7 @@ class FaultLogTest {
         .accept(new FaultEffects.Reply(FaultStatus.State.APPLIED, "", null, confirmationMillis));
   }
 
-  private static final class FakeEffects implements FaultEffects {
+  private static final class FakeEffects implements NodelessFaultEffects {
     final List<ControlRecord> records = new ArrayList<>();
     final Queue<Runnable> acknowledgements = new ArrayDeque<>();
     final Map<String, Consumer<Reply>> applyRequests = new HashMap<>();
@@ -145,36 +144,6 @@ class FaultLogTest {
     public void appendRecord(FaultRecord fault, Runnable onDurable) {
       records.add(fault);
       acknowledgements.add(onDurable);
-    }
-
-    @Override
-    public String formatHealCommand(String agent) {
-      return "isoproof heal /var/lib/" + agent;
-    }
-
-    @Override
-    public Map<String, String> locateNodes(FaultSpecification fault) {
-      return Map.of();
-    }
-
-    @Override
-    public Optional<String> pollRecovery(String node, long sinceMillis) {
-      return Optional.empty();
-    }
-
-    @Override
-    public boolean isAgentResponsive(String agent) {
-      return true;
-    }
-
-    @Override
-    public boolean isMachineLost(String agent) {
-      return false;
-    }
-
-    @Override
-    public boolean isNodeExempt(String node, int clusterIndex) {
-      return false;
     }
 
     @Override

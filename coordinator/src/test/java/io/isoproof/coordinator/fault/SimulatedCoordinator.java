@@ -13,12 +13,11 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** A coordinator that runs the real {@link FaultLog}. It goes on after it is fenced. */
-final class SimulatedCoordinator implements FaultEffects {
+final class SimulatedCoordinator implements NodelessFaultEffects {
   static final Duration HEAL_TIMEOUT = Duration.ofSeconds(5);
   private static final FaultSpecification PAUSE =
       new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
@@ -100,36 +99,6 @@ final class SimulatedCoordinator implements FaultEffects {
   @Override
   public void appendRecord(FaultRecord fault, Runnable onDurable) {
     controlStreams.appendRecord(epoch, fault, whileRunning(onDurable));
-  }
-
-  @Override
-  public String formatHealCommand(String agent) {
-    return "isoproof heal /var/lib/" + agent;
-  }
-
-  @Override
-  public Map<String, String> locateNodes(FaultSpecification fault) {
-    return Map.of();
-  }
-
-  @Override
-  public Optional<String> pollRecovery(String node, long sinceMillis) {
-    return Optional.empty();
-  }
-
-  @Override
-  public boolean isAgentResponsive(String agent) {
-    return true;
-  }
-
-  @Override
-  public boolean isMachineLost(String agent) {
-    return false;
-  }
-
-  @Override
-  public boolean isNodeExempt(String node, int clusterIndex) {
-    return false;
   }
 
   @Override

@@ -306,6 +306,15 @@ final class FailureInjector {
     };
   }
 
+  /** Fails the machine {@code name} at {@code workloadMillis} after the workload's start. */
+  void scheduleMachineFailure(
+      long workloadMillis, String name, FailureKind kind, int durationMillis) {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        workloadMillis,
+        () -> injectMachineFailure(run.fleet.getMachine(name), kind, durationMillis));
+  }
+
   void injectMachineFailure(SimulatedMachine machine, FailureKind kind, int durationMillis) {
     boolean isImpossible =
         switch (kind) {

@@ -60,11 +60,7 @@ class FaultScenarioTest {
   }
 
   private void failMachine(int millis, String name, FailureKind kind, int durationMillis) {
-    scheduleAt(
-        millis,
-        () ->
-            new FailureInjector(run)
-                .injectMachineFailure(fleet.getMachine(name), kind, durationMillis));
+    new FailureInjector(run).scheduleMachineFailure(millis, name, kind, durationMillis);
   }
 
   private void crashCoordinator(int millis) {

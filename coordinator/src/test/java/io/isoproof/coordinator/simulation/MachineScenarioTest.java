@@ -154,12 +154,7 @@ class MachineScenarioTest {
   @Test
   void machineThatOnlyTheCoordinatorCannotReachIsNotLost() {
     startRun();
-    run.scheduleInPhase(
-        RunPhase.RUNNING,
-        2_000,
-        () ->
-            injector.injectMachineFailure(
-                fleet.getMachine("node-3"), FailureKind.BROKEN_ROUTE, 20_000));
+    injector.scheduleMachineFailure(2_000, "node-3", FailureKind.BROKEN_ROUTE, 20_000);
 
     RunLog log = awaitOutcome(Kind.VALID);
 
@@ -170,12 +165,7 @@ class MachineScenarioTest {
   @Test
   void machineThatReturnsIsNoLongerLost() {
     startRun();
-    run.scheduleInPhase(
-        RunPhase.RUNNING,
-        2_000,
-        () ->
-            injector.injectMachineFailure(
-                fleet.getMachine("node-3"), FailureKind.PARTITION, 15_000));
+    injector.scheduleMachineFailure(2_000, "node-3", FailureKind.PARTITION, 15_000);
 
     RunLog log = awaitOutcome(Kind.VALID);
 

@@ -70,10 +70,7 @@ class RunScenarioTest {
   }
 
   private void failMachine(int second, String name, FailureKind kind, int durationMillis) {
-    run.scheduleInPhase(
-        RunPhase.RUNNING,
-        1_000L * second,
-        () -> injector.injectMachineFailure(fleet.getMachine(name), kind, durationMillis));
+    injector.scheduleMachineFailure(1_000L * second, name, kind, durationMillis);
   }
 
   private RunLog awaitOutcome(RunOutcome.Kind expectedKind) {

@@ -1,0 +1,38 @@
+package io.isoproof.coordinator.fault;
+
+import io.isoproof.run.schedule.FaultSpecification;
+import java.util.Map;
+import java.util.Optional;
+
+/** The effects of a fleet that has no database nodes, and whose agents all respond. */
+interface NodelessFaultEffects extends FaultEffects {
+  @Override
+  default String formatHealCommand(String agent) {
+    return "isoproof heal /var/lib/" + agent;
+  }
+
+  @Override
+  default Map<String, String> locateNodes(FaultSpecification fault) {
+    return Map.of();
+  }
+
+  @Override
+  default Optional<String> pollRecovery(String node, long sinceMillis) {
+    return Optional.empty();
+  }
+
+  @Override
+  default boolean isAgentResponsive(String agent) {
+    return true;
+  }
+
+  @Override
+  default boolean isMachineLost(String agent) {
+    return false;
+  }
+
+  @Override
+  default boolean isNodeExempt(String node, int clusterIndex) {
+    return false;
+  }
+}
