@@ -39,7 +39,7 @@ class IndependentCountTest {
       run.awaitExit(0);
     }
     assertThat(compareHistory("run", 0))
-        .containsPattern("of which [23] died")
+        .contains("of which 3 died")
         .containsPattern("Digests: [1-9]")
         .containsPattern("results that are indeterminate in the history: [1-9]")
         .endsWith("PASSED\n");
