@@ -25,3 +25,14 @@ The state at commit 9a04985. Remove a row when a test shows its fix.
 - An indeterminate confirming append can delay a proof.
 - A worker process that hangs at start-up may fail its cluster.
 - Compressed rotated logs are not redacted.
+
+## Special cases to replace
+
+Each replacement would change behaviour, and needs its own simulator run.
+
+| Special case | More general mechanism |
+|---|---|
+| A fault that its agent could not log is handled twice: by `receivedFaultIds` in the agent, and by `NOT_LOGGED` with `inheritedFaultIds` in the coordinator | The agent's answer to the heal may suffice |
+| `NodeSupervisor` awaits an extra report after the final stop, because the one in flight may be older | Reports that carry a sequence number of the last request |
+| `WorkerTasks.moveDeadlineMillis` tells a moving worker process from a missing one | A state of `WorkerSlot` |
+| `Coverage` counts all appends for a plan of one window | One counter that handles a window shorter than a report's interval |
