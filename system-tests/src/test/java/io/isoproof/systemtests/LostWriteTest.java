@@ -83,8 +83,7 @@ class LostWriteTest {
   @Test
   @ExtendedTest
   void writesBeforeAnOutageOfAllProcessesAreProvenLost() throws Exception {
-    // The reread timeout also bounds a restarted node's wait for the marker.
-    try (TestRun run = startRun("reread: 15s", List.of(LaggingPlugin.LOSS_FILE))) {
+    try (TestRun run = startRun("reread: 1s", List.of(LaggingPlugin.LOSS_FILE))) {
       run.awaitCommits();
       TestRun.killMarkedProcesses(run.getDirectory());
 

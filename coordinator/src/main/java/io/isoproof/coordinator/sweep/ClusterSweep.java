@@ -331,7 +331,7 @@ public final class ClusterSweep {
     } else if (state == State.MARKER && reads.isEmpty()) {
       enterState(State.PROBE);
     } else if (state == State.MARKER
-        && startMillis - stateStartMillis >= timeouts.resolveReread().toMillis()) {
+        && startMillis - stateStartMillis >= timeouts.recovery().toMillis()) {
       pendingNodes.stream()
           .filter(node -> !node.hasUnansweredRead())
           .findFirst()

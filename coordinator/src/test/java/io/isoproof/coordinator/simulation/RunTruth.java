@@ -214,8 +214,7 @@ final class RunTruth {
         streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count() <= 1
             && (!healed
                 || (database.hasMarker()
-                    && database.lagMillis
-                        < run.configuration.timeouts().resolveReread().toMillis())),
+                    && database.lagMillis < run.configuration.timeouts().recovery().toMillis())),
         true);
   }
 

@@ -426,6 +426,19 @@ class SweepScenarioTest {
     awaitOutcome(Kind.INVALID);
   }
 
+  @Test
+  void nodeHasTheRecoveryTimeoutToShowTheMarker() {
+    startRun(DatabaseDefect.LOST_WRITE);
+    endRunWithoutASweep();
+    // The last node applies the marker 20 s from now: after timeouts.reread, before recovery.
+    run.database.lagMillis =
+        (int) (simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING)) + 20_000;
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(awaitOutcome(Kind.INVALID).failure()).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
   void healReadsNothingButTheMarkerOfAnotherRunsData(boolean pinsReads, boolean hasTakeover) {
