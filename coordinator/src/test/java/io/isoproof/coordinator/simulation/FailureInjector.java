@@ -196,6 +196,36 @@ final class FailureInjector {
     }
   }
 
+  /** Schedules a permanent failure of each of two machines on which one fault is in effect. */
+  void scheduleFailuresDuringFault() {
+    int durationMillis = (int) run.configuration.duration().toMillis();
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        simulator.drawInteger(durationMillis / 2, durationMillis - 2_000),
+        this::injectFailuresDuringFault);
+  }
+
+  private void injectFailuresDuringFault() {
+    for (long faultId : run.listEffectiveFaultIds()) {
+      List<SimulatedMachine> machines =
+          run.fleet.machines.stream()
+              .filter(machine -> run.getHost(machine) != null)
+              .filter(machine -> run.getHost(machine).listEffectiveFaultIds().contains(faultId))
+              .toList();
+      if (machines.size() > 1) {
+        injectMachineFailure(machines.getFirst(), FailureKind.CRASH, PERMANENT);
+        injectMachineFailure(
+            machines.getLast(),
+            simulator.drawElement(List.of(FailureKind.FAILING_UNDO, FailureKind.BROKEN_ROUTE)),
+            PERMANENT);
+        return;
+      }
+    }
+    if (run.getPhase() == RunPhase.RUNNING && run.isActive()) {
+      simulator.scheduleAction(SimulatedFleet.TICK_MILLIS, this::injectFailuresDuringFault);
+    }
+  }
+
   /** Schedules a takeover, or the death of the whole harness, at some step of the sweep. */
   void scheduleTakeoverInSweep() {
     Victim victim = simulator.drawBoolean(0.7) ? Victim.COORDINATOR : Victim.HARNESS;

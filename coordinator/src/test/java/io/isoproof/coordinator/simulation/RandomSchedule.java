@@ -111,6 +111,8 @@ final class RandomSchedule implements AutoCloseable {
           count--) {
         injector.scheduleRandomFailure();
       }
+    } else if (draw < 90) {
+      injector.scheduleFailuresDuringFault();
     }
   }
 

@@ -96,6 +96,8 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
     database.lagMillis = simulator.drawBoolean(0.2) ? drawUpTo(2_500, 20_000) : 0;
     database.recoveryMillis = simulator.drawBoolean(0.15) ? drawUpTo(6_000, 45_000) : 0;
     database.publishDelayMillis = simulator.drawBoolean(0.08) ? drawUpTo(8_000, 30_000) : 0;
+    database.readTimeoutCount =
+        simulator.secondaryRandom.nextDouble() < 0.2 ? simulator.secondaryRandom.nextInt(1, 4) : 0;
     database.alsoStalls = SWEEP_DEFECTS.contains(database.defect) && simulator.drawBoolean(0.1);
     database.hasUnreadableNode = simulator.drawBoolean(0.05);
     database.exitsNormally = database.defect == DatabaseDefect.NONE && simulator.drawBoolean(0.08);

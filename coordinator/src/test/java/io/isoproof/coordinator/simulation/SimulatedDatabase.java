@@ -47,6 +47,9 @@ final class SimulatedDatabase {
   /** If not 0, pinned reads lack the end of the workload for this long after the first of them. */
   int publishDelayMillis;
 
+  /** How many more reads of the sweep may time out on a healthy node. */
+  int readTimeoutCount;
+
   /** Whether the last node by design serves no reads, which the plugin declares. */
   boolean hasUnreadableNode;
 
@@ -178,7 +181,7 @@ final class SimulatedDatabase {
 
   @Override
   public String toString() {
-    return "cluster %d: defect %s%s after %d ms, lag %d, recovery %d, publish delay %d, unreadable node %s, normal exit %s, cut off from %s"
+    return "cluster %d: defect %s%s after %d ms, lag %d, recovery %d, publish delay %d, read timeouts %d, unreadable node %s, normal exit %s, cut off from %s"
         .formatted(
             clusterIndex + 1,
             defect,
@@ -187,6 +190,7 @@ final class SimulatedDatabase {
             lagMillis,
             recoveryMillis,
             publishDelayMillis,
+            readTimeoutCount,
             hasUnreadableNode,
             exitsNormally,
             cutOffMachine);
@@ -502,6 +506,13 @@ final class SimulatedDatabase {
         && !hasOccurred(DatabaseDefect.HANGS)
         && !isUnreadable(nodeIndex)
         && !(nodeIndex == DEFECTIVE_NODE_INDEX && hasOccurred(DatabaseDefect.REFUSES_READS));
+  }
+
+  /** Returns whether the next read of the sweep times out, whichever node it is for. */
+  boolean drawReadTimeout() {
+    boolean timesOut = readTimeoutCount > 0 && simulator.secondaryRandom.nextDouble() < 0.3;
+    readTimeoutCount -= timesOut ? 1 : 0;
+    return timesOut;
   }
 
   boolean isUnreadable(int nodeIndex) {

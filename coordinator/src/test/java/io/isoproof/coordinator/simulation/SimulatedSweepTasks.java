@@ -142,6 +142,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   /** Reads {@code keys}, on that node if the plugin can. Empty if the node does not answer. */
   private Optional<SimulatedDatabase.Reply> readKeys(int nodeIndex, List<Long> keys) {
     SimulatedDatabase database = worker.database;
+    if (database.drawReadTimeout()) {
+      return Optional.empty();
+    }
     if (database.pinsReads || !database.servesReads(worker, nodeIndex)) {
       return database
           .readPinned(worker, nodeIndex, keys)

@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
 
 /**
  * Virtual time, randomness and coroutines of one simulation. Exactly one coroutine runs at a time.
@@ -32,6 +33,9 @@ final class Simulator implements AutoCloseable {
     }
   }
 
+  /** A second stream of the seed. A draw from it leaves all draws of the first unchanged. */
+  final RandomGenerator secondaryRandom;
+
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<String> trace = new ArrayList<>();
@@ -45,6 +49,7 @@ final class Simulator implements AutoCloseable {
   /** The calling thread becomes the main coroutine, which receives any failure. */
   Simulator(long seed) {
     random = new SplittableRandom(seed);
+    secondaryRandom = new SplittableRandom(seed).split();
   }
 
   long getNowMillis() {
