@@ -13,6 +13,8 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,7 @@ final class NodeObserver {
   private final long inheritedElapsedMillis;
   private final JournalReader journal;
   private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
+  private final Map<String, List<Observation>> observationsByAgent = new HashMap<>();
 
   /** Whether the run's final stop has begun, which is no interruption. */
   private boolean stopping;
@@ -91,6 +94,9 @@ final class NodeObserver {
     for (Placement.Location location : context.getPlacement().nodes()) {
       Observation observation = new Observation(location);
       observationsByNode.put(location.name(), observation);
+      observationsByAgent
+          .computeIfAbsent(location.agent(), _ -> new ArrayList<>())
+          .add(observation);
       if (predecessorLog.getLastPhase() == RunPhase.STARTING
           && timeline.listIntervals(location.name()).isEmpty()) {
         logChange(observation, NodeState.UNOBSERVED, 0, "has not been ready", false);
@@ -117,9 +123,17 @@ final class NodeObserver {
     if (finished || elapsedMillis.getAsLong() < inheritedElapsedMillis) {
       return;
     }
-    for (ProcessStatus process : report.status().processes()) {
-      Observation observation = observationsByNode.get(process.name());
-      if (observation == null || !observation.agent.equals(agent.getName())) {
+    for (Observation observation : observationsByAgent.getOrDefault(agent.getName(), List.of())) {
+      ProcessStatus process =
+          report.status().processes().stream()
+              .filter(reported -> reported.name().equals(observation.node))
+              .findFirst()
+              .orElse(null);
+      if (process == null) {
+        // A report lists every process that the agent's directory has a record of.
+        if (timeline.hasBeenUp(observation.node)) {
+          logDataLoss(observation.node);
+        }
         continue;
       }
       for (ProcessEvent event : process.events()) {

@@ -11,6 +11,7 @@ import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,17 @@ class NodeScenarioTest {
 
   private void scheduleAction(int second, Runnable action) {
     run.scheduleInPhase(RunPhase.RUNNING, 1_000L * second, action);
+  }
+
+  /** Runs {@code action} when the final stop has ended a node, so that none is started again. */
+  private void runInFinalStop(Runnable action) {
+    if (run.hasWorkloadStarted()
+        && IntStream.range(0, SimulatedDatabase.NODE_COUNT)
+            .anyMatch(index -> !run.database.getNode(index).isAlive())) {
+      action.run();
+    } else {
+      simulator.scheduleAction(1, () -> runInFinalStop(action));
+    }
   }
 
   private void crashNode() {
@@ -108,6 +120,13 @@ class NodeScenarioTest {
     NodeTimeline timeline = awaitOutcome(RunOutcome.Kind.VALID);
     assertThat(timeline.hasLostData("n3")).isTrue();
     assertThat(timeline.getState("n3")).isEqualTo(NodeState.STOPPED);
+  }
+
+  @Test
+  void diskThatIsErasedInTheFinalStopCountsAsLostData() {
+    runInFinalStop(() -> injector.injectMachineFailure(machine, FailureKind.EMPTY_DISK, 3_000));
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).hasLostData("n3")).isTrue();
   }
 
   @Test
