@@ -181,7 +181,7 @@ record ExpectedFindings(RunTruth truth) {
     boolean needsAgent = health.nodeExits() || followsLogs();
     boolean isUnobserved =
         health.nodeExits()
-            && truth.mayHideAgent(node.machine())
+            && mayBeUnobserved(node)
             && !truth.hasFailure(truth::disturbsCoordinator)
             && truth
                 .observer
@@ -203,7 +203,7 @@ record ExpectedFindings(RunTruth truth) {
         !isDecided && ((hasUnreadLog && isUndisturbed(node)) || isUnobserved),
         hasUnreadLog
             || isUnobserved
-            || (needsAgent && truth.mayHideAgent(node.machine()))
+            || (needsAgent && mayBeUnobserved(node))
             || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
   }
 
@@ -245,10 +245,15 @@ record ExpectedFindings(RunTruth truth) {
         || healsLate
         || isCutShort
         || (hasAnomaly(database) != NO && database.defect != DatabaseDefect.DIVERGED_REPLICA)
-        || (truth.isImpaired(node) && truth.mayHideAgent(node.machine()))
+        || (truth.isImpaired(node) && mayBeUnobserved(node))
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))
             && !truth.failures.isEmpty());
+  }
+
+  /** A successor can still heal a fault after the seal, but adds no evidence about a node. */
+  private boolean mayBeUnobserved(Node node) {
+    return truth.mayHideAgent(node.machine(), truth.observer.observationEndMillis);
   }
 
   private boolean followsLogs() {
@@ -270,7 +275,7 @@ record ExpectedFindings(RunTruth truth) {
   /** Returns whether a fault stays on the machine, although that is not lost. */
   Certainty keepsFault(SimulatedMachine machine) {
     boolean mayLackHeal =
-        truth.mayHideAgent(machine)
+        truth.mayHideAgent(machine, truth.endMillis)
             || truth.hasFailure(
                 failure ->
                     failure.kind() == FailureKind.FAILING_UNDO

@@ -35,6 +35,9 @@ final class RunObserver {
   /** When the run's log got its last record. */
   long logEndMillis;
 
+  /** When the log got its last record before the seal began. No node is observed after that. */
+  long observationEndMillis;
+
   long firstRecordMillis = -1;
 
   /** The faults that were logged as healed after the sweep of their cluster had finished. */
@@ -90,6 +93,9 @@ final class RunObserver {
 
   void observeRecord(ControlRecord record) {
     logEndMillis = run.simulator.getNowMillis();
+    if (!run.recorders.areWorkerStreamsClosed()) {
+      observationEndMillis = logEndMillis;
+    }
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
     if (record instanceof FaultRecord fault
         && fault.state() == FaultState.HEALED

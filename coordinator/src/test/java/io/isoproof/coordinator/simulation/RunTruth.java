@@ -155,15 +155,15 @@ final class RunTruth {
   }
 
   /**
-   * Returns whether the agent of an answering machine may be away for longer than the end of the
-   * run waits, so that its faults stay and its nodes are unobserved.
+   * Returns whether the agent of an answering machine may be away for longer than a step that ends
+   * at {@code deadlineMillis} waits, so that its faults stay or its nodes are unobserved.
    */
-  boolean mayHideAgent(SimulatedMachine machine) {
+  boolean mayHideAgent(SimulatedMachine machine, long deadlineMillis) {
     long recoveryMillis =
         run.databases.stream().mapToLong(database -> database.recoveryMillis).max().orElseThrow();
     return hasFailure(
-        endMillis - 2 * DETECTION_MILLIS - recoveryMillis,
-        endMillis,
+        deadlineMillis - 2 * DETECTION_MILLIS - recoveryMillis,
+        deadlineMillis,
         failure -> failure.isLong() && failure.hidesAgent(machine) && !isLoss(failure));
   }
 
