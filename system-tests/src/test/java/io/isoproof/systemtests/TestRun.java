@@ -185,7 +185,7 @@ public final class TestRun implements AutoCloseable {
           return measureCoverage()
               .filter(
                   coverage ->
-                      (coverage.plannedFaultCount() == 0
+                      (coverage.plannedFaultCount() + coverage.skippedFaultCount() == 0
                               || 2 * coverage.effectiveFaultCount()
                                   > coverage.plannedFaultCount() + 1)
                           && !coverage.effectiveFaultCountByKind().containsValue(0L)

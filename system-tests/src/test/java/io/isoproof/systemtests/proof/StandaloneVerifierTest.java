@@ -12,6 +12,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
+import io.isoproof.systemtests.TestRun;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.IOException;
@@ -159,27 +160,45 @@ class StandaloneVerifierTest {
     "lost-update, lost-update",
     "read-skew, G-single-item",
     "long-fork, G-nonadjacent-item",
-    "dirty-read, G1a",
-    "lost-write, lost-write"
+    "dirty-read, G1a"
   })
   void agreesOnTheProofsOfEachOtherBug(String bug, String expectedType) throws Exception {
-    IsoproofProcess.runCommand(directory, "run", "--bug", bug, "--directory=output");
-
-    assertThat(verifyProofs()).contains(expectedType);
+    verifyProofsOfRun("duration: 5m", bug, expectedType, expectedType);
   }
 
+  /** Only the final result has {@code lost-write}, but the live check sees the loss's effect. */
+  @ExtendedTest
+  @Test
+  void agreesOnTheProofsOfARunWithLostWrites() throws Exception {
+    String testFile =
+        """
+        duration: 5m
+        faults: {interval: 5s, duration: 2s, random: [{kind: crash, target: primaries}]}
+        """;
+    verifyProofsOfRun(testFile, "lost-write", "incompatible-order", "lost-write");
+  }
+
+  /** Real-time order needs a staleness above the transactions' latency plus the skew bound. */
   @Test
   void agreesOnTheProofsOfARunWithStaleReads() throws Exception {
-    IsoproofProcess.runCommand(
-        directory,
-        "run",
-        "--bug=stale-read",
-        "--duration=5s",
-        "--set=database.nodes=1",
-        "--set=faults=none",
-        "--directory=output");
+    String testFile =
+        """
+        duration: 5m
+        database: {nodes: 1, options: {staleness-ms: 1000}}
+        faults: none
+        """;
+    verifyProofsOfRun(testFile, "stale-read", "G-single-item-realtime", "G-single-item-realtime");
+  }
 
-    assertThat(verifyProofs()).contains("G-single-item-realtime");
+  /** Runs the reference store with {@code bug} until the live check proves {@code liveType}. */
+  private void verifyProofsOfRun(String testFile, String bug, String liveType, String expectedType)
+      throws Exception {
+    try (TestRun run = new TestRun(directory.resolve("output"), testFile, "--bug=" + bug)) {
+      run.stopAfterProof(liveType);
+      run.awaitExit(1);
+    }
+
+    assertThat(verifyProofs()).contains(expectedType);
   }
 
   /**
