@@ -7,11 +7,13 @@ import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.PortReservation;
 import io.isoproof.agent.process.LinuxProcesses;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Plugins;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,8 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The agent process of a run on this machine, across its restarts. It has a session of its own, so
@@ -35,19 +36,19 @@ public final class LocalAgent {
   static final String HEARTBEAT_FILE = "agent.heartbeat";
   static final String STOP_FILE = "stop-requested";
 
-  private static final int PORT_RANGE_LENGTH = 100;
-
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
   private final Path runDirectory;
   private final Map<String, String> localOptions;
   private final Map<String, Object> settings = new HashMap<>();
+  private final @Nullable PortReservation ports;
   private Process process;
   private Heartbeat heartbeat;
 
   /**
    * Starts the first incarnation.
    *
+   * @param nodeCount the nodes of all clusters
    * @param localOptions the plugin's options of scope LOCAL
    */
   public LocalAgent(
@@ -55,6 +56,7 @@ public final class LocalAgent {
       List<String> coordinatorAddresses,
       String pluginName,
       List<String> pluginJars,
+      int nodeCount,
       Map<String, String> localOptions)
       throws IOException {
     this.runDirectory = runDirectory;
@@ -65,8 +67,9 @@ public final class LocalAgent {
     settings.put("plugin-jars", pluginJars);
     settings.put("database-options", Map.of(pluginName, localOptions));
     settings.put("owner-pid", ProcessHandle.current().pid());
-    if (!PrivateNamespace.isEntered()) {
-      settings.put("first-port", findFreePortRange());
+    ports = PrivateNamespace.isEntered() ? null : reservePorts(pluginName, pluginJars, nodeCount);
+    if (ports != null) {
+      settings.put("first-port", ports.getFirstPort());
     }
     Files.deleteIfExists(
         Files.createDirectories(resolveStateDirectory(runDirectory)).resolve(STOP_FILE));
@@ -111,8 +114,10 @@ public final class LocalAgent {
     }
     process.destroyForcibly();
     Polling.waitUntil(EXIT_TIMEOUT, () -> !process.isAlive());
-    if (!leaveNodesRunning) {
-      AgentCleanup.cleanUp(runDirectory, localOptions);
+    try (var _ = ports) {
+      if (!leaveNodesRunning) {
+        AgentCleanup.cleanUp(runDirectory, localOptions);
+      }
     }
   }
 
@@ -151,22 +156,11 @@ public final class LocalAgent {
     return rejoinPrefix.orElse(newNamespacePrefix);
   }
 
-  /** Picks a range below the ephemeral ports at random, so that concurrent runs rarely collide. */
-  private static int findFreePortRange() throws IOException {
-    return ThreadLocalRandom.current()
-        .ints(50, 10_000, 32_000)
-        .filter(
-            first -> IntStream.range(first, first + PORT_RANGE_LENGTH).allMatch(LocalAgent::isFree))
-        .findFirst()
-        .orElseThrow(
-            () -> new IOException("Found no " + PORT_RANGE_LENGTH + " free ports in a row"));
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+  private static PortReservation reservePorts(
+      String pluginName, List<String> pluginJars, int nodeCount) throws IOException {
+    DatabasePlugin plugin =
+        Plugins.loadPlugin(pluginName, pluginJars.stream().map(Path::of).toList());
+    return PortReservation.reservePorts(
+        AgentDescription.countPorts(nodeCount, plugin.getPortCount()));
   }
 }

@@ -53,6 +53,7 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
             List.of(Addresses.format(listener.getAddress())),
             test.configuration().database().plugin(),
             test.localSettings().pluginJars(),
+            test.configuration().listProcessNames(TargetRole.DATABASE).size(),
             test.localSettings().pluginOptions());
   }
 

@@ -3,6 +3,7 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.PortReservation;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.MetricsSample;
@@ -31,12 +32,16 @@ class FleetRunTest {
   private static final int MAX_AGENT_COUNT = 8;
 
   @TempDir Path directory;
-  private final int firstPort = TestPorts.allocatePorts(8 * PORTS_PER_AGENT);
-  private final String coordinators =
-      "127.0.0.1:%d,127.0.0.1:%d".formatted(firstPort, firstPort + 1);
+  private PortReservation ports;
+  private int firstPort;
+  private String coordinators;
 
   @BeforeEach
   void startAgents() throws Exception {
+    // The coordinators use the ports of an agent number 0.
+    ports = PortReservation.reservePorts((1 + MAX_AGENT_COUNT) * PORTS_PER_AGENT);
+    firstPort = ports.getFirstPort();
+    coordinators = "127.0.0.1:%d,127.0.0.1:%d".formatted(firstPort, firstPort + 1);
     assertThat(IsoproofProcess.runCommand(directory, "credentials", "credentials").exitCode())
         .isZero();
     for (int number = 1; number <= 4; number++) {
@@ -45,7 +50,12 @@ class FleetRunTest {
   }
 
   @AfterEach
-  void killAgents() throws Exception {
+  void stopFleet() throws Exception {
+    killAgents();
+    ports.close();
+  }
+
+  private void killAgents() throws Exception {
     for (int number = 1; number <= MAX_AGENT_COUNT; number++) {
       TestRun.killMarkedProcesses(resolveAgent(number));
     }

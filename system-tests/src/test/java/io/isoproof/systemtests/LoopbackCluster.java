@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import io.isoproof.agent.os.PortReservation;
 import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
@@ -46,6 +47,7 @@ final class LoopbackCluster implements AutoCloseable {
 
   private final DatabasePlugin plugin;
   private final Path directory;
+  private final PortReservation ports;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, String> options = new HashMap<>();
   private final List<Process> processes = new ArrayList<>();
@@ -64,9 +66,9 @@ final class LoopbackCluster implements AutoCloseable {
         .getOptions()
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
     int portCount = plugin.getPortCount();
-    int firstPort = TestPorts.allocatePorts(nodeCount * portCount);
+    ports = PortReservation.reservePorts(nodeCount * portCount);
     for (int index = 0; index < nodeCount; index++) {
-      nodes.add(new Node(index, "n" + (index + 1), host, firstPort + index * portCount));
+      nodes.add(new Node(index, "n" + (index + 1), host, ports.getFirstPort() + index * portCount));
     }
   }
 
@@ -264,5 +266,6 @@ final class LoopbackCluster implements AutoCloseable {
     for (int index = 0; index < processes.size(); index++) {
       killNode(index);
     }
+    ports.close();
   }
 }

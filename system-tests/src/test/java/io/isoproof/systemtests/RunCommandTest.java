@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.agent.os.PortReservation;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
@@ -72,7 +73,6 @@ class RunCommandTest {
 
   @Test
   void runSurvivesACrashOfEachRoleAndSigtermGivesAVerdict() throws Exception {
-    int metricsPort = TestPorts.allocatePorts(1);
     String test =
         """
         duration: 1h
@@ -85,8 +85,12 @@ class RunCommandTest {
             - {at: 2s, kind: crash, role: worker}
             - {at: 2s, kind: pause, target: n1, duration: 1h}
         """;
-    try (TestRun run =
-        new TestRun(directory.resolve("run"), test, "--set=metrics-port=" + metricsPort)) {
+    try (PortReservation metricsPort = PortReservation.reservePorts(1);
+        TestRun run =
+            new TestRun(
+                directory.resolve("run"),
+                test,
+                "--set=metrics-port=" + metricsPort.getFirstPort())) {
       run.awaitStatus(
           "only the pause remains",
           status ->
@@ -96,7 +100,10 @@ class RunCommandTest {
       run.awaitCommits();
       assertThat(run.runCommand("status").standardOutput()).contains("txn/s", "pause n1");
       assertThat(run.runCommand("heal").standardError()).contains("still active");
-      assertThat(URI.create("http://127.0.0.1:" + metricsPort + "/metrics").toURL().openStream())
+      assertThat(
+              URI.create("http://127.0.0.1:" + metricsPort.getFirstPort() + "/metrics")
+                  .toURL()
+                  .openStream())
           .asString(UTF_8)
           .contains(
               "isoproof_faults{state=\"applied\"} 1\n", "isoproof_cpu_cores{role=\"recorder\"}");

@@ -49,6 +49,11 @@ public record AgentDescription(
   private static final int RECORDER_PORT_COUNT = 16;
   private static final int NODES_PER_SUBNET = 250;
 
+  /** Returns how many ports from {@code firstPort} a machine with {@code nodeCount} nodes uses. */
+  public static int countPorts(int nodeCount, int portsPerNode) {
+    return RECORDER_PORT_COUNT + nodeCount * portsPerNode;
+  }
+
   public boolean hasDiskSpace(long historyBytes, long scratchBytes) {
     return new DiskSpace(freeDiskBytes, freeScratchBytes).canHold(historyBytes, scratchBytes);
   }
@@ -60,6 +65,6 @@ public record AgentDescription(
         nodeNamespaces
             ? "198.18." + (1 + index / NODES_PER_SUBNET) + "." + (1 + index % NODES_PER_SUBNET)
             : host;
-    return new Node(index, nodeName, nodeHost, firstPort + RECORDER_PORT_COUNT + index * portCount);
+    return new Node(index, nodeName, nodeHost, firstPort + countPorts(index, portCount));
   }
 }

@@ -1,30 +1,28 @@
 package io.isoproof.benchmarks.recording;
 
+import io.isoproof.agent.os.PortReservation;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** The recorders of one run directory, as child processes on loopback. Confined to one thread. */
 public final class RecorderProcesses implements AutoCloseable {
   static final String RUN_ID = "benchmark";
 
-  /** Outgoing connections use 127.0.0.1, so they cannot take the port of a stopped recorder. */
   private static final String HOST = "127.0.0.2";
 
   private final Path runDirectory;
+  private final PortReservation ports;
   private final RecorderGroup group;
   private final long maxBytes;
   private final LaunchOptions launch;
@@ -44,13 +42,12 @@ public final class RecorderProcesses implements AutoCloseable {
     this.runDirectory = Files.createDirectories(runDirectory);
     this.maxBytes = maxBytes;
     this.launch = launch;
-    Set<String> addresses = new LinkedHashSet<>();
-    while (addresses.size() < recorderCount) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-        addresses.add(HOST + ":" + socket.getLocalPort());
-      }
-    }
-    group = new RecorderGroup(RUN_ID, List.copyOf(addresses), launch.credentialsDirectory());
+    ports = PortReservation.reservePorts(recorderCount);
+    List<String> addresses =
+        IntStream.range(0, recorderCount)
+            .mapToObj(index -> HOST + ":" + (ports.getFirstPort() + index))
+            .toList();
+    group = new RecorderGroup(RUN_ID, addresses, launch.credentialsDirectory());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (int index = 0; index < recorderCount; index++) {
       startRecorder(index);
@@ -98,6 +95,7 @@ public final class RecorderProcesses implements AutoCloseable {
   @Override
   public void close() {
     killAll();
+    ports.close();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 

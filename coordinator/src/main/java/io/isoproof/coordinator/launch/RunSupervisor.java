@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.LocalAgent;
+import io.isoproof.agent.os.PortReservation;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.transport.Addresses;
@@ -14,7 +16,6 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -75,8 +76,14 @@ public final class RunSupervisor {
             log.println(line);
           };
       messageSink.accept(describeRun());
-      try {
-        return superviseProcesses(messageSink);
+      try (PortReservation port =
+          manifest.listenAddress() == null ? PortReservation.reservePorts(1) : null) {
+        String address =
+            port == null
+                ? requireNonNull(manifest.listenAddress())
+                : Addresses.format(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port.getFirstPort()));
+        return superviseProcesses(address, messageSink);
       } finally {
         if (agent != null) {
           agent.stopAgent(manifest.configuration().database().leaveRunning());
@@ -101,10 +108,8 @@ public final class RunSupervisor {
             files.directory());
   }
 
-  private RunOutcome superviseProcesses(Consumer<String> messageSink)
+  private RunOutcome superviseProcesses(String address, Consumer<String> messageSink)
       throws IOException, InterruptedException {
-    String address =
-        manifest.listenAddress() == null ? findFreeLoopbackAddress() : manifest.listenAddress();
     agent =
         manifest.usesFleet()
             ? null
@@ -113,6 +118,7 @@ public final class RunSupervisor {
                 List.of(address),
                 manifest.configuration().database().plugin(),
                 manifest.localSettings().pluginJars(),
+                manifest.configuration().listProcessNames(TargetRole.DATABASE).size(),
                 localOptions);
     while (true) {
       try (CoordinatorProcess coordinator =
@@ -148,11 +154,5 @@ public final class RunSupervisor {
               .formatted(name, MAX_FAILURE_COUNT, files.resolveLog(name), files.directory()));
     }
     messageSink.accept("the %s exited with code %d; restarting it".formatted(name, exitCode));
-  }
-
-  private static String findFreeLoopbackAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return Addresses.format((InetSocketAddress) socket.getLocalSocketAddress());
-    }
   }
 }
