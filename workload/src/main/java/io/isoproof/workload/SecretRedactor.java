@@ -78,6 +78,10 @@ public final class SecretRedactor {
             .collect(Collectors.joining()));
   }
 
+  public boolean hasSecrets() {
+    return !patterns.isEmpty();
+  }
+
   public String redactSecrets(String text) {
     String redacted = text;
     for (Pattern pattern : patterns) {
@@ -91,7 +95,7 @@ public final class SecretRedactor {
    * error.
    */
   public void redactStandardStreams() {
-    if (!patterns.isEmpty()) {
+    if (hasSecrets()) {
       PrintStream stream =
           new PrintStream(
               createRedactingStream(new FileOutputStream(FileDescriptor.err)), true, UTF_8);
@@ -102,13 +106,19 @@ public final class SecretRedactor {
 
   /** Redacts a text file in place, so that a process that appends to it can go on. */
   public void redactFile(Path file) throws IOException {
-    if (patterns.isEmpty() || !Files.isRegularFile(file)) {
+    if (!hasSecrets() || !Files.isRegularFile(file)) {
       return;
     }
     Path original =
         Files.copy(file, Path.of(file + ".unredacted"), StandardCopyOption.REPLACE_EXISTING);
-    try (InputStream input = Files.newInputStream(original, StandardOpenOption.DELETE_ON_CLOSE);
-        OutputStream output = Files.newOutputStream(file);
+    try (InputStream input = Files.newInputStream(original, StandardOpenOption.DELETE_ON_CLOSE)) {
+      writeRedacted(input, file);
+    }
+  }
+
+  /** Replaces the content of {@code target} with the redacted text of {@code input}. */
+  public void writeRedacted(InputStream input, Path target) throws IOException {
+    try (OutputStream output = Files.newOutputStream(target);
         OutputStream redactingOutput = createRedactingStream(output)) {
       input.transferTo(redactingOutput);
     }

@@ -17,7 +17,8 @@ public final class LogPaths {
   /** As in {@code server.log.1}, {@code server.log-20270108} and {@code error.log-old}. */
   private static final String ROTATION_SUFFIX = "[._-](\\d|old).*";
 
-  private static final Pattern COMPRESSED_NAME = Pattern.compile(".*\\.(gz|bz2|xz|zst|lz4|zip|Z)");
+  private static final Pattern COMPRESSED_NAME =
+      Pattern.compile(".*\\.(gz|bz2|xz|zstd?|lz4|lzma|lzo|br|7z|zip|Z)");
 
   private LogPaths() {}
 
@@ -26,15 +27,21 @@ public final class LogPaths {
     return listMatches(path).stream().filter(Files::isRegularFile).toList();
   }
 
-  /** Returns the files of {@link #expandPath} and their rotated forms, unless compressed. */
-  public static List<Path> listTextFiles(Path path) throws IOException {
+  /** Returns the files of {@link #expandPath} and their rotated forms. */
+  public static List<Path> listAllFiles(Path path) throws IOException {
     List<Path> files = new ArrayList<>(listMatches(path));
     Pattern rotatedName =
         Pattern.compile(Pattern.quote(String.valueOf(path.getFileName())) + ROTATION_SUFFIX);
     files.addAll(listSiblings(path, name -> rotatedName.matcher(name.toString()).matches()));
-    files.removeIf(
-        file -> COMPRESSED_NAME.matcher(file.toString()).matches() || !Files.isRegularFile(file));
-    return files;
+    return files.stream().filter(Files::isRegularFile).toList();
+  }
+
+  static List<Path> listTextFiles(Path path) throws IOException {
+    return listAllFiles(path).stream().filter(file -> !isCompressed(file)).toList();
+  }
+
+  public static boolean isCompressed(Path file) {
+    return COMPRESSED_NAME.matcher(file.toString()).matches();
   }
 
   private static List<Path> listMatches(Path path) throws IOException {

@@ -7,11 +7,15 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
 /** The nodes' output, and the log files that their plugin names. Thread-safe. */
 record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implements LogSource {
@@ -45,12 +49,35 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
       for (Path source : LogPaths.expandPath(logFile)) {
         Path target = resolveOutput(name).resolveSibling(name + "." + source.getFileName());
         Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
-        redactor.redactFile(target);
+        redactLog(redactor, target);
       }
-      for (Path source : LogPaths.listTextFiles(logFile)) {
+      for (Path source : LogPaths.listAllFiles(logFile)) {
         if (source.normalize().startsWith(runDirectory.resolveNode(name))) {
-          redactor.redactFile(source);
+          redactLog(redactor, source);
         }
+      }
+    }
+  }
+
+  /** If there are secrets, {@code FILE.txt} replaces a compressed file, as far as it decodes. */
+  private static void redactLog(SecretRedactor redactor, Path file) throws IOException {
+    if (!LogPaths.isCompressed(file)) {
+      redactor.redactFile(file);
+    } else if (redactor.hasSecrets()) {
+      Path textFile = Path.of(file + ".txt");
+      try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
+          InputStream text =
+              new CompressorStreamFactory(/* decompressUntilEOF= */ true)
+                  .createCompressorInputStream(input)) {
+        redactor.writeRedacted(text, textFile);
+      } catch (IOException e) {
+        Files.writeString(
+            textFile,
+            "[redacted: cannot decompress the rest: " + e.getMessage() + "]\n",
+            StandardOpenOption.CREATE,
+            StandardOpenOption.APPEND);
+      } finally {
+        Files.deleteIfExists(file);
       }
     }
   }

@@ -9,11 +9,14 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunFile;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,31 @@ class AgentGuardTest {
       agent.call(new AgentRequest.EndRun(false, false));
 
       assertThat(rotatedLog).hasContent("login with [redacted]");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void compressedLogIsReplacedByItsRedactedText(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "secret-4711"));
+      Path gzipLog = agent.resolveRunFile("nodes/n1/initializations.1.gz");
+      try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(gzipLog))) {
+        output.write("login with secret-4711\n".getBytes(StandardCharsets.UTF_8));
+      }
+      Path undecodableLog = agent.resolveRunFile("nodes/n1/initializations.2.xz");
+      Files.writeString(undecodableLog, "secret-4711");
+
+      agent.call(new AgentRequest.EndRun(false, false));
+
+      assertThat(gzipLog).doesNotExist();
+      assertThat(Path.of(gzipLog + ".txt")).hasContent("login with [redacted]");
+      assertThat(undecodableLog).doesNotExist();
+      assertThat(Path.of(undecodableLog + ".txt"))
+          .content()
+          .startsWith("[redacted: cannot decompress")
+          .doesNotContain("secret-4711");
     }
   }
 
