@@ -259,7 +259,8 @@ final class RunFollower {
             text.toString(),
             directory.toString(),
             result.gaps().size(),
-            true);
+            true,
+            request.unacknowledgedRecords().size());
     return failure == null ? reply : reply.withoutFiles(String.valueOf(failure.getMessage()));
   }
 

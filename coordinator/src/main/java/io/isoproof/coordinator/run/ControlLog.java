@@ -60,6 +60,11 @@ public final class ControlLog {
     return epoch > 0 && !workerStreamsClosed;
   }
 
+  /** Returns whether this coordinator has an epoch, and no coordinator has begun the seal. */
+  boolean isBeforeSeal() {
+    return canWorkersRecord() && !closed;
+  }
+
   /** Returns an ID that no coordinator of this run has used. */
   public long allocateRequestId() {
     return (long) epoch << Integer.SIZE | requestCount++;

@@ -12,6 +12,7 @@ import io.isoproof.run.log.MachineRecord.MachineAddress;
 import io.isoproof.run.placement.Placement.Location;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class MachineMonitor {
   private final Map<String, ProbeRound> roundsByAgent = new HashMap<>();
   private final Map<String, Loss> lossesByAgent = new TreeMap<>();
   private final Map<String, String> agentsByNode = new HashMap<>();
+  private final List<MachineRecord> recordsAfterSeal = new ArrayList<>();
   private boolean logging;
   private boolean lossesChanged;
 
@@ -76,11 +78,11 @@ public final class MachineMonitor {
   }
 
   /**
-   * Adopts the predecessors' machines, and logs from now on, unless one of them began the seal: it
-   * may have published an outcome that depends on its losses. A loss lasts until it is refuted.
+   * Adopts the predecessors' machines, and logs from now on until any coordinator begins the seal:
+   * it may publish an outcome that depends on its losses. A loss lasts until it is refuted.
    */
   public void startLogging(MachineLog predecessorLog) {
-    logging = context.log().canWorkersRecord();
+    logging = true;
     addressesByAgent.putAll(predecessorLog.getAddressesByAgent());
     predecessorLog.getLostMachines().stream()
         .filter(machine -> !context.fleet().hasContactSince(machine.agent(), Long.MIN_VALUE))
@@ -89,6 +91,11 @@ public final class MachineMonitor {
                 lossesByAgent.put(machine.agent(), new Loss(machine, context.getClockMillis())));
     // The history may have a last record of the predecessor that this coordinator did not read.
     lossesChanged |= context.log().getEpoch() > 1;
+  }
+
+  /** Returns the changes that came too late for the history, and that only the results can have. */
+  public List<MachineRecord> listRecordsAfterSeal() {
+    return List.copyOf(recordsAfterSeal);
   }
 
   public boolean isLost(String agentName) {
@@ -110,7 +117,7 @@ public final class MachineMonitor {
   private void checkMachines() {
     context.fleet().listConnectedAgents().forEach(agent -> addAddress(agent.getDescription()));
     addressesByAgent.forEach(this::checkMachine);
-    if (logging && !unloggedAddresses.isEmpty()) {
+    if (logging && context.log().isBeforeSeal() && !unloggedAddresses.isEmpty()) {
       context
           .log()
           .appendRecord(
@@ -120,12 +127,13 @@ public final class MachineMonitor {
     }
     if (logging && lossesChanged) {
       lossesChanged = false;
-      context
-          .log()
-          .appendRecord(
-              new MachineRecord.MachinesLost(
-                  context.getWallTimeMillis(),
-                  lossesByAgent.values().stream().map(Loss::machine).toList()));
+      long timeMillis = context.getWallTimeMillis();
+      List<LostMachine> machines = lossesByAgent.values().stream().map(Loss::machine).toList();
+      if (context.log().isBeforeSeal()) {
+        context.log().appendRecord(new MachineRecord.MachinesLost(timeMillis, machines));
+      } else {
+        recordsAfterSeal.add(new MachineRecord.MachinesLostAfterSeal(timeMillis, machines));
+      }
     }
   }
 

@@ -124,9 +124,15 @@ public sealed interface CheckerMessage {
    *
    * @param gapCount 0 only if the checker has read exactly the batches of the seal
    * @param filesWritten false if the files are missing or incomplete, as on a full disk
+   * @param extraRecordCount how many {@link FinishCheck#unacknowledgedRecords} the results include
    */
   record CheckFinished(
-      RunOutcome.Kind kind, String summary, String directory, int gapCount, boolean filesWritten)
+      RunOutcome.Kind kind,
+      String summary,
+      String directory,
+      int gapCount,
+      boolean filesWritten,
+      int extraRecordCount)
       implements CheckerMessage {
     /** Returns this result, with a summary that tells the user how to get its files. */
     public CheckFinished withoutFiles(String reason) {
@@ -137,7 +143,8 @@ public sealed interface CheckerMessage {
                   .formatted(reason, directory),
           directory,
           gapCount,
-          false);
+          false,
+          extraRecordCount);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.transport.Json;
 import java.nio.file.Path;
@@ -25,6 +26,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,8 +199,14 @@ public final class CheckerSupervisor {
    */
   public Optional<CheckerMessage.CheckFinished> finishCheck(
       @Nullable Map<Integer, Long> sealedLengths, @Nullable Path resultDirectory) {
-    CheckerMessage request =
-        new CheckerMessage.FinishCheck(sealedLengths, context.log().listUnacknowledgedRecords());
+    List<ControlRecord> unacknowledgedRecords = context.log().listUnacknowledgedRecords();
+    // This list only grows, so its size identifies it.
+    Supplier<List<ControlRecord>> extraRecords =
+        () ->
+            Stream.concat(
+                    unacknowledgedRecords.stream(),
+                    context.machines().listRecordsAfterSeal().stream())
+                .toList();
     long deadlineMillis = context.getClockMillis() + context.getTimeouts().check().toMillis();
     finishQuery(Optional.empty());
     // An answer to a predecessor lacks this coordinator's records.
@@ -205,13 +214,15 @@ public final class CheckerSupervisor {
     pool.startRequest();
     while (true) {
       awaitAnswer(
-          () -> sendMessage(request),
+          () -> sendMessage(new CheckerMessage.FinishCheck(sealedLengths, extraRecords.get())),
           () ->
               resultsByAgent.values().stream()
                   .anyMatch(
                       result ->
                           result.filesWritten()
-                              && (result.gapCount() == 0 || sealedLengths == null)),
+                              && (sealedLengths == null
+                                  || (result.gapCount() == 0
+                                      && result.extraRecordCount() >= extraRecords.get().size()))),
           Duration.ofMillis(deadlineMillis - context.getClockMillis()));
       Optional<AgentSession> agent = findBestAgent(sealedLengths != null);
       Optional<CheckerMessage.CheckFinished> result = agent.map(resultsByAgent::get);
@@ -232,7 +243,8 @@ public final class CheckerSupervisor {
                 Comparator.comparing(
                         (CheckerMessage.CheckFinished result) -> sealed && result.gapCount() > 0)
                     .thenComparing(result -> !result.filesWritten())
-                    .thenComparingInt(CheckerMessage.CheckFinished::gapCount)))
+                    .thenComparingInt(CheckerMessage.CheckFinished::gapCount)
+                    .thenComparingInt(result -> -result.extraRecordCount())))
         .map(Map.Entry::getKey);
   }
 

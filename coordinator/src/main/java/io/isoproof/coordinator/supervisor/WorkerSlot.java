@@ -29,6 +29,9 @@ public final class WorkerSlot {
    */
   public static final long STALL_TIMEOUT_MILLIS = 2_500;
 
+  /** Three incarnations, each with twice the time of the last, fit in {@code timeouts.startup}. */
+  private static final int STARTUP_TIMEOUT_DIVISOR = 8;
+
   private final RunContext context;
   private final int index;
   private final String name;
@@ -43,6 +46,13 @@ public final class WorkerSlot {
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
   private long statusMillis;
+
+  /** When the process last printed a status, or had a known reason not to. */
+  private long silenceStartMillis;
+
+  /** How many incarnations in a row have missed their start timeout. */
+  private int startTimeoutCount;
+
   private long progressMillis;
 
   /** When the process last recorded, or had a known reason not to. */
@@ -66,6 +76,7 @@ public final class WorkerSlot {
     this.context = context;
     restartThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
     resendThrottle = context.createThrottle(Duration.ofSeconds(2));
+    silenceStartMillis = context.getClockMillis();
     this.index = index;
     this.name = name;
     clusterShare = context.getConfiguration().computeClusterShare(index);
@@ -121,6 +132,7 @@ public final class WorkerSlot {
     streamId = assignment.streamId();
     status = null;
     lastRequest = null;
+    silenceStartMillis = context.getClockMillis();
   }
 
   /** Returns whether a new incarnation is needed and due. */
@@ -168,6 +180,8 @@ public final class WorkerSlot {
 
   void updateStatus(WorkerStatus newStatus) {
     statusMillis = context.getClockMillis();
+    silenceStartMillis = statusMillis;
+    startTimeoutCount = 0;
     long offsetMillis = newStatus.clockMillis() - statusMillis;
     clockOffsetMillis = status == null ? offsetMillis : Math.max(clockOffsetMillis, offsetMillis);
     if (status == null
@@ -205,6 +219,28 @@ public final class WorkerSlot {
     }
     return failedSinceCommit
         && statusMillis - commitMillis > context.getTimeouts().agent().toMillis();
+  }
+
+  /**
+   * Returns whether the process runs, but has been silent for too long before its first status or
+   * before its cluster's start. Each successor gets twice the time, because it may only be slow.
+   */
+  boolean pollStartTimeout() {
+    long nowMillis = context.getClockMillis();
+    long timeoutMillis =
+        Math.max(
+            context.getTimeouts().agent().toMillis(),
+            context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
+    if (agentName == null
+        || !context.fleet().isProcessRunning(agentName, name)
+        || (status != null && context.clusters().isStarted(getClusterIndex()))) {
+      silenceStartMillis = nowMillis;
+    } else if (nowMillis - silenceStartMillis > timeoutMillis << startTimeoutCount) {
+      silenceStartMillis = nowMillis;
+      startTimeoutCount++;
+      return true;
+    }
+    return false;
   }
 
   /** Permits one move between two commits. */

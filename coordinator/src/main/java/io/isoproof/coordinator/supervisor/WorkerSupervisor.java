@@ -250,7 +250,17 @@ public final class WorkerSupervisor {
     }
   }
 
+  private void replaceHungProcess(WorkerSlot process) {
+    context.printMessage(process.getName() + " hangs at its start");
+    if (!moveProcess(process)) {
+      process.stopProcess(Duration.ZERO);
+    }
+  }
+
   private void startMissingProcesses() {
+    if (mode != Mode.CLOSED) {
+      processes.stream().filter(WorkerSlot::pollStartTimeout).forEach(this::replaceHungProcess);
+    }
     if (mode == Mode.STOPPED) {
       streamClusters().forEach(this::replaceUnresponsiveProcesses);
     }

@@ -139,6 +139,61 @@ class MachineScenarioTest {
   }
 
   @Test
+  void machinesThatAreLostAfterTheSealAreInTheResultsAndChangeNoOutcome() {
+    startRun();
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = 15_000);
+    run.scheduleInPhase(
+        RunPhase.SEALING, 0, () -> List.of("node-2", "node-3").forEach(this::destroyMachine));
+
+    assertThat(listLostAgents(awaitOutcome(Kind.VALID))).isEmpty();
+
+    assertThat(fleet.machines)
+        .filteredOn(machine -> machine.resultLog != null)
+        .isNotEmpty()
+        .allSatisfy(
+            machine ->
+                assertThat(listLostAgents(machine.resultLog)).containsExactly("node-2", "node-3"));
+  }
+
+  @Test
+  void workerProcessThatHangsAtItsStartMovesToAnotherMachine() {
+    startRun();
+    fleet.getMachine("worker-1").workerStartupMillis = Integer.MAX_VALUE;
+
+    assertThat(awaitOutcome(Kind.VALID).getWorkerAssignments())
+        .extracting(ControlRecord.WorkerAssigned::agent)
+        .containsExactlyInAnyOrder("worker-1", "worker-2", "worker-2");
+    assertStartupWasShort();
+  }
+
+  @Test
+  void workerProcessThatHangsBeforeItsClusterStartsIsReplaced() {
+    startRun();
+    fleet.getMachine("worker-2").workerStartupMillis = 15_000;
+    List<SimulatedProcess> hungWorkers = new ArrayList<>();
+    runWhen(
+        () -> {
+          fleet.listProcesses(SimulatedWorker.class).stream()
+              .filter(worker -> worker.machine.name.equals("worker-1") && worker.isRunning())
+              .forEach(hungWorkers::add);
+          return !hungWorkers.isEmpty();
+        },
+        () -> simulator.scheduleAction(2_000, () -> hungWorkers.getFirst().hung = true));
+
+    awaitOutcome(Kind.VALID);
+
+    assertThat(run.getStartMillis(RunPhase.RUNNING)).isLessThan(45_000);
+  }
+
+  @Test
+  void workerProcessesThatStartSlowlyEverywhereGetMoreTime() {
+    startRun();
+    fleet.machines.forEach(machine -> machine.workerStartupMillis = 30_000);
+
+    awaitOutcome(Kind.VALID);
+  }
+
+  @Test
   void machineThatAnswersIsNotLostWhileItsAgentHangs() {
     startRun();
     run.scheduleInPhase(

@@ -26,6 +26,7 @@ final class SimulatedChecker extends SimulatedProcess {
   private long nextSearchMillis;
   private long nextProgressMillis;
   private long requestMillis;
+  private Long finishMillis;
 
   SimulatedChecker(SimulatedMachine machine, SimulatedRun run, Consumer<Object> output) {
     super(machine, TestConfiguration.CHECKER_NAME);
@@ -71,10 +72,18 @@ final class SimulatedChecker extends SimulatedProcess {
       answerQuery(query);
     } else if (request instanceof CheckerMessage.FinishCheck finish
         && run.recorders.canReachAny(this)
+        && hasCheckTimeElapsed()
         && simulator.drawBoolean(0.8)) {
       request = null;
       finishCheck(finish);
     }
+  }
+
+  private boolean hasCheckTimeElapsed() {
+    if (finishMillis == null) {
+      finishMillis = simulator.getNowMillis() + machine.finalCheckMillis;
+    }
+    return simulator.getNowMillis() >= finishMillis;
   }
 
   /** To save time, it searches only until the first proof, and only if one can exist. */
@@ -134,8 +143,14 @@ final class SimulatedChecker extends SimulatedProcess {
     Invariants.require(
         isSealed || kind == RunOutcome.Kind.UNKNOWN, "a history with a gap is %s", kind);
     run.observeResults(log, kind);
+    machine.resultLog = log;
     output.accept(
         new CheckerMessage.CheckFinished(
-            kind, outcome.result().reason(), "/results", 0, !machine.diskFull));
+            kind,
+            outcome.result().reason(),
+            "/results",
+            0,
+            !machine.diskFull,
+            finish.unacknowledgedRecords().size()));
   }
 }

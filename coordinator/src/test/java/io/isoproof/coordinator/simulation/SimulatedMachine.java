@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,15 @@ final class SimulatedMachine {
 
   /** Whether it fails to start workers and checkers. */
   boolean refusesWork;
+
+  /** How long each of its new worker processes uses CPU time before it does any work. */
+  int workerStartupMillis;
+
+  /** How long its checker takes from the seal to its results. */
+  int finalCheckMillis;
+
+  /** The run log in the last results that its checker wrote, or null. */
+  RunLog resultLog;
 
   /** The one machine to which it has no route, or null. */
   SimulatedMachine unreachableMachine;

@@ -53,6 +53,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private long processCount;
   private long recordingMillis;
   private long nextStatusMillis;
+  private final long startupEndMillis;
 
   SimulatedWorker(
       SimulatedMachine machine,
@@ -62,6 +63,7 @@ final class SimulatedWorker extends SimulatedProcess {
     super(machine, request.name());
     this.run = run;
     this.output = output;
+    startupEndMillis = simulator.getNowMillis() + machine.workerStartupMillis;
     streamId = request.parameters().streamId();
     run.observeStream(streamId);
     int clusterIndex = request.parameters().clusterShare().clusterIndex();
@@ -109,6 +111,9 @@ final class SimulatedWorker extends SimulatedProcess {
 
   @Override
   void processTick() {
+    if (simulator.getNowMillis() < startupEndMillis) {
+      return;
+    }
     if (run.recorders.areWorkerStreamsClosed() && run.recorders.hasMajority(this)) {
       exitProcess(1);
       return;

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ConvergenceSampled.class),
   @JsonSubTypes.Type(MachineRecord.MachinesJoined.class),
   @JsonSubTypes.Type(MachineRecord.MachinesLost.class),
+  @JsonSubTypes.Type(MachineRecord.MachinesLostAfterSeal.class),
   @JsonSubTypes.Type(ClusterStartEnded.class),
   @JsonSubTypes.Type(FaultRecord.class),
   @JsonSubTypes.Type(NodeChanged.class),

@@ -18,4 +18,8 @@ public sealed interface MachineRecord extends ControlRecord {
 
   /** All machines that are lost now. Any that the previous such record had besides has returned. */
   record MachinesLost(long timeMillis, List<LostMachine> machines) implements MachineRecord {}
+
+  /** All machines that are lost now, after the seal. No history has it, so it decides nothing. */
+  record MachinesLostAfterSeal(long timeMillis, List<LostMachine> machines)
+      implements MachineRecord {}
 }
