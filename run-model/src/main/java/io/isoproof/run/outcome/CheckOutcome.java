@@ -27,12 +27,14 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
    * @param result a result that ignores the log
    */
   public static CheckOutcome decideOutcome(CheckResult result, RunLog log) {
-    List<Integer> invalidClusters = ProofClusters.listClusterIndexes(log, result);
     RunEvidence run =
         log.findRunStart()
             .map(start -> RunEvidence.collectEvidence(start.configuration(), log, result))
             .orElse(null);
     if (result.verdict() == Verdict.INVALID) {
+      List<Integer> invalidClusters =
+          ProofClusters.listClusterIndexes(
+              log, result.proofs().values().stream().flatMap(List::stream));
       String origin = "The proofs are from " + ClusterNames.describeClusters(invalidClusters) + ".";
       return new CheckOutcome(
           RunOutcome.Kind.INVALID,

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.checker.CheckResult;
-import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
@@ -33,8 +32,8 @@ public record ClusterOutcome(
     @JsonIgnore boolean historyValid,
     @JsonIgnore List<Finding> findings) {
 
-  static ClusterOutcome decideOutcome(ClusterWorkload workload, RunLog log, CheckResult result) {
-    TestConfiguration configuration = workload.configuration();
+  static ClusterOutcome decideOutcome(ClusterWorkload workload, CheckResult result) {
+    RunLog log = workload.log();
     int clusterIndex = workload.clusterIndex();
     Coverage coverage = Coverage.measureCoverage(workload);
     Optional<ClusterSwept> sweep =
@@ -59,7 +58,8 @@ public record ClusterOutcome(
             .filter(fault -> fault.specification().computeClusterIndex() == clusterIndex)
             .toList();
     RunEvidence.findStuckFaults(stuckFaults).ifPresent(findings::add);
-    HealthChecks.evaluateChecks(configuration.health(), log, nodes::contains, coverage).stream()
+    HealthChecks.evaluateChecks(workload.configuration().health(), log, nodes::contains, coverage)
+        .stream()
         .filter(HealthCheck::hasFailed)
         .forEach(check -> check.toFinding().ifPresent(findings::add));
     return new ClusterOutcome(
@@ -81,10 +81,10 @@ public record ClusterOutcome(
     if (commitProblem.isEmpty() && sweepFailure.isEmpty()) {
       return Optional.empty();
     }
+    // Only an outage that lasted until the end explains a failed sweep.
     Optional<String> outage =
-        commitProblem.isPresent()
-            ? workload.describeLongestOutage()
-            : workload.describeFinalOutage();
+        workload.describeLongestOutage(
+            commitProblem.isPresent() ? 0 : workload.duration().actualMillis());
     return Optional.of(
         Stream.of(outage, commitProblem, sweepFailure.map(ClusterOutcome::describeSweepFailure))
             .flatMap(Optional::stream)

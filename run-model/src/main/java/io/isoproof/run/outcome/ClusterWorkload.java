@@ -5,8 +5,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
-import io.isoproof.run.log.NodeInterval;
-import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -28,15 +26,14 @@ import java.util.stream.Stream;
  * The plan of one cluster, and what its workers and nodes did.
  *
  * @param faults the cluster's faults and those of the harness, in start order
- * @param heldIntervals the times at which a fault held one of {@code nodes}
  */
 record ClusterWorkload(
     TestConfiguration configuration,
+    RunLog log,
     RunDuration duration,
     int clusterIndex,
     List<String> nodes,
     List<PlannedFault> faults,
-    List<NodeInterval> heldIntervals,
     WorkloadTimeline timeline) {
 
   /** A fault of the schedule, and what became of it. */
@@ -51,20 +48,16 @@ record ClusterWorkload(
     List<String> allNodes = configuration.listProcessNames(TargetRole.DATABASE);
     List<ClusterWorkload> workloads = new ArrayList<>();
     for (int index = 0; index < configuration.database().countClusters(); index++) {
-      List<String> nodes = configuration.database().selectClusterPart(allNodes, index);
       workloads.add(
           new ClusterWorkload(
               configuration,
+              log,
               duration,
               index,
-              nodes,
+              configuration.database().selectClusterPart(allNodes, index),
               Stream.of(0, index + 1)
                   .flatMap(number -> faultsByClusterNumber.getOrDefault(number, List.of()).stream())
                   .sorted(Comparator.comparingInt(PlannedFault::id))
-                  .toList(),
-              nodes.stream()
-                  .flatMap(node -> log.getNodeTimeline().listIntervals(node).stream())
-                  .filter(interval -> interval.state() == NodeState.HELD)
                   .toList(),
               new WorkloadTimeline(
                   log.getSamples(),
@@ -116,41 +109,30 @@ record ClusterWorkload(
         : ClusterNames.formatName(clusterIndex);
   }
 
-  Optional<String> describeLongestOutage() {
+  /** Describes the longest outage that lasted until {@code minEndMillis} or later. */
+  Optional<String> describeLongestOutage(long minEndMillis) {
     return timeline.listOutages().stream()
+        .filter(outage -> outage.endMillis() >= minEndMillis)
+        .filter(outage -> outage.getLengthMillis() >= WorkloadTimeline.MIN_OBSERVED_MILLIS)
         .max(Comparator.comparingLong(Interval::getLengthMillis))
-        .flatMap(this::describeOutage);
+        .map(outage -> formatSubject() + " " + describeOutage(outage) + ".");
   }
 
-  /** Describes the outage that lasted until the workload ended. */
-  Optional<String> describeFinalOutage() {
-    return timeline.listOutages().stream()
-        .filter(outage -> outage.endMillis() == duration.actualMillis())
-        .findFirst()
-        .flatMap(this::describeOutage);
-  }
-
-  private Optional<String> describeOutage(Interval outage) {
-    if (outage.getLengthMillis() < WorkloadTimeline.MIN_OBSERVED_MILLIS) {
-      return Optional.empty();
-    }
+  private String describeOutage(Interval outage) {
     String start = Quantities.formatMillis(outage.startMillis());
     String end = Quantities.formatMillis(outage.endMillis());
     boolean isFinal = outage.endMillis() == duration.actualMillis();
     long runningMillis = timeline.measureActivityMillis(outage, Level.RUNNING);
-    String predicate;
     if (!Coverage.isMajority(runningMillis, outage.getLengthMillis())) {
-      predicate = "had no running worker for most of the time from " + start + " to " + end;
-    } else if (outage.startMillis() == 0) {
-      predicate = isFinal ? "never committed an append" : "committed no append until " + end;
-    } else {
-      predicate =
-          "stopped committing %s and %s"
-              .formatted(
-                  describePrecedingFault(outage.startMillis()).orElse("at " + start),
-                  isFinal ? "never resumed" : "resumed only at " + end);
+      return "had no running worker for most of the time from " + start + " to " + end;
     }
-    return Optional.of(formatSubject() + " " + predicate + ".");
+    if (outage.startMillis() == 0) {
+      return isFinal ? "never committed an append" : "committed no append until " + end;
+    }
+    return "stopped committing %s and %s"
+        .formatted(
+            describePrecedingFault(outage.startMillis()).orElse("at " + start),
+            isFinal ? "never resumed" : "resumed only at " + end);
   }
 
   private Optional<String> describePrecedingFault(long elapsedMillis) {

@@ -7,7 +7,8 @@ final class CommitCounts {
   private final double[] countBySecond;
 
   CommitCounts(long workloadMillis) {
-    countBySecond = new double[Math.toIntExact(workloadMillis / BUCKET_MILLIS) + 1];
+    countBySecond =
+        new double[Math.toIntExact(Math.max(1, Math.ceilDiv(workloadMillis, BUCKET_MILLIS)))];
   }
 
   /** Spreads {@code count} evenly over {@code interval}, after moving that into the workload. */

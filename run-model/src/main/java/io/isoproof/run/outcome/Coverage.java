@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 
 /**
  * How much of its plan one cluster, or the whole run, was tested with.
@@ -61,13 +60,10 @@ public record Coverage(
     CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);
     double minAppendCount =
         computeMinAppendRate(workload.configuration()) * windows.unexcusedMillis() / 1_000;
-    // A plan of one window can be shorter than the interval between two reports.
-    ToLongFunction<Interval> appendCounter =
-        windows.intervals().size() == 1 ? _ -> timeline.countAppends() : timeline::countAppends;
     return new Coverage(
         windows.intervals().size(),
         windows.intervals().stream()
-            .filter(window -> appendCounter.applyAsLong(window) >= minAppendCount)
+            .filter(window -> timeline.countAppends(window) >= minAppendCount)
             .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
             .filter(window -> options.readFraction() == 0 || !timeline.lacksReads(window))
             .count(),

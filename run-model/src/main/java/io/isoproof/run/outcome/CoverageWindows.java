@@ -1,6 +1,8 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.NodeInterval;
+import io.isoproof.run.log.NodeState;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ import java.util.Objects;
  * run (journal/run-coverage.md).
  */
 final class CoverageWindows {
-  private static final long MIN_UNEXCUSED_MILLIS = 4_000;
+  static final long MIN_UNEXCUSED_MILLIS = 4_000;
   private static final int CYCLES_PER_WINDOW = 3;
 
   /** A plan with few cycles gets this many windows, if it is long enough. */
@@ -76,13 +78,15 @@ final class CoverageWindows {
             schedule.startMillis() + Math.max(1, schedule.durationMillis()));
       }
     }
-    workload
-        .heldIntervals()
-        .forEach(
-            held ->
-                times.addInterval(
-                    held.startMillis(),
-                    Objects.requireNonNullElse(held.endMillis(), Long.MAX_VALUE)));
+    for (String node : workload.nodes()) {
+      for (NodeInterval interval : workload.log().getNodeTimeline().listIntervals(node)) {
+        if (interval.state() == NodeState.HELD) {
+          times.addInterval(
+              interval.startMillis(),
+              Objects.requireNonNullElse(interval.endMillis(), Long.MAX_VALUE));
+        }
+      }
+    }
     return times;
   }
 

@@ -29,14 +29,6 @@ public final class ProofClusters {
             .toList();
   }
 
-  /**
-   * Like {@link #listClusterIndexes(RunLog, Stream)}, for the forbidden anomalies of {@code
-   * result}.
-   */
-  public static List<Integer> listClusterIndexes(RunLog log, CheckResult result) {
-    return listClusterIndexes(log, result.proofs().values().stream().flatMap(List::stream));
-  }
-
   /** Returns the forbidden anomalies of {@code result} that have a proof from the cluster. */
   static List<String> listAnomalyTypes(RunLog log, CheckResult result, int clusterIndex) {
     return result.proofs().entrySet().stream()

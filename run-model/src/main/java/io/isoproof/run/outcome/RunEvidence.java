@@ -25,7 +25,7 @@ public record RunEvidence(
     RunDuration duration = RunDuration.measureDuration(configuration, log);
     List<ClusterOutcome> clusters =
         ClusterWorkload.listWorkloads(configuration, log, duration).stream()
-            .map(workload -> ClusterOutcome.decideOutcome(workload, log, result))
+            .map(workload -> ClusterOutcome.decideOutcome(workload, result))
             .toList();
     Coverage coverage =
         clusters.stream().map(ClusterOutcome::coverage).reduce(Coverage::addCoverage).orElseThrow();

@@ -31,6 +31,14 @@ final class WorkloadTimeline {
   private final CommitCounts sampledCounts;
   private final CommitCounts recordedCounts;
   private final long workloadMillis;
+
+  /**
+   * A report that ends later covers no window, because its commits may have followed the final
+   * heal. The shortest window of a longer plan is the minimum, so that a workload shorter than a
+   * report's interval has a count.
+   */
+  private final long reportDeadlineMillis;
+
   private long sampledTotal;
   private long recordedTotal;
 
@@ -43,6 +51,7 @@ final class WorkloadTimeline {
       int clusterIndex,
       long workloadMillis) {
     this.workloadMillis = workloadMillis;
+    reportDeadlineMillis = Math.max(workloadMillis, CoverageWindows.MIN_UNEXCUSED_MILLIS);
     sampledCounts = new CommitCounts(workloadMillis);
     recordedCounts = new CommitCounts(workloadMillis);
     for (MetricsSample sample : samples) {
@@ -53,7 +62,7 @@ final class WorkloadTimeline {
       }
       MetricsSample.ClusterProgress progress = sample.clusters().get(clusterIndex);
       sampledTotal += progress.appendOkCount();
-      if (sample.elapsedMillis() <= workloadMillis) {
+      if (sample.elapsedMillis() <= reportDeadlineMillis) {
         sampledCounts.addCount(
             new Interval(startMillis, endMillis), (double) progress.appendOkCount());
       }
@@ -80,10 +89,7 @@ final class WorkloadTimeline {
     return Math.max(sampledTotal, recordedTotal);
   }
 
-  /**
-   * Returns about how many committed in {@code interval}. That excludes a report that ends after
-   * the workload, because its commits may have followed the final heal.
-   */
+  /** Returns about how many committed in {@code interval}. */
   long countAppends(Interval interval) {
     return Math.round(
         Math.max(sampledCounts.sumCounts(interval), recordedCounts.sumCounts(interval)));
@@ -129,9 +135,9 @@ final class WorkloadTimeline {
     recordedTotal += activity.appendOkCount();
     for (Interval time : commitTimes) {
       long endMillis =
-          time.endMillis() <= workloadMillis
+          time.endMillis() <= reportDeadlineMillis
               ? time.endMillis()
-              : Math.min(workloadMillis, time.endMillis() - REPORT_DELAY_MILLIS);
+              : Math.min(reportDeadlineMillis, time.endMillis() - REPORT_DELAY_MILLIS);
       if (endMillis > time.startMillis()) {
         recordedCounts.addCount(
             new Interval(time.startMillis(), endMillis),

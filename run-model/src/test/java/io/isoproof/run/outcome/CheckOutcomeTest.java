@@ -144,6 +144,16 @@ class CheckOutcomeTest {
     verifyOutcome(run, 2, "appends and reads in only 1 of the plan's 2 windows");
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, 0", "1000, 0", "2000, 0", "3000, 0", "6000, 2"})
+  void reportThatEndsAfterTheWorkloadCountsOnlyInAShortPlan(long durationMillis, int exitCode) {
+    LoggedRun run = new LoggedRun("faults=none", "duration=" + durationMillis + "ms");
+    run.appendsCommit = _ -> false;
+    run.addRecord(
+        createActivity(durationMillis - 500, durationMillis + 500, Level.APPENDS_COMMITTED, 100));
+    verifyOutcome(run, exitCode, "Checked.");
+  }
+
   @Test
   void workerThatIsSlowToStopDoesNotProlongAStoppedRun() {
     LoggedRun run = new LoggedRun("faults=none").endEarly(10, "a stop was requested", true);
