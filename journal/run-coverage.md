@@ -50,3 +50,22 @@ carries the worker's monotonic clock, and the request states the workload's orig
 
 - "Near the fault" first began at the fault's start. A crash of all nodes for 50 s then counted as a fault without workers. It now begins 2 s earlier.
 - `heal` and `stop` wrote the same request file, so a killed run looked like one that its user had stopped. They now write different files, and the log records which it was.
+
+## Skipped faults
+
+Every skipped fault left the plan. A node that never recovers ends stuck, but one that becomes ready only after the load has stopped does not. In the simulator,
+such a run passed with 1 of its 20 faults. A run that skipped every fault passed too, and said that none was planned.
+
+| Option | Result |
+|---|---|
+| Most of the faults, skipped ones included, must take effect | Rejected on paper: correct Galera skips about half, and a node may take 90 s to recover |
+| Every kind must take effect, also if all of its faults were skipped | Rejected on paper: a 30 s run plans each kind once, so one skip would fail a correct database |
+| Stop skipping once a fault is stuck | Rejected on paper: faults would pile up on the stuck node, and hide it as the cause |
+| A skip leaves the plan only within the timeouts of a recovery, and at least one fault must take effect | Chosen. With the defaults, that is 7 minutes after a fault. A fault that ends stuck explains every later skip, so that such a run still exits with 3 |
+
+So a run of up to 7 minutes can pass with one fault. Shorter `timeouts.recovery` and `timeouts.heal` demand more.
+
+## A workload shorter than a report's interval
+
+A report that ends after the workload covers no window, so a 1 s run had no count. A plan of one window used to count every report instead, which let commits after the
+final heal cover a plan of up to 16 s. Now the reports of the first 4 s always count. Every plan of several windows is longer, so it is judged as before.

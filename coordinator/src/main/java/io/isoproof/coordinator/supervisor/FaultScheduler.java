@@ -123,8 +123,7 @@ public final class FaultScheduler {
 
   /** Returns a time after which every heal is complete or stuck. */
   public Duration computeHealTimeout() {
-    // Both the restart of a node and its readiness may wait for its recovery.
-    return context.getTimeouts().heal().plus(context.getTimeouts().recovery().multipliedBy(2));
+    return context.getTimeouts().computeHealTimeout();
   }
 
   /** Starts the faults that are due, except those that ended while no coordinator was active. */

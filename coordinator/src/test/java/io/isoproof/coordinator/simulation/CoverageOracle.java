@@ -188,7 +188,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
             .map(cluster -> cluster.coverage())
             .anyMatch(
                 coverage -> lacksWindows(coverage) || coverage.appendOkCount() < MIN_APPEND_COUNT)
-        || (total.plannedFaultCount() > 0
+        || (total.plannedFaultCount() + total.skippedFaultCount() > 0
             && 2 * total.effectiveFaultCount() <= total.plannedFaultCount())
         || total.effectiveFaultCountByKind().containsValue(0L)
         || truth.log.findRunStart().orElseThrow().placement().nodes().stream()

@@ -98,7 +98,7 @@ record ExpectedCoverage(RunTruth truth) {
   Certainty lacksFaults() {
     List<PlannedFault> faults = listPlannedFaults();
     if (faults.isEmpty()) {
-      return Certainty.of(false, !truth.log.getSkippedFaults().isEmpty());
+      return Certainty.of(!truth.log.getSkippedFaults().isEmpty());
     }
     Map<FaultKind, Certainty> effectByKind =
         faults.stream()

@@ -20,6 +20,7 @@ import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,12 +37,16 @@ class FaultScenarioTest {
   }
 
   private void startRun(int clusterCount, ScheduledFault... faults) {
+    startRun(clusterCount, 60, faults);
+  }
+
+  private void startRun(int clusterCount, int durationSeconds, ScheduledFault... faults) {
     ScheduleOptions schedule =
         new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(faults));
     run =
         new SimulatedRun(
             fleet,
-            SimulatedRun.createConfiguration(1, 60, 2, schedule, clusterCount),
+            SimulatedRun.createConfiguration(1, durationSeconds, 2, schedule, clusterCount),
             DatabaseDefect.NONE);
   }
 
@@ -112,6 +117,24 @@ class FaultScenarioTest {
     assertThat(log.getSkippedFaults()).extracting(FaultSkipped::faultId).containsExactly(2);
     assertThat(log.getFaults()).allMatch(FaultRecord::effective);
     assertThat(log.getFaults()).extracting(FaultRecord::id).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void nodeThatRecoversOnlyAfterTheLastFaultDoesNotEmptyThePlan() {
+    ScheduledFault[] faults =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index -> createFault(2 + 10 * index, 4 + 10 * index, FaultKind.CRASH, true, "n1"))
+            .toArray(ScheduledFault[]::new);
+    startRun(1, 220, faults);
+    run.database.recoveryMillis = 200_000;
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.UNKNOWN);
+
+    assertThat(log.getSkippedFaults()).hasSize(19);
+    assertThat(log.getStuckFaults()).isEmpty();
+    assertThat(run.checkStoredHistory().result().reason())
+        .startsWith("Only 1 of 6 planned database faults");
   }
 
   @Test

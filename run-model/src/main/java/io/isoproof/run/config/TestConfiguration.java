@@ -156,6 +156,12 @@ public record TestConfiguration(
     public Duration resolveReread() {
       return requireNonNullElse(reread, DEFAULT_REREAD);
     }
+
+    /** Returns a time after which every heal is complete or stuck. */
+    public Duration computeHealTimeout() {
+      // Both the restart of a node and its readiness may wait for its recovery.
+      return heal.plus(recovery.multipliedBy(2));
+    }
   }
 
   public TestConfiguration withFaults(ScheduleOptions newFaults) {

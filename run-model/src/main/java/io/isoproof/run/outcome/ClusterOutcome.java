@@ -95,13 +95,6 @@ public record ClusterOutcome(
     return "The final sweep did not finish (" + cause + "), so lost writes would go unnoticed.";
   }
 
-  Optional<String> findUnknownReason() {
-    return findings.stream()
-        .filter(finding -> finding.kind() == RunOutcome.Kind.UNKNOWN)
-        .map(Finding::text)
-        .findFirst();
-  }
-
   public RunOutcome.Kind decideKind() {
     return Finding.decideKind(findings);
   }

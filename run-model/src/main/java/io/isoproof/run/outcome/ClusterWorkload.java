@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +35,11 @@ record ClusterWorkload(
     List<PlannedFault> faults,
     WorkloadTimeline timeline) {
 
-  /** A fault of the schedule, and what became of it. */
+  /**
+   * A fault of the schedule, and what became of it.
+   *
+   * @param skipped whether it left the plan
+   */
   record PlannedFault(int id, ScheduledFault schedule, boolean effective, boolean skipped) {}
 
   static List<ClusterWorkload> listWorkloads(
@@ -69,20 +72,30 @@ record ClusterWorkload(
   }
 
   private static List<PlannedFault> listPlannedFaults(TestConfiguration configuration, RunLog log) {
-    List<ScheduledFault> schedule = configuration.generateSchedule();
-    Set<Integer> effectiveIds =
-        log.getFaults().stream()
-            .filter(FaultRecord::effective)
-            .map(FaultRecord::id)
-            .collect(Collectors.toSet());
+    Map<Integer, FaultRecord> recordsById =
+        log.getFaults().stream().collect(Collectors.toMap(FaultRecord::id, record -> record));
     Set<Integer> skippedIds =
         log.getSkippedFaults().stream().map(FaultSkipped::faultId).collect(Collectors.toSet());
-    return IntStream.rangeClosed(1, schedule.size())
-        .mapToObj(
-            id ->
-                new PlannedFault(
-                    id, schedule.get(id - 1), effectiveIds.contains(id), skippedIds.contains(id)))
-        .toList();
+    // A skip leaves the plan only during a recovery that is within its timeouts, or ends stuck.
+    long timeoutMillis = configuration.timeouts().computeHealTimeout().toMillis();
+    Map<Integer, Long> recoveryEndByClusterNumber = new HashMap<>();
+    List<PlannedFault> faults = new ArrayList<>();
+    for (ScheduledFault fault : configuration.generateSchedule()) {
+      int id = faults.size() + 1;
+      int number = fault.specification().cluster();
+      FaultRecord record = recordsById.get(id);
+      if (record != null && fault.specification().role() == TargetRole.DATABASE) {
+        long endMillis = fault.startMillis() + fault.durationMillis() + timeoutMillis;
+        recoveryEndByClusterNumber.merge(
+            number, RunEvidence.failsRun(record) ? Long.MAX_VALUE : endMillis, Math::max);
+      }
+      boolean skipped =
+          skippedIds.contains(id)
+              && fault.startMillis()
+                  <= recoveryEndByClusterNumber.getOrDefault(number, timeoutMillis);
+      faults.add(new PlannedFault(id, fault, record != null && record.effective(), skipped));
+    }
+    return faults;
   }
 
   private static Map<Integer, List<WorkerActivity>> groupActivities(

@@ -142,7 +142,8 @@ public record Coverage(
   /** Returns how too few of the whole run's faults took effect, if so. */
   Optional<String> findInsufficientFaults() {
     String advice = ". Read each fault's detail in results.json, and run 'isoproof doctor'.";
-    if (plannedFaultCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
+    if (plannedFaultCount + skippedFaultCount > 0
+        && !isMajority(effectiveFaultCount, plannedFaultCount)) {
       return Optional.of("Only " + formatFaults() + advice);
     }
     List<String> ineffectiveKinds =
@@ -158,19 +159,23 @@ public record Coverage(
   }
 
   public String formatSummary() {
-    return "appends committed in %d of %d windows; %s%s; longest outage %s"
+    return "appends committed in %d of %d windows; %s; longest outage %s"
         .formatted(
             committingWindowCount,
             windowCount,
-            plannedFaultCount == 0 ? "no database fault was planned" : formatFaults(),
-            skippedFaultCount == 0
-                ? ""
-                : ", and " + skippedFaultCount + " more were skipped during a recovery",
+            plannedFaultCount + skippedFaultCount == 0
+                ? "no database fault was planned"
+                : formatFaults(),
             Quantities.formatMillis(longestOutageMillis));
   }
 
   private String formatFaults() {
-    return "%d of %d planned database faults took effect while workers ran"
-        .formatted(effectiveFaultCount, plannedFaultCount);
+    return "%d of %d planned database faults took effect while workers ran%s"
+        .formatted(
+            effectiveFaultCount,
+            plannedFaultCount,
+            skippedFaultCount == 0
+                ? ""
+                : ", and " + skippedFaultCount + " more were skipped during a recovery");
   }
 }

@@ -3,6 +3,7 @@ package io.isoproof.run.outcome;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,30 +39,37 @@ public record RunEvidence(
 
   /** Returns every reason why the run does not pass, causes before their effects. */
   List<Finding> listFindings(RunLog log) {
-    List<String> unknownReasons = new ArrayList<>();
-    NodeLoss.findExcessLoss(log).ifPresent(unknownReasons::add);
-    duration.findInsufficientDuration().ifPresent(unknownReasons::add);
-    List<String> untested =
-        clusters.stream().flatMap(cluster -> cluster.findUnknownReason().stream()).toList();
-    untested.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT).forEach(unknownReasons::add);
-    if (untested.size() > MAX_DESCRIBED_CLUSTER_COUNT) {
-      unknownReasons.add(
-          "In all, %d of %d clusters were tested too little; results.json has each."
-              .formatted(untested.size(), clusters.size()));
-    }
-    coverage.findInsufficientFaults().ifPresent(unknownReasons::add);
-
     List<Finding> findings = new ArrayList<>();
-    unknownReasons.forEach(reason -> findings.add(Finding.createUnknown(reason)));
+    NodeLoss.findExcessLoss(log).map(Finding::createUnknown).ifPresent(findings::add);
+    duration.findInsufficientDuration().map(Finding::createUnknown).ifPresent(findings::add);
+    List<Finding> untested =
+        clusters.stream()
+            .flatMap(
+                cluster ->
+                    cluster.findings().stream()
+                        .filter(finding -> finding.kind() == RunOutcome.Kind.UNKNOWN)
+                        .limit(1))
+            .toList();
+    untested.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT).forEach(findings::add);
+    if (untested.size() > MAX_DESCRIBED_CLUSTER_COUNT) {
+      findings.add(
+          Finding.createUnknown(
+              "In all, %d of %d clusters were tested too little; results.json has each."
+                  .formatted(untested.size(), clusters.size())));
+    }
+    coverage.findInsufficientFaults().map(Finding::createUnknown).ifPresent(findings::add);
     findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
     health.forEach(check -> check.toFinding().ifPresent(findings::add));
     return findings;
   }
 
+  static boolean failsRun(FaultRecord fault) {
+    return fault.state() == FaultState.STUCK && !fault.isStuckOnlyOnLostMachines();
+  }
+
   /** Returns a finding unless each of {@code stuckFaults} is stuck only on lost machines. */
   static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults) {
-    List<FaultRecord> faults =
-        stuckFaults.stream().filter(fault -> !fault.isStuckOnlyOnLostMachines()).toList();
+    List<FaultRecord> faults = stuckFaults.stream().filter(RunEvidence::failsRun).toList();
     return faults.stream()
         .findFirst()
         .map(

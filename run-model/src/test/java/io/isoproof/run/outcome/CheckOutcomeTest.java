@@ -288,15 +288,48 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void runThatSkipsEveryFaultIsNoPass() {
+    LoggedRun run = new LoggedRun();
+    run.isSkipped = _ -> true;
+    verifyOutcome(run, 2, "more were skipped during a recovery");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7m, 0", "10m, 2", "2h, 2"})
+  void faultsLeaveThePlanOnlyUntilTheTimeoutsOfARecovery(String duration, int exitCode) {
+    LoggedRun run = new LoggedRun("duration=" + duration);
+    run.isSkipped = fault -> fault.startMillis() > 5_000;
+    verifyOutcome(run, exitCode, "Checked.");
+  }
+
+  @Test
+  void oneOverdueRecoveryInALongRunPasses() {
+    LoggedRun run = new LoggedRun("duration=1h");
+    run.isSkipped = fault -> fault.startMillis() > 60_000 && fault.startMillis() < 1_200_000;
+    verifyPass(run);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 2"})
+  void faultThatEndsStuckExplainsLaterSkipsUnlessItsMachineIsLost(boolean lost, int exitCode) {
+    LoggedRun run = new LoggedRun("duration=1h");
+    run.isSkipped = fault -> fault.startMillis() > 5_000;
+    run.addRecord(createStuckFault(1, new FaultRecord.StuckPart("a1", List.of("n1"), lost, false)));
+    verifyOutcome(run, exitCode, "Checked.");
+  }
+
+  @Test
   void lostMachinesAreRoutineUpToTheLimit() {
     var first = new MachineRecord.LostMachine("a1", "h1", List.of("n1"), List.of());
     var second = new MachineRecord.LostMachine("a2", "h2", List.of("n2"), List.of());
     LoggedRun run = new LoggedRun().addRecord(new MachineRecord.MachinesLost(0, List.of(first)));
     run.nodeLocations = List.of(locateNode("n1", 1), locateNode("n2", 2), locateNode("n3", 3));
-    run.addRecord(createStuckFault(new FaultRecord.StuckPart("a1", List.of("n1"), true, false)));
+    run.addRecord(
+        createStuckFault(99, new FaultRecord.StuckPart("a1", List.of("n1"), true, false)));
     verifyPass(run);
     run.addRecord(
         createStuckFault(
+            99,
             new FaultRecord.StuckPart("a1", List.of("n1"), true, false),
             new FaultRecord.StuckPart("a3", List.of("n3"), false, false)));
     verifyOutcome(run, 3, "is stuck");
@@ -318,9 +351,9 @@ class CheckOutcomeTest {
     return new Placement.Location(name, "a" + machineNumber, "h" + machineNumber, 1);
   }
 
-  private static FaultRecord createStuckFault(FaultRecord.StuckPart... parts) {
+  private static FaultRecord createStuckFault(int id, FaultRecord.StuckPart... parts) {
     return new FaultRecord(
-        99,
+        id,
         ScheduleOptions.DEFAULT.randomFaults().getFirst(),
         List.of(),
         FaultState.STUCK,
