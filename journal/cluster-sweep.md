@@ -27,6 +27,10 @@ unfinished cluster and keeps only that evidence. Resuming at a step would need t
 - **Ending the sweep at a confirmation after `timeouts.recovery`.** With pages of six keys, later pages were never confirmed, and the verdict was `unknown`.
 - **Permanent exemptions.** A fault healed 1 s after it was stuck, or a machine returned, and the node was never read. The cluster now repeats its steps.
   A node that returns after the last cluster has finished stays exempt, and the check is `partly-checked`.
+- **Separate tests for "lost or stuck".** The coordinator counted a lost directory as lost, but `RunLog` and `NodeExitCheck` did not, and the sweep kept a node's first
+  exemption. A stuck node that healed without its data, or was unreadable by design, gave exit 2 instead of 0 (`ExemptionScenarioTest`). All now use `ExemptNodes`,
+  and a lasting exemption replaces `stuck`. The coordinator passes its current state instead of replaying its log: a fault's record stays stuck while its
+  undone targets recover, and the sweep must wait for those.
 - **Counting every host that had ever failed to read a node.** One lost read from a second machine, and a broken route from the first, blamed a healthy node.
 - **Size.** The first draft had eight classes and 1,300 lines before formatting. Merging the per-node logic and the timeouts brought it to about 1,260 after formatting.
   That is about the size of what it replaces in the coordinator, which had no marker, no second machine and no independent clusters.

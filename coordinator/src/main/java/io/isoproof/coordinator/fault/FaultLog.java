@@ -211,7 +211,11 @@ public final class FaultLog {
   }
 
   public boolean isNodeStuck(String node) {
-    return openFaults.stream().anyMatch(fault -> fault.getStuckNodes().contains(node));
+    return listStuckFaults().stream().anyMatch(fault -> fault.listStuckNodes().contains(node));
+  }
+
+  public List<FaultRecord> listStuckFaults() {
+    return openFaults.stream().flatMap(fault -> fault.findStuckRecord().stream()).toList();
   }
 
   /** Returns whether all that the heals await is stuck, or on agents that are {@code exempt}. */

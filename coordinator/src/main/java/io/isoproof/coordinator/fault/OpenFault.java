@@ -44,7 +44,7 @@ final class OpenFault {
   /** Whether an agent could not cut its links, which leaves the others' rules incomplete. */
   private boolean linksRemain;
 
-  private List<String> stuckNodes = List.of();
+  private Optional<FaultRecord> stuckRecord = Optional.empty();
 
   OpenFault(FaultEffects effects, FaultLog.Timeouts timeouts, FaultRecord record) {
     this.effects = effects;
@@ -180,8 +180,9 @@ final class OpenFault {
         : List.of();
   }
 
-  List<String> getStuckNodes() {
-    return stuckNodes;
+  /** Returns where the fault is stuck now. Its logged record stays stuck until it is healed. */
+  Optional<FaultRecord> findStuckRecord() {
+    return stuckRecord;
   }
 
   /** Returns whether all that the heal awaits is stuck, or on agents that are {@code exempt}. */
@@ -237,9 +238,8 @@ final class OpenFault {
 
   /** Logs where the fault is stuck, if that has changed. */
   private void logStuckParts() {
-    Optional<FaultRecord> stuck = progress.createStuckRecord(record);
-    stuckNodes = stuck.map(FaultRecord::listStuckNodes).orElse(List.of());
-    if (stuck.isPresent() && !stuck.get().stuckParts().equals(record.stuckParts())) {
+    stuckRecord = progress.createStuckRecord(record);
+    if (stuckRecord.isPresent() && !stuckRecord.get().stuckParts().equals(record.stuckParts())) {
       logEffect();
       logRecord(progress.createStuckRecord(record).orElseThrow());
     }

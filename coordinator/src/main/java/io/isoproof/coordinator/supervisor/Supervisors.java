@@ -1,7 +1,9 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.coordinator.run.MachineMonitor;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.RunLog;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.Map;
 
 /** Keeps each role running during every wait of every phase. Owned by the event loop. */
 public record Supervisors(
+    MachineMonitor machines,
     RecorderSupervisor recorders,
     NodeSupervisor nodes,
     WorkerSupervisor workers,
@@ -50,14 +53,18 @@ public record Supervisors(
         .loop()
         .addPeriodicTask(
             Duration.ofSeconds(1), () -> workers.moveStalledProcesses(faults::isClusterSettled));
-    return new Supervisors(recorders, nodes, workers, checker, faults, logs, sampler);
+    return new Supervisors(
+        context.machines(), recorders, nodes, workers, checker, faults, logs, sampler);
   }
 
-  /**
-   * Returns whether no phase waits for the node: it is stuck, or its machine or its data is lost.
-   */
+  /** Returns the nodes that are lost or stuck now. */
+  public ExemptNodes getExemptNodes() {
+    return new ExemptNodes(
+        machines::isNodeLost, nodes.getTimeline(), faults.getFaultLog().listStuckFaults());
+  }
+
   public boolean isNodeExempt(String nodeName) {
-    return nodes.isNodeLost(nodeName) || faults.isNodeStuck(nodeName);
+    return getExemptNodes().isExempt(nodeName);
   }
 
   private static Map<String, String> locateMovableProcesses(

@@ -4,6 +4,7 @@ import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.ExemptNodes;
 import java.util.List;
 
 /** Decides which of a cluster's nodes the sweep need not read. Owned by the event loop. */
@@ -33,13 +34,19 @@ final class NodeExemptions {
               names -> unreadableNames = names,
               _ -> {});
     }
-    for (SweptNode node : nodes.stream().filter(SweptNode::isActive).toList()) {
-      if (isLost(node)) {
+    ExemptNodes exemptNodes = supervisors.getExemptNodes();
+    for (SweptNode node : nodes) {
+      // The status STUCK lapses when the fault heals, so a lasting exemption replaces it.
+      if (!node.isActive() && !hasStuckStatus(node)) {
+        continue;
+      }
+      if (exemptNodes.isLost(node.name)) {
         node.deactivate(Status.EXEMPT, "is lost");
-      } else if (node.pollReadiness() && isUnreadable(node)) {
+      } else if ((hasStuckStatus(node) || node.pollReadiness())
+          && isUnreadable(node, exemptNodes)) {
         node.clearStatus();
         node.deactivate(Status.EXEMPT, "cannot be read by design");
-      } else if (isStuck(node)) {
+      } else if (isStuck(node, exemptNodes)) {
         node.deactivate(Status.STUCK, "has a stuck fault");
       }
     }
@@ -47,30 +54,32 @@ final class NodeExemptions {
 
   /** Returns the nodes whose exemption has ended. */
   List<SweptNode> listReturnedNodes() {
+    ExemptNodes exemptNodes = supervisors.getExemptNodes();
     return nodes.stream()
-        .filter(node -> node.isExempted() && !isLost(node) && !isStuck(node) && !isUnreadable(node))
+        .filter(
+            node ->
+                node.isExempted() && !exemptNodes.isLost(node.name) && !isStuck(node, exemptNodes))
+        .filter(node -> hasStuckStatus(node) || !isUnreadable(node, exemptNodes))
         .toList();
   }
 
-  private boolean isLost(SweptNode node) {
-    return supervisors.nodes().isNodeLost(node.name);
+  private static boolean hasStuckStatus(SweptNode node) {
+    return node.createResult(0).status() == Status.STUCK;
   }
 
   /** False while no readable node is left, because a failover can make {@code node} one. */
-  private boolean isUnreadable(SweptNode node) {
+  private boolean isUnreadable(SweptNode node, ExemptNodes exemptNodes) {
     return unreadableNames.contains(node.name)
         && nodes.stream()
-            .anyMatch(other -> !isLost(other) && !unreadableNames.contains(other.name));
+            .anyMatch(
+                other -> !exemptNodes.isLost(other.name) && !unreadableNames.contains(other.name));
   }
 
   /** False if every readable node is stuck, because the keys must still be read somewhere. */
-  private boolean isStuck(SweptNode node) {
-    return supervisors.faults().isNodeStuck(node.name)
+  private boolean isStuck(SweptNode node, ExemptNodes exemptNodes) {
+    return exemptNodes.isStuck(node.name)
         && nodes.stream()
             .anyMatch(
-                other ->
-                    !isLost(other)
-                        && !isUnreadable(other)
-                        && !supervisors.faults().isNodeStuck(other.name));
+                other -> !exemptNodes.isExempt(other.name) && !isUnreadable(other, exemptNodes));
   }
 }

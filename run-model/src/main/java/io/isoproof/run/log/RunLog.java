@@ -229,19 +229,20 @@ public final class RunLog {
     if (configuration == null || !configuration.durability()) {
       return List.of();
     }
+    ExemptNodes exemptNodes = getExemptNodes();
     return IntStream.range(0, configuration.database().countClusters())
         .mapToObj(
             index ->
                 requireNonNullElseGet(
                     sweepsByClusterIndex.get(index),
                     () -> legacyRecords.convertSweep(configuration, index)))
-        .map(sweep -> sweep.resolveStuckNodes(this::isNodeStuckOrLost))
+        .map(sweep -> sweep.resolveStuckNodes(exemptNodes::isExempt))
         .toList();
   }
 
-  private boolean isNodeStuckOrLost(String node) {
-    return getMachines().isNodeLost(node)
-        || getStuckFaults().stream().anyMatch(fault -> fault.listStuckNodes().contains(node));
+  /** Returns the nodes that are lost or stuck at the end of the log. */
+  public ExemptNodes getExemptNodes() {
+    return new ExemptNodes(machines::isNodeLost, nodeTimeline, getStuckFaults());
   }
 
   public Optional<ControlRecord.DurabilityUndecided> findUndecidedDurability() {

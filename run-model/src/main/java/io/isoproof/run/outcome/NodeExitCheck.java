@@ -1,14 +1,13 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The health check {@code node-exits}. */
@@ -27,19 +26,15 @@ final class NodeExitCheck {
       return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "no agent observes attached nodes");
     }
     NodeTimeline timeline = log.getNodeTimeline();
-    Set<String> stuckNodes =
-        log.getStuckFaults().stream()
-            .flatMap(fault -> fault.listStuckNodes().stream())
-            .collect(Collectors.toSet());
-    Predicate<String> isExempt =
-        node -> log.getMachines().isNodeLost(node) || stuckNodes.contains(node);
+    ExemptNodes exemptNodes = log.getExemptNodes();
+    Predicate<String> isExempt = exemptNodes::isExempt;
     List<NodeChanged> unobserved = timeline.listUnobserved();
     List<String> failures =
         new ArrayList<>(describeChanges(timeline.listFailures(), includedNodes).toList());
     failures.addAll(LogPatternCheck.listCrashes(log, includedNodes));
     timeline.listRepeatedExits(MIN_FAILED_START_COUNT).stream()
         .filter(change -> timeline.hasBeenUp(change.node()))
-        .filter(change -> includedNodes.test(change.node()) && !stuckNodes.contains(change.node()))
+        .filter(change -> includedNodes.test(change.node()) && !exemptNodes.isStuck(change.node()))
         .forEach(
             change ->
                 failures.add(change.node() + " never became ready again: it " + change.reason()));

@@ -1,6 +1,7 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement.Location;
@@ -16,11 +17,9 @@ final class NodeLoss {
     CoordinatorStarted start = log.findRunStart().orElseThrow();
     NodeTimeline timeline = log.getNodeTimeline();
     List<Location> nodes = start.placement().nodes();
+    ExemptNodes exemptNodes = log.getExemptNodes();
     List<Location> lostNodes =
-        nodes.stream()
-            .filter(
-                node -> log.getMachines().isLost(node.agent()) || timeline.hasLostData(node.name()))
-            .toList();
+        nodes.stream().filter(node -> exemptNodes.isLost(node.name())).toList();
     long lostCount = lostNodes.stream().map(Location::host).distinct().count();
     long maxLostCount =
         start.configuration().resolveMaxLostCount(start.placement().countNodeMachines());

@@ -47,6 +47,13 @@ class NodeExitCheckTest {
   }
 
   @Test
+  void unobservedNodeWithoutItsDataIsExempt() {
+    var dataLoss = new NodeChanged(0, 0, "n1", "a1", NodeState.STOPPED, null, "", false, true);
+
+    assertThat(evaluateCheck(dataLoss, SILENCE).status()).isEqualTo(Status.PARTLY_CHECKED);
+  }
+
+  @Test
   void nodeThatKeepsFailingToStartAfterARebootFailsUntilItIsReady() {
     LoggedRun run = new LoggedRun();
     run.addRecord(createChange(NodeState.UP, 1L, false));
