@@ -4,6 +4,7 @@ import io.isoproof.api.Client;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,7 +27,11 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
   /** While this file exists, every read of the first keys lacks their first element. */
   static final String LATE_LOSS_FILE = "late-loss";
 
+  /** While this file exists, every transaction that reads {@link #UNREADABLE_KEY} fails. */
+  static final String UNREADABLE_FILE = "unreadable";
+
   static final int LAGGING_KEY_COUNT = 16;
+  static final int UNREADABLE_KEY = 0;
 
   public LaggingPlugin() {
     super(NAME, DIRECTORY_OPTION);
@@ -42,6 +47,13 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
     public void executeTransaction(Transaction transaction) throws Exception {
       if (!transaction.isReadOnly() && Files.exists(lagDirectory.resolve(READ_ONLY_FILE))) {
         throw new TimeoutException();
+      }
+      if (transaction.getOperations().stream()
+              .anyMatch(
+                  operation ->
+                      operation instanceof MicroOperation.Read && operation.key() == UNREADABLE_KEY)
+          && Files.exists(lagDirectory.resolve(UNREADABLE_FILE))) {
+        throw new IOException("the list is corrupt");
       }
       if (transaction.getOperations().size() == 1
           && transaction.getOperations().getFirst() instanceof MicroOperation.Append(long key, _)

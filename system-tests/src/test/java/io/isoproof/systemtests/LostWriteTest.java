@@ -80,6 +80,31 @@ class LostWriteTest {
     }
   }
 
+  @ExtendedTest
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keyThatNoNodeReadsIsReportedAndHidesNoLoss(boolean losesWrites) throws Exception {
+    try (TestRun run =
+        startRun(
+            "reread: 1s, recovery: 15s",
+            losesWrites
+                ? List.of(LaggingPlugin.UNREADABLE_FILE, LaggingPlugin.LOSS_FILE)
+                : List.of(LaggingPlugin.UNREADABLE_FILE),
+            "rate: 1000, appends-per-key: 32, timeout: 2s")) {
+      run.awaitStatus(
+          "the first keys have retired",
+          status -> status.sample() != null && status.sample().recordedTotal() > 1_500);
+      run.requestStop();
+
+      run.awaitExit(losesWrites ? 1 : 2);
+      assertThat(run.readResults().get("anomaly-types"))
+          .map(JsonNode::asText)
+          .isEqualTo(losesWrites ? List.of("lost-write") : List.of());
+      assertThat(run.readResults().toString())
+          .contains("such as key " + LaggingPlugin.UNREADABLE_KEY, "the list is corrupt");
+    }
+  }
+
   @Test
   @ExtendedTest
   void writesBeforeAnOutageOfAllProcessesAreProvenLost() throws Exception {

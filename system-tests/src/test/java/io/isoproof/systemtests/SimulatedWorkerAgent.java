@@ -114,7 +114,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
                   read.taskId(),
                   Collections.nCopies(
                       read.reads().size(),
-                      new ReadResult(ReadResult.Status.ANSWERED, 0, List.of(0), List.of(), null)));
+                      new ReadResult(
+                          ReadResult.Status.ANSWERED, 0, List.of(0), List.of(), null, null)));
       default -> phase = WorkerStatus.Phase.IDLE;
     }
   }

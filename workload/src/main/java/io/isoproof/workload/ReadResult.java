@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param listLengths for each key of a {@link KeySelection.Marker} or {@link KeySelection.Listed},
  *     the length of its list, or {@link TaskResult#UNREAD}
  * @param unreadRanges the ranges of a {@link KeySelection.Older} that are not completely read
+ * @param failedKey an unread key whose read failed in a transaction of its own, or null
  * @param error the plugin's last error, if the status is {@link Status#UNANSWERED}
  */
 public record ReadResult(
@@ -17,6 +18,7 @@ public record ReadResult(
     long keyCount,
     List<Integer> listLengths,
     List<Integer> unreadRanges,
+    @Nullable Long failedKey,
     @Nullable String error) {
   /** How the read ended. */
   public enum Status {
@@ -24,7 +26,7 @@ public record ReadResult(
     ANSWERED,
     /** Every key was read, but the plugin sent some of the reads to another node. */
     ROUTED,
-    /** The node failed or refused every attempt for the workload's {@code timeout}. */
+    /** Some keys are unread: every attempt at them failed for the workload's {@code timeout}. */
     UNANSWERED
   }
 }

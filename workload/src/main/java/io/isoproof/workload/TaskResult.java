@@ -6,7 +6,7 @@ import java.util.List;
  * What a completed task found.
  *
  * @param listLengths for each key of a {@link WorkerRequest.AppendAndRead}, the length of the list
- *     that was read
+ *     that was read, without the appends of the task's earlier attempts
  * @param reads the result of each {@link NodeRead} of a {@link WorkerRequest.Read}
  */
 public record TaskResult(long taskId, List<Integer> listLengths, List<ReadResult> reads) {

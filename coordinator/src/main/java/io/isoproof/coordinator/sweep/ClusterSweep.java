@@ -76,6 +76,8 @@ public final class ClusterSweep {
   /** The last confirmation takes more, because no append can appear on its own after it. */
   private static final int LAST_EXAMPLE_COUNT = 1_000;
 
+  private static final String NO_NODE_ANSWERS = " has no node that answers every read";
+
   private final RunContext context;
   private final Supervisors supervisors;
   private final TestConfiguration.Timeouts timeouts;
@@ -162,7 +164,7 @@ public final class ClusterSweep {
       previous = state;
       if (state != State.HEAL) {
         exemptions.exemptNodes();
-        if (listActiveNodes().isEmpty()
+        if (!hasAwaitedNode()
             && !exemptions.listReturnedNodes().isEmpty()
             && failoverCount++ < MAX_FAILOVER_COUNT) {
           restartSweep();
@@ -218,11 +220,7 @@ public final class ClusterSweep {
     return supervisors
         .recorders()
         .findRecordingFailure()
-        .or(
-            () ->
-                listActiveNodes().isEmpty()
-                    ? Optional.of(name + " has no node that answers")
-                    : failure);
+        .or(() -> listActiveNodes().isEmpty() ? Optional.of(name + NO_NODE_ANSWERS) : failure);
   }
 
   private Optional<String> findCommitFailure(String problem) {
@@ -325,10 +323,11 @@ public final class ClusterSweep {
         pendingNodes.stream().anyMatch(node -> node.hasUnansweredRead() || node.isLagging());
     // Older keys are pending on no particular node.
     boolean awaitsAnyNode =
-        !reads.isEmpty() && listActiveNodes().stream().allMatch(SweptNode::hasUnansweredRead);
+        !reads.isFinished()
+            && nodes.stream().filter(SweptNode::isAwaited).allMatch(SweptNode::hasUnansweredRead);
     if ((awaitsNode || awaitsAnyNode) && hasLostMajority()) {
       finishSweep(name + " lost most of its machines, and the others do not answer completely");
-    } else if (state == State.MARKER && reads.isEmpty()) {
+    } else if (state == State.MARKER && reads.isFinished()) {
       enterState(State.PROBE);
     } else if (state == State.MARKER
         && startMillis - stateStartMillis >= timeouts.recovery().toMillis()) {
@@ -339,10 +338,10 @@ public final class ClusterSweep {
               node ->
                   finishSweep(
                       node.name + " lacks the run's marker, so its data is not this run's"));
-    } else if (state == State.READ && reads.isEmpty()) {
+    } else if (state == State.READ && reads.isFinished()) {
       enterState(State.LIST);
       listing.startListing();
-    } else if (state == State.CONVERGE && !awaitsNode && missingCount == 0) {
+    } else if (state == State.CONVERGE && !awaitsNode && lists.listMissingKeys().isEmpty()) {
       continueListing();
     } else if (state == State.CONVERGE && !awaitsNode && startMillis >= rereadDeadlineMillis) {
       // The append can repair a replica, so it waits for those that lag, and is logged first.
@@ -485,7 +484,7 @@ public final class ClusterSweep {
 
   private void finishWithStatus(Status status, String detail) {
     listActiveNodes().forEach(node -> node.setStatus(status, detail));
-    finishSweep(null);
+    finishSweep(hasAwaitedNode() ? null : name + NO_NODE_ANSWERS);
   }
 
   private void finishSweep(@Nullable String failure) {
@@ -526,6 +525,10 @@ public final class ClusterSweep {
 
   private List<SweptNode> listActiveNodes() {
     return nodes.stream().filter(SweptNode::isActive).toList();
+  }
+
+  private boolean hasAwaitedNode() {
+    return nodes.stream().anyMatch(SweptNode::isAwaited);
   }
 
   private boolean hasLostMajority() {

@@ -50,9 +50,13 @@ final class IncompleteLists {
         index -> lengths[index] != TaskResult.UNREAD && lengths[index] < longestLengths[index]);
   }
 
-  /** Returns the keys with an append that no read has returned. */
+  /** Returns the keys that some node has read, with an append that no read has returned. */
   List<Long> listMissingKeys() {
-    return listKeys(index -> longestLengths[index] < expectedLengths.get(index));
+    return listKeys(
+        index ->
+            longestLengths[index] < expectedLengths.get(index)
+                && Arrays.stream(lengthsByNode)
+                    .anyMatch(lengths -> lengths[index] != TaskResult.UNREAD));
   }
 
   long countMissingAppends() {

@@ -7,9 +7,13 @@ import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.WorkerRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The (node, keys) reads that one cluster has yet to answer completely. They are sent in passes,
@@ -26,6 +30,9 @@ final class PendingReads {
 
   /** Ranges of older keys, which any one node may answer. */
   private final List<Integer> ranges = new ArrayList<>();
+
+  /** The keys of each share that {@link SweptNode#readKeyCount} includes. A share can repeat. */
+  private final Map<NodeRead, Long> recentKeyCounts = new HashMap<>();
 
   private LengthValidator validator = (_, _, _) -> true;
 
@@ -54,24 +61,28 @@ final class PendingReads {
     reads.clear();
     for (SweptNode node : nodes) {
       node.unansweredHosts.clear();
+      node.hasAnsweredKey = false;
       keys.forEach(part -> reads.add(new NodeRead(node.index, part)));
     }
     ranges.clear();
     ranges.addAll(olderRanges);
+    recentKeyCounts.clear();
     validator = newValidator;
   }
 
-  /** Returns the active nodes with a pending read. */
+  /** Returns the awaited nodes with a pending read. */
   List<SweptNode> listPendingNodes() {
     return reads.stream()
         .map(read -> nodes.get(read.nodeIndex()))
         .distinct()
-        .filter(SweptNode::isActive)
+        .filter(SweptNode::isAwaited)
         .toList();
   }
 
-  boolean isEmpty() {
-    return ranges.isEmpty() && listPendingNodes().isEmpty();
+  /** Returns whether no awaited node can answer a pending read. */
+  boolean isFinished() {
+    return nodes.stream().noneMatch(SweptNode::isAwaited)
+        || (ranges.isEmpty() && listPendingNodes().isEmpty());
   }
 
   long countListedKeys() {
@@ -82,10 +93,15 @@ final class PendingReads {
 
   /** Divides the pending reads among the worker processes. Requires an active node. */
   void startPass() {
-    List<SweptNode> activeNodes = nodes.stream().filter(SweptNode::isActive).toList();
-    List<SweptNode> answeringNodes =
-        activeNodes.stream().filter(node -> !node.hasUnansweredRead()).toList();
-    List<SweptNode> rangeNodes = answeringNodes.isEmpty() ? activeNodes : answeringNodes;
+    List<SweptNode> rangeNodes =
+        Stream.<Predicate<SweptNode>>of(
+                node -> node.isAwaited() && !node.hasUnansweredRead(),
+                SweptNode::isAwaited,
+                SweptNode::isActive)
+            .map(filter -> nodes.stream().filter(filter).toList())
+            .filter(candidates -> !candidates.isEmpty())
+            .findFirst()
+            .orElseThrow();
     List<List<Integer>> parts = splitList(ranges, rangeNodes.size() * getParallelism());
     for (int index = 0; index < parts.size(); index++) {
       reads.add(
@@ -116,6 +132,7 @@ final class PendingReads {
     SweptNode node = nodes.get(read.nodeIndex());
     boolean isAnswered = node.recordAnswer(result, host);
     long ownKeyCount = result.status() == ReadResult.Status.ROUTED ? 0 : result.keyCount();
+    node.hasAnsweredKey |= result.keyCount() > 0 && !(read.keys() instanceof KeySelection.Marker);
     switch (read.keys()) {
       case KeySelection.Marker(long key) -> {
         if (!isAnswered
@@ -123,8 +140,14 @@ final class PendingReads {
           reads.add(read);
         }
       }
-      case KeySelection.Recent _ when !isAnswered -> reads.add(read);
-      case KeySelection.Recent _, KeySelection.Older _ -> {
+      case KeySelection.Recent _ -> {
+        node.readKeyCount -= recentKeyCounts.getOrDefault(read, 0L);
+        node.readKeyCount += recentKeyCounts.merge(read, ownKeyCount, Math::max);
+        if (!isAnswered) {
+          reads.add(read);
+        }
+      }
+      case KeySelection.Older _ -> {
         node.readKeyCount += ownKeyCount;
         ranges.addAll(result.unreadRanges());
       }

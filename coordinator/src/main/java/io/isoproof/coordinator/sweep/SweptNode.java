@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The sweep's evidence on one node. A failure is never withdrawn. Owned by the event loop. */
 final class SweptNode {
@@ -25,6 +26,10 @@ final class SweptNode {
   List<String> lastFailedHosts = List.of();
 
   long readKeyCount;
+
+  /** Whether it has answered for a key of the current reads, other than the marker. */
+  boolean hasAnsweredKey;
+
   private final RunContext context;
   private final NodeSupervisor supervisor;
   private final long startMillis;
@@ -35,10 +40,12 @@ final class SweptNode {
   private Status status = Status.NOT_CHECKED;
   private String detail = "was not checked to the end";
   private boolean active = true;
+  private boolean timedOut;
   private boolean exempted;
   private boolean routed;
   private long firstUnansweredMillis;
   private String lastError = "";
+  private @Nullable Long failedKey;
 
   SweptNode(RunContext context, NodeSupervisor supervisor, int index, String name) {
     this.context = context;
@@ -51,6 +58,11 @@ final class SweptNode {
   /** Returns whether the sweep still reads on this node. */
   boolean isActive() {
     return active;
+  }
+
+  /** Returns whether it is active and has not timed out. Only then does a step wait for it. */
+  boolean isAwaited() {
+    return active && !timedOut;
   }
 
   boolean hasUnansweredRead() {
@@ -76,6 +88,7 @@ final class SweptNode {
       return true;
     }
     firstUnansweredMillis = hasUnansweredRead() ? firstUnansweredMillis : context.getClockMillis();
+    failedKey = result.failedKey() == null && hasUnansweredRead() ? failedKey : result.failedKey();
     unansweredHosts.add(host);
     lastError = Objects.requireNonNullElse(result.error(), "not ready");
     answeredByHost.put(host, false);
@@ -83,7 +96,8 @@ final class SweptNode {
   }
 
   /**
-   * Has another machine try a node that does not answer, and gives up on it once its time is over.
+   * Has another machine try a node that leaves a key unread. After the timeout its status is final,
+   * and it stays active only while it answers for other keys.
    */
   void finishPass(long passStartMillis, WorkerTasks tasks) {
     lastFailedHosts =
@@ -103,14 +117,21 @@ final class SweptNode {
           Math.max(
               context.getTimeouts().recovery().toMillis(),
               2 * context.getTimeouts().agent().toMillis());
-      if (passStartMillis - firstUnansweredMillis >= timeoutMillis || status == Status.FAILED) {
-        deactivate(
+      if (timedOut
+          || passStartMillis - firstUnansweredMillis >= timeoutMillis
+          || status == Status.FAILED) {
+        setFinalStatus(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,
-            "did not answer the reads from %s for %s (last error: %s)"
+            "did not answer the reads from %s for %s (%slast error: %s)"
                 .formatted(
                     String.join(", ", unansweredHosts),
                     Quantities.formatMillis(timeoutMillis),
+                    failedKey == null || !hasAnsweredKey
+                        ? ""
+                        : "of some keys, such as key " + failedKey + "; ",
                     lastError));
+        timedOut = true;
+        active = hasAnsweredKey;
       } else if (lastFailedHosts.size() == 1) {
         tasks.provideOtherHost(lastFailedHosts.getFirst(), firstUnansweredMillis);
       }
@@ -121,7 +142,7 @@ final class SweptNode {
   }
 
   void setStatus(Status newStatus, String newDetail) {
-    if (status != Status.FAILED) {
+    if (status != Status.FAILED && !timedOut) {
       boolean isUnread = newStatus == Status.PASSED && routed;
       status = isUnread ? Status.EXEMPT : newStatus;
       detail = isUnread ? "cannot be read: the plugin routes its reads to another node" : newDetail;
@@ -132,10 +153,15 @@ final class SweptNode {
     setStatus(Status.NOT_CHECKED, "was not checked to the end");
   }
 
-  /** Ends the reads on this node. An outage does not excuse a node that was seen to lag. */
+  /** Ends the reads on this node. */
   void deactivate(Status newStatus, String reason) {
     active = false;
-    exempted = newStatus == Status.EXEMPT || newStatus == Status.STUCK;
+    exempted = !timedOut && (newStatus == Status.EXEMPT || newStatus == Status.STUCK);
+    setFinalStatus(newStatus, reason);
+  }
+
+  /** An outage does not excuse a node that was seen to lag. */
+  private void setFinalStatus(Status newStatus, String reason) {
     setStatus(
         isLagging() && newStatus != Status.FAILED ? status : newStatus,
         isLagging() ? detail + ", and then " + reason : reason);

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** One cluster: three nodes that run transactions serially, and commit them on a majority. */
@@ -55,6 +56,9 @@ final class SimulatedDatabase {
 
   /** If not negative, the only node that serves reads, as a primary with cold standbys does. */
   int readableNodeIndex = -1;
+
+  /** Tests a node index and a key. True if the sweep's reads of that key fail on that node. */
+  BiPredicate<Integer, Long> failsRead = (_, _) -> false;
 
   /** Whether the last node is yet to exit with {@link #NORMAL_EXIT_CODE}. */
   boolean exitsNormally;

@@ -13,9 +13,11 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.RangeKeys;
 import io.isoproof.workload.generator.SweepShare;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The tasks that a worker process runs outside the workload. */
 record SimulatedSweepTasks(SimulatedWorker worker) {
@@ -42,34 +44,41 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   private ReadResult runRead(NodeRead read) {
     List<Long> keys = listKeys(read.keys());
     if (keys.isEmpty()) {
-      return new ReadResult(ReadResult.Status.ANSWERED, 0, List.of(), List.of(), null);
+      return new ReadResult(ReadResult.Status.ANSWERED, 0, List.of(), List.of(), null, null);
     }
     boolean joinsCycles = !worker.database.pinsReads && read.keys() instanceof KeySelection.Recent;
-    Optional<SimulatedDatabase.Reply> reply = readKeys(read.nodeIndex(), keys);
+    List<Long> failedKeys =
+        keys.stream().filter(key -> worker.database.failsRead.test(read.nodeIndex(), key)).toList();
+    List<Long> otherKeys = keys.stream().filter(key -> !failedKeys.contains(key)).toList();
+    Optional<SimulatedDatabase.Reply> reply =
+        otherKeys.isEmpty() ? Optional.empty() : readKeys(read.nodeIndex(), otherKeys);
     reply.ifPresent(
         answer ->
             worker.recordTransaction(
-                recordDigests(read.keys(), answer),
+                failedKeys.isEmpty() ? recordDigests(read.keys(), answer) : answer,
                 joinsCycles ? SweepKind.ROUTED : SweepKind.PINNED));
-    return reply
-        .filter(answer -> answer.outcome() == Outcome.OK)
-        .map(
-            answer ->
-                new ReadResult(
-                    answer.nodeIndex() == read.nodeIndex()
-                        ? ReadResult.Status.ANSWERED
-                        : ReadResult.Status.ROUTED,
-                    keys.size(),
-                    listLengths(answer.operations()),
-                    List.of(),
-                    null))
-        .orElse(
-            new ReadResult(
-                ReadResult.Status.UNANSWERED,
-                0,
-                Collections.nCopies(keys.size(), TaskResult.UNREAD),
-                read.keys() instanceof KeySelection.Older older ? older.ranges() : List.of(),
-                "timed out"));
+    Optional<SimulatedDatabase.Reply> answer = reply.filter(each -> each.outcome() == Outcome.OK);
+    Map<Long, Integer> lengthsByKey = new HashMap<>();
+    for (MicroOperation operation :
+        answer.map(SimulatedDatabase.Reply::operations).orElse(List.of())) {
+      lengthsByKey.put(operation.key(), ((MicroOperation.Read) operation).values().size());
+    }
+    List<Integer> lengths =
+        keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList();
+    if (answer.isPresent() && failedKeys.isEmpty()) {
+      ReadResult.Status status =
+          answer.get().nodeIndex() == read.nodeIndex()
+              ? ReadResult.Status.ANSWERED
+              : ReadResult.Status.ROUTED;
+      return new ReadResult(status, keys.size(), lengths, List.of(), null, null);
+    }
+    return new ReadResult(
+        ReadResult.Status.UNANSWERED,
+        lengthsByKey.size(),
+        lengths,
+        read.keys() instanceof KeySelection.Older older ? older.ranges() : List.of(),
+        failedKeys.isEmpty() ? null : failedKeys.getFirst(),
+        "timed out");
   }
 
   /** Records each expected digest that {@code reply} matches, and returns the other reads. */
@@ -127,6 +136,10 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   private TaskResult confirmKeys(WorkerRequest.AppendAndRead confirmation) {
     List<MicroOperation> reads = new ArrayList<>();
     for (long key : confirmation.keys()) {
+      Invariants.require(
+          !IntStream.range(0, SimulatedDatabase.NODE_COUNT)
+              .allMatch(index -> worker.database.failsRead.test(index, key)),
+          "the sweep confirms a key that no node has read");
       SimulatedDatabase.Reply reply =
           worker.runTransaction(
               List.of(worker.generateAppendTo(key), new MicroOperation.Read(key, null)),

@@ -3,19 +3,25 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.history.digest.ExpectedDigests;
+import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.generator.TransactionGenerator;
 import io.isoproof.workload.worker.KeyChunks.Chunk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads chunks on one node with one session. After a failure it reads a single key, to tell a node
- * that is down from a transaction that is too large. Owned by the session's thread.
+ * Reads chunks on one node with one session. After a failure it reads a single key, in case the
+ * transaction was too large. If that fails too, the chunk is deferred until the others have been
+ * tried, so only a node on which no key succeeds times out. Owned by the session's thread.
  */
 final class NodeReader {
   private final WorkerContext context;
@@ -37,7 +43,13 @@ final class NodeReader {
     private final int nodeIndex;
     private final List<ReadProgress> reads;
     private final long timeoutNanos;
+    private final Queue<OpenChunk> deferredChunks = new ArrayDeque<>();
+
+    /** Each has one key, whose read has failed. They are retried last. */
+    private final Queue<OpenChunk> failedChunks = new ArrayDeque<>();
+
     private OptionalLong firstFailureNanos = OptionalLong.empty();
+    private int sessionCount;
     private boolean timedOut;
     private @Nullable String lastError;
 
@@ -47,8 +59,40 @@ final class NodeReader {
       timeoutNanos = timeout.toNanos();
     }
 
-    synchronized @Nullable String getLastError() {
-      return lastError;
+    /** Call this after the sessions have ended. */
+    synchronized ReadResult createResult(ReadProgress progress) {
+      List<OpenChunk> failed =
+          failedChunks.stream().filter(open -> open.progress.equals(progress)).toList();
+      return progress.createResult(
+          Stream.concat(failed.stream(), deferredChunks.stream())
+              .filter(open -> open.progress.equals(progress))
+              .map(open -> open.chunk)
+              .toList(),
+          failed.isEmpty() ? null : failed.getFirst().keys.getLong(0),
+          lastError);
+    }
+
+    /** Defers the unread keys in two halves, which finds readable keys among many that fail. */
+    private synchronized void deferKeys(OpenChunk open, boolean hasNextKeyFailed) {
+      int startIndex = open.readCount + (hasNextKeyFailed ? 1 : 0);
+      int middleIndex = (startIndex + open.keys.size()) / 2;
+      open.selectKeys(open.readCount, startIndex).ifPresent(failedChunks::add);
+      open.selectKeys(middleIndex, open.keys.size()).ifPresent(deferredChunks::add);
+      open.selectKeys(startIndex, middleIndex).ifPresent(deferredChunks::add);
+    }
+
+    private synchronized void addSession() {
+      sessionCount++;
+    }
+
+    /** Null ends the session. Only the last retries failed keys, so that they time out no other. */
+    private synchronized @Nullable OpenChunk pollDeferredChunk() {
+      OpenChunk next =
+          deferredChunks.isEmpty() && sessionCount == 1
+              ? failedChunks.poll()
+              : deferredChunks.poll();
+      sessionCount -= next == null ? 1 : 0;
+      return next;
     }
 
     private synchronized boolean hasTimedOut() {
@@ -62,13 +106,16 @@ final class NodeReader {
     private synchronized void recordFailure(Attempt failed, @Nullable String error) {
       lastError = error;
       if (failed.keyCount() == 1) {
+        // One failure is not enough, because the read of a single key can hang for the timeout.
+        timedOut |=
+            firstFailureNanos.isPresent()
+                && System.nanoTime() - firstFailureNanos.getAsLong() >= timeoutNanos;
         firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(failed.startNanos()));
-        timedOut |= System.nanoTime() - firstFailureNanos.getAsLong() >= timeoutNanos;
       }
     }
   }
 
-  /** The chunk that this session is reading. */
+  /** A chunk, or a part of one, that one session at a time reads. */
   private static final class OpenChunk {
     final ReadProgress progress;
     final Chunk chunk;
@@ -80,6 +127,12 @@ final class NodeReader {
       this.progress = progress;
       this.chunk = chunk;
       keys = chunk.keys();
+    }
+
+    Optional<OpenChunk> selectKeys(int startIndex, int endIndex) {
+      return Optional.of(new LongArrayList(keys.subList(startIndex, endIndex)))
+          .filter(part -> !part.isEmpty())
+          .map(part -> new OpenChunk(progress, new Chunk(part, chunk.ranges(), null)));
     }
   }
 
@@ -96,6 +149,7 @@ final class NodeReader {
     this.isCancelled = isCancelled;
     maxKeyCount = keyCountLimit;
     session.pinToNode(target.nodeIndex);
+    target.addSession();
   }
 
   void readKeys() throws InterruptedException {
@@ -109,13 +163,11 @@ final class NodeReader {
       }
       if (openChunk.readCount < openChunk.keys.size()) {
         readNextKeys(openChunk);
-      }
-      if (openChunk.readCount == openChunk.keys.size()) {
-        openChunk.progress.finishChunk(openChunk.chunk);
-        closeChunk();
+      } else {
+        closeChunk(false);
       }
     }
-    closeChunk();
+    closeChunk(false);
   }
 
   private @Nullable OpenChunk openNextChunk() throws InterruptedException {
@@ -131,13 +183,17 @@ final class NodeReader {
         return next;
       }
     }
-    return null;
+    return target.pollDeferredChunk();
   }
 
-  private void closeChunk() {
-    if (openChunk != null && openChunk.digest != null) {
+  private void closeChunk(boolean hasNextKeyFailed) {
+    if (openChunk == null) {
+      return;
+    }
+    if (openChunk.digest != null) {
       openChunk.digest.recordResult();
     }
+    target.deferKeys(openChunk, hasNextKeyFailed);
     openChunk = null;
   }
 
@@ -170,6 +226,8 @@ final class NodeReader {
     hasFailed = true;
     if (failed.keyCount() > 1) {
       maxKeyCount = failed.keyCount() / 2;
+    } else {
+      closeChunk(true);
     }
     target.recordFailure(failed, session.getLastError());
   }

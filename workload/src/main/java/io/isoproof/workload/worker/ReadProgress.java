@@ -6,9 +6,7 @@ import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.worker.KeyChunks.Chunk;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadProgress {
   private final NodeRead read;
   private final Iterator<Chunk> unstartedChunks;
-  private final Set<Chunk> unfinishedChunks = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** The keys whose list lengths the result has. */
   private final List<Long> measuredKeys;
@@ -51,12 +48,7 @@ final class ReadProgress {
   }
 
   synchronized @Nullable Chunk pollChunk() {
-    if (!unstartedChunks.hasNext()) {
-      return null;
-    }
-    Chunk chunk = unstartedChunks.next();
-    unfinishedChunks.add(chunk);
-    return chunk;
+    return unstartedChunks.hasNext() ? unstartedChunks.next() : null;
   }
 
   synchronized void addReads(int answeringNodeIndex, List<MicroOperation> reads) {
@@ -70,12 +62,13 @@ final class ReadProgress {
     }
   }
 
-  synchronized void finishChunk(Chunk chunk) {
-    unfinishedChunks.remove(chunk);
-  }
-
-  /** Call this once, after the sessions have ended. */
-  synchronized ReadResult createResult(@Nullable String lastError) {
+  /**
+   * Call this once, after the sessions have ended.
+   *
+   * @param unfinishedChunks the polled chunks that have an unread key
+   */
+  synchronized ReadResult createResult(
+      List<Chunk> unfinishedChunks, @Nullable Long failedKey, @Nullable String lastError) {
     boolean isComplete = unfinishedChunks.isEmpty() && !unstartedChunks.hasNext();
     Set<Integer> unreadRanges = new TreeSet<>();
     unfinishedChunks.forEach(chunk -> unreadRanges.addAll(chunk.ranges()));
@@ -87,6 +80,7 @@ final class ReadProgress {
         keyCount,
         measuredKeys.stream().map(key -> listLengths.getOrDefault(key, TaskResult.UNREAD)).toList(),
         List.copyOf(unreadRanges),
+        failedKey,
         isComplete ? null : lastError);
   }
 }

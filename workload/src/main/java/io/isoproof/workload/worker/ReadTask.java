@@ -54,9 +54,7 @@ final class ReadTask {
         request.taskId(),
         reads.stream()
             .map(
-                read ->
-                    read.createResult(
-                        Objects.requireNonNull(targets.get(read.getNodeIndex())).getLastError()))
+                read -> Objects.requireNonNull(targets.get(read.getNodeIndex())).createResult(read))
             .toList());
   }
 

@@ -4,10 +4,13 @@ import io.isoproof.api.MicroOperation;
 import io.isoproof.history.SweepKind;
 import io.isoproof.workload.TaskResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -60,6 +63,7 @@ final class WriteProbes {
       throws InterruptedException {
     List<Long> pendingKeys = new ArrayList<>(keys);
     Map<Long, Integer> lengthsByKey = new HashMap<>();
+    Set<Long> ownValues = new HashSet<>();
     SessionThreads.runSessions(
         context,
         1,
@@ -70,9 +74,15 @@ final class WriteProbes {
                 int index = ThreadLocalRandom.current().nextInt(pendingKeys.size());
                 long key = pendingKeys.get(index);
                 MicroOperation.Read read = new MicroOperation.Read(key);
-                if (session.tryCommit(
-                    List.of(context.generator.generateAppendTo(key), read), SweepKind.CONCLUSIVE)) {
-                  lengthsByKey.put(key, Objects.requireNonNull(read.getResult()).length);
+                MicroOperation.Append append = context.generator.generateAppendTo(key);
+                ownValues.add(append.value());
+                if (session.tryCommit(List.of(append, read), SweepKind.CONCLUSIVE)) {
+                  // An indeterminate attempt may have committed, and is no revealed append.
+                  long length =
+                      Arrays.stream(Objects.requireNonNull(read.getResult()))
+                          .filter(value -> value == append.value() || !ownValues.contains(value))
+                          .count();
+                  lengthsByKey.put(key, (int) length);
                   pendingKeys.remove(index);
                 }
               }

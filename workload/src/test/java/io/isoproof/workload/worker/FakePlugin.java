@@ -107,7 +107,7 @@ final class FakePlugin implements DatabasePlugin {
     return Set.copyOf(keysWithUnreadAppend);
   }
 
-  private synchronized void applyTransaction(Transaction transaction) {
+  synchronized void applyTransaction(Transaction transaction) {
     for (MicroOperation operation : transaction.getOperations()) {
       LongList list = lists.computeIfAbsent(operation.key(), _ -> new LongArrayList());
       switch (operation) {

@@ -254,6 +254,50 @@ class WorkerProcessTest {
     assertThat(result.reads().getFirst().error()).contains("refused");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keysThatFailOrHangLeaveNoOtherKeyUnread(boolean hangs) throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    List<Long> failingKeys = List.of(0L, 57L);
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getOperations().stream()
+              .anyMatch(read -> failingKeys.contains(read.key()))) {
+            new CountDownLatch(hangs ? 1 : 0).await();
+            throw new IOException("the key is corrupt");
+          }
+        };
+    List<Long> keys = LongStream.range(0, 100).boxed().toList();
+
+    ReadResult result = readKeys(0, new KeySelection.Listed(keys));
+
+    assertThat(result.status()).isEqualTo(Status.UNANSWERED);
+    assertThat(keys)
+        .filteredOn(key -> result.listLengths().get(key.intValue()) == TaskResult.UNREAD)
+        .isEqualTo(failingKeys);
+    assertThat(result.failedKey()).isIn(failingKeys);
+  }
+
+  @Test
+  void confirmationDoesNotCountItsOwnIndeterminateAppends() throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    plugin.interceptor =
+        transaction -> {
+          if (!hasFailed.getAndSet(true)) {
+            plugin.applyTransaction(transaction);
+            throw new IOException("the connection was reset after the commit");
+          }
+        };
+
+    assertThat(
+            runTask(taskId -> new WorkerRequest.AppendAndRead(taskId, List.of(MARKER_KEY)))
+                .listLengths())
+        .containsExactly(1);
+  }
+
   @Test
   void onlyUnpinnedReadsOfRecentKeysTakePartInCycles() throws Exception {
     startWorkload(2, 1_000);

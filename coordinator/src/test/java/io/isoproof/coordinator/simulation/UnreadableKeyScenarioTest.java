@@ -1,0 +1,88 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
+import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.workload.generator.KeySpace;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sweeps of a cluster whose nodes fail the reads of single keys, in the simulator. */
+class UnreadableKeyScenarioTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private ClusterSwept runSweep(
+      DatabaseDefect defect,
+      int recentKeyCount,
+      BiPredicate<Integer, Long> failsRead,
+      Kind expectedKind) {
+    SimulatedRun run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 30, 1, ScheduleOptions.NONE, 1),
+            List.of(defect));
+    run.recentKeyCount = recentKeyCount;
+    run.database.defectDelayMillis = 15_000; // The first keys have retired by then.
+    run.database.failsRead = failsRead;
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    return run.readLog().listSweeps().getLast();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOST_WRITE, 2, INVALID",
+    "LOST_WRITE, 1000, INVALID",
+    "NONE, 2, UNKNOWN",
+    "NONE, 1000, UNKNOWN"
+  })
+  void keyThatNoNodeReadsIsReportedAndHidesNoLoss(
+      DatabaseDefect defect, int recentKeyCount, Kind expectedKind) {
+    ClusterSwept result = runSweep(defect, recentKeyCount, (_, key) -> key == 0, expectedKind);
+
+    assertThat(result.failure()).contains("has no node that answers");
+    assertThat(result.nodes())
+        .allSatisfy(node -> assertThat(node.detail()).contains("such as key 0"))
+        .allSatisfy(node -> assertThat(node.readKeyCount()).isPositive());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOST_WRITE, INVALID", "NONE, UNKNOWN"})
+  void unreadableMarkerHidesNoLoss(DatabaseDefect defect, Kind expectedKind) {
+    runSweep(defect, 2, (_, key) -> KeySpace.isMarkerKey(key), expectedKind);
+  }
+
+  @Test
+  void lossIsProvenIfEachNodeFailsAnotherKey() {
+    runSweep(DatabaseDefect.LOST_WRITE, 1_000, (index, key) -> key == (long) index, Kind.INVALID);
+  }
+
+  @Test
+  void nodeThatAloneFailsAKeyIsUnhealthy() {
+    ClusterSwept result =
+        runSweep(
+            DatabaseDefect.NONE, 1_000, (index, key) -> index == 2 && key == 0, Kind.UNHEALTHY);
+
+    assertThat(result.nodes())
+        .extracting(NodeResult::status)
+        .containsExactly(Status.PASSED, Status.PASSED, Status.FAILED);
+  }
+}
