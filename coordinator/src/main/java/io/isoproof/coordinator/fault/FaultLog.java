@@ -210,10 +210,6 @@ public final class FaultLog {
             });
   }
 
-  public boolean isNodeStuck(String node) {
-    return listStuckFaults().stream().anyMatch(fault -> fault.listStuckNodes().contains(node));
-  }
-
   public List<FaultRecord> listStuckFaults() {
     return openFaults.stream().flatMap(fault -> fault.findStuckRecord().stream()).toList();
   }

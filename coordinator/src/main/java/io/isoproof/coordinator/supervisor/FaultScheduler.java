@@ -111,11 +111,6 @@ public final class FaultScheduler {
             fault -> fault.role() != TargetRole.AGENT && fault.targets().contains(processName));
   }
 
-  /** Returns whether a fault is stuck on {@code node} itself. */
-  public boolean isNodeStuck(String node) {
-    return faultLog.isNodeStuck(node);
-  }
-
   /** Returns whether each fault of the cluster is healed, stuck, or awaits only silent agents. */
   public boolean isClusterSettled(int clusterIndex) {
     return faultLog.isClusterSettled(clusterIndex, agent -> !effects.isAgentResponsive(agent));

@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
@@ -81,7 +82,7 @@ public final class NodeSupervisor {
 
   /** Returns whether the node will not serve again: its machine or its directory is lost. */
   public boolean isNodeLost(String name) {
-    return context.machines().isNodeLost(name) || getTimeline().hasLostData(name);
+    return ExemptNodes.isLost(name, context.machines()::isNodeLost, getTimeline());
   }
 
   /**
