@@ -3,12 +3,10 @@ package io.isoproof.agent.fault;
 import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +43,6 @@ public final class FaultStateMachine {
   private final LongSupplier clockMillis;
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
-  private final Set<Long> receivedFaultIds = new HashSet<>();
   private long currentEpoch;
   private long durableEpoch;
 
@@ -116,7 +113,9 @@ public final class FaultStateMachine {
   /**
    * Applies a fault for at most {@code leaseMillis}. For a known ID, only returns its status.
    *
-   * @throws IOException if the intent could not be made durable. Nothing was applied.
+   * <p>A fault whose intent cannot be made durable has no effect.
+   *
+   * @throws IOException if {@code epoch} could not be made durable. Nothing was applied.
    */
   public FaultStatus applyFault(long epoch, long faultId, Fault fault, long leaseMillis)
       throws IOException {
@@ -131,8 +130,13 @@ public final class FaultStateMachine {
         }
         existing = openFaults.get(faultId);
         if (existing == null) {
-          receivedFaultIds.add(faultId);
-          log.appendEntry(new UndoLog.Intent(faultId, fault));
+          try {
+            log.appendEntry(new UndoLog.Intent(faultId, fault));
+          } catch (IOException e) {
+            // The epoch is durable and its coordinator asks once, so no request can follow.
+            return resolveFault(
+                new FaultStatus(faultId, State.NO_EFFECT, String.valueOf(e.getMessage())));
+          }
           openFaults.put(faultId, created);
         }
       }
@@ -180,10 +184,7 @@ public final class FaultStateMachine {
         FaultStatus status = resolvedFaults.get(faultId);
         if (status == null) {
           status = new FaultStatus(faultId, State.HEALED, "never applied");
-          // A request that has already failed here, as on a full disk, cannot arrive late.
-          if (!receivedFaultIds.contains(faultId)) {
-            log.appendEntry(new UndoLog.Resolution(status));
-          }
+          log.appendEntry(new UndoLog.Resolution(status));
           resolvedFaults.put(faultId, status);
         }
         return status;

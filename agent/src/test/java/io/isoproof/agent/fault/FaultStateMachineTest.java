@@ -108,8 +108,10 @@ class FaultStateMachineTest {
   void fullDiskPreventsApplyingButNotFencingOrHealing() throws IOException {
     applyFault(1, 7);
     fake.diskFull = true;
-    assertThatThrownBy(() -> applyFault(1, 8)).hasMessage("disk full");
+    assertThat(applyFault(1, 8)).isEqualTo(State.NO_EFFECT);
+    assertThat(machine.healFault(1, 8)).isEqualTo(new FaultStatus(8, State.NO_EFFECT, "disk full"));
     assertThatThrownBy(() -> machine.acceptEpoch(2)).hasMessage("disk full");
+    assertThatThrownBy(() -> applyFault(2, 9)).hasMessage("disk full");
     assertThatThrownBy(() -> applyFault(1, 9)).isInstanceOf(StaleEpochException.class);
     assertThat(machine.healFault(2, 7).state()).isEqualTo(State.HEALED);
     assertThat(fake.activeFaultIds).isEmpty();

@@ -68,6 +68,7 @@ public final class WorkerSlot {
   private boolean movedSinceCommit;
   private int streamId = -1;
   private boolean awaitingLog;
+  private boolean moved;
 
   /** The time at which the target rate would have reached this slot's transaction count. */
   private double scheduleMillis;
@@ -132,6 +133,7 @@ public final class WorkerSlot {
     streamId = assignment.streamId();
     status = null;
     lastRequest = null;
+    moved = false;
     silenceStartMillis = context.getClockMillis();
   }
 
@@ -241,6 +243,15 @@ public final class WorkerSlot {
       return true;
     }
     return false;
+  }
+
+  void markMoved() {
+    moved = true;
+  }
+
+  /** Returns whether a move has stopped a working process, and its successor is still starting. */
+  public boolean isMoving() {
+    return moved && status == null && startTimeoutCount == 0 && findAgentName().isPresent();
   }
 
   /** Permits one move between two commits. */

@@ -229,6 +229,7 @@ public final class WorkerSupervisor {
           process.stopProcess(STOP_TIMEOUT);
           process.abandonAgent();
           startProcess(process, agent.name());
+          process.markMoved();
         });
     return target.isPresent();
   }

@@ -33,9 +33,6 @@ final class WorkerTasks {
   private final List<Task> tasks = new ArrayList<>();
   private final Set<WorkerSlot> busyProcesses = new HashSet<>();
 
-  /** Until when the last moved process may still be starting. */
-  private long moveDeadlineMillis = Long.MIN_VALUE;
-
   private record Task(
       long id,
       WorkerRequest request,
@@ -58,9 +55,9 @@ final class WorkerTasks {
     return processes.stream().filter(WorkerSlot::isAvailable).toList();
   }
 
-  /** Returns whether no process is available, and no move of this sweep explains that. */
+  /** Returns whether no process is available, and no move explains that. */
   boolean lacksProcess() {
-    return listAvailableProcesses().isEmpty() && context.getClockMillis() >= moveDeadlineMillis;
+    return listAvailableProcesses().isEmpty() && processes.stream().noneMatch(WorkerSlot::isMoving);
   }
 
   boolean hasTasks() {
@@ -111,9 +108,8 @@ final class WorkerTasks {
     List<WorkerSlot> available = listAvailableProcesses();
     if (context.getClockMillis() - sinceMillis >= moveDelayMillis
         && available.stream().map(WorkerTasks::getHost).distinct().toList().equals(List.of(host))
-        && moveThrottle.tryAcquire()
-        && workers.moveProcess(available.getFirst())) {
-      moveDeadlineMillis = context.getClockMillis() + moveDelayMillis;
+        && moveThrottle.tryAcquire()) {
+      workers.moveProcess(available.getFirst());
     }
   }
 
