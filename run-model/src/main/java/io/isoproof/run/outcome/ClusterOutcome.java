@@ -95,6 +95,10 @@ public record ClusterOutcome(
     return "The final sweep did not finish (" + cause + "), so lost writes would go unnoticed.";
   }
 
+  Optional<Finding> findUnknownCause() {
+    return findings.stream().filter(cause -> cause.kind() == RunOutcome.Kind.UNKNOWN).findFirst();
+  }
+
   public RunOutcome.Kind decideKind() {
     return Finding.decideKind(findings);
   }

@@ -1,8 +1,8 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.log.ClusterSwept.NodeResult;
-import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.HealthCheck.Status;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -14,27 +14,26 @@ final class ConvergenceCheck {
 
   static HealthCheck evaluateCheck(RunLog log, Predicate<String> includedNodes) {
     List<NodeResult> nodes =
-        log.listSweeps().stream()
-            .flatMap(sweep -> sweep.nodes().stream())
-            .filter(node -> includedNodes.test(node.node()))
-            .toList();
+        log.listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()).toList();
     if (nodes.isEmpty()) {
-      return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "the run had no final sweep");
+      return new HealthCheck(NAME, Status.SKIPPED, "the run had no final sweep");
     }
-    List<String> exemptions = describeNodes(nodes, Status.EXEMPT);
-    return HealthCheck.createResult(
-            NAME,
-            describeNodes(nodes, Status.FAILED),
-            describeNodes(nodes, Status.LAGGING, Status.NOT_CHECKED),
-            "the recent keys were read on %d of %d nodes, and no append is missing there"
-                .formatted(nodes.size() - exemptions.size(), nodes.size()))
-        .withExemptions("", exemptions);
+    HealthCheck.Evidence evidence = new HealthCheck.Evidence(includedNodes);
+    nodes.forEach(
+        node -> evidence.addNodeText(convertStatus(node), node.node(), " " + node.detail()));
+    long passedCount = nodes.stream().filter(node -> convertStatus(node) == Status.PASSED).count();
+    return evidence.decideCheck(
+        NAME,
+        "the recent keys were read on %d of %d nodes, and no append is missing there"
+            .formatted(passedCount, nodes.size()));
   }
 
-  private static List<String> describeNodes(List<NodeResult> nodes, Status... statuses) {
-    return nodes.stream()
-        .filter(node -> List.of(statuses).contains(node.status()))
-        .map(node -> node.node() + " " + node.detail())
-        .toList();
+  private static Status convertStatus(NodeResult node) {
+    return switch (node.status()) {
+      case PASSED -> Status.PASSED;
+      case FAILED -> Status.FAILED;
+      case LAGGING, NOT_CHECKED, STUCK -> Status.NOT_CHECKED;
+      case EXEMPT -> Status.PARTLY_CHECKED;
+    };
   }
 }

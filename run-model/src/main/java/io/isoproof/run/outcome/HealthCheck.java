@@ -2,8 +2,12 @@ package io.isoproof.run.outcome;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.run.schedule.Keywords;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -33,25 +37,37 @@ public record HealthCheck(String name, Status status, String detail) {
     }
   }
 
-  /** Evidence of a failure stands, whatever else is {@code missingEvidence}. */
-  static HealthCheck createResult(
-      String name, List<String> failures, List<String> missingEvidence, String passDetail) {
-    if (!failures.isEmpty()) {
-      return new HealthCheck(name, Status.FAILED, joinFindings(failures));
-    }
-    return missingEvidence.isEmpty()
-        ? new HealthCheck(name, Status.PASSED, passDetail)
-        : new HealthCheck(name, Status.NOT_CHECKED, joinFindings(missingEvidence));
-  }
+  /** Collects what a check saw on the nodes. Not thread-safe. */
+  static final class Evidence {
+    private final Map<Status, List<String>> textsByStatus = new EnumMap<>(Status.class);
+    private final Predicate<String> includedNodes;
 
-  /**
-   * Turns a pass into a partial one if there are {@code exemptions}, listed after {@code label}.
-   */
-  HealthCheck withExemptions(String label, List<String> exemptions) {
-    return status == Status.PASSED && !exemptions.isEmpty()
-        ? new HealthCheck(
-            name, Status.PARTLY_CHECKED, detail + "; " + label + joinFindings(exemptions))
-        : this;
+    Evidence(Predicate<String> includedNodes) {
+      this.includedNodes = includedNodes;
+    }
+
+    /** Adds {@code text}, which follows the name of {@code node}, if that node is included. */
+    void addNodeText(Status status, String node, String text) {
+      if (includedNodes.test(node)) {
+        addText(status, node + text);
+      }
+    }
+
+    void addText(Status status, String text) {
+      textsByStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(text);
+    }
+
+    /** A failure stands, whatever evidence is missing. */
+    HealthCheck decideCheck(String name, String passDetail) {
+      for (Status status : List.of(Status.FAILED, Status.NOT_CHECKED, Status.PARTLY_CHECKED)) {
+        List<String> texts = textsByStatus.get(status);
+        if (texts != null) {
+          String prefix = status == Status.PARTLY_CHECKED ? passDetail + "; " : "";
+          return new HealthCheck(name, status, prefix + joinFindings(texts));
+        }
+      }
+      return new HealthCheck(name, Status.PASSED, passDetail);
+    }
   }
 
   /** Quotes the first few of {@code findings}, and counts the others. */

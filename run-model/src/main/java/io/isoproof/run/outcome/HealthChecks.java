@@ -38,10 +38,9 @@ final class HealthChecks {
     String detail =
         "the longest outage took %s, and the limit is %s"
             .formatted(Quantities.formatMillis(outageMillis), Quantities.formatDuration(limit));
-    return HealthCheck.createResult(
+    return new HealthCheck(
         "max-outage",
-        outageMillis > limit.toMillis() ? List.of(detail) : List.of(),
-        List.of(),
+        outageMillis > limit.toMillis() ? HealthCheck.Status.FAILED : HealthCheck.Status.PASSED,
         detail);
   }
 }

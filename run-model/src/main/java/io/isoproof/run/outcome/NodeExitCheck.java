@@ -5,10 +5,8 @@ import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
-import java.util.ArrayList;
-import java.util.List;
+import io.isoproof.run.outcome.HealthCheck.Status;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The health check {@code node-exits}. */
 final class NodeExitCheck {
@@ -23,44 +21,31 @@ final class NodeExitCheck {
     if (log.findRunStart()
         .filter(run -> !run.configuration().database().managesNodes())
         .isPresent()) {
-      return new HealthCheck(NAME, HealthCheck.Status.SKIPPED, "no agent observes attached nodes");
+      return new HealthCheck(NAME, Status.SKIPPED, "no agent observes attached nodes");
     }
     NodeTimeline timeline = log.getNodeTimeline();
     ExemptNodes exemptNodes = log.getExemptNodes();
-    Predicate<String> isExempt = exemptNodes::isExempt;
-    List<NodeChanged> unobserved = timeline.listUnobserved();
-    List<String> failures =
-        new ArrayList<>(describeChanges(timeline.listFailures(), includedNodes).toList());
-    failures.addAll(LogPatternCheck.listCrashes(log, includedNodes));
-    timeline.listRepeatedExits(MIN_FAILED_START_COUNT).stream()
-        .filter(change -> timeline.hasBeenUp(change.node()))
-        .filter(change -> includedNodes.test(change.node()) && !exemptNodes.isStuck(change.node()))
-        .forEach(
-            change ->
-                failures.add(change.node() + " never became ready again: it " + change.reason()));
-    return HealthCheck.createResult(
-            NAME,
-            failures,
-            Stream.concat(
-                    describeChanges(unobserved, includedNodes.and(isExempt.negate())),
-                    LogPatternCheck.listMissingCrashEvidence(log, includedNodes).stream())
-                .toList(),
-            "no ready node exited on its own, and none failed in a requested stop")
-        .withExemptions(
-            "lost or stuck: ", describeChanges(unobserved, includedNodes.and(isExempt)).toList());
-  }
-
-  private static Stream<String> describeChanges(
-      List<NodeChanged> changes, Predicate<String> nodes) {
-    return changes.stream()
-        .filter(change -> nodes.test(change.node()))
-        .map(
-            change ->
-                change.node()
-                    + " "
-                    + change.reason()
-                    + (change.failed()
-                        ? ""
-                        : " since " + Quantities.formatMillis(change.elapsedMillis())));
+    HealthCheck.Evidence evidence = new HealthCheck.Evidence(includedNodes);
+    for (NodeChanged change : timeline.listUnobserved()) {
+      String text =
+          " " + change.reason() + " since " + Quantities.formatMillis(change.elapsedMillis());
+      if (exemptNodes.isExempt(change.node())) {
+        evidence.addNodeText(Status.PARTLY_CHECKED, change.node(), " is lost or stuck, and" + text);
+      } else {
+        evidence.addNodeText(Status.NOT_CHECKED, change.node(), text);
+      }
+    }
+    for (NodeChanged change : timeline.listFailures()) {
+      evidence.addNodeText(Status.FAILED, change.node(), " " + change.reason());
+    }
+    LogPatternCheck.addLogEvidence(log, true, evidence);
+    for (NodeChanged change : timeline.listRepeatedExits(MIN_FAILED_START_COUNT)) {
+      if (timeline.hasBeenUp(change.node()) && !exemptNodes.isStuck(change.node())) {
+        evidence.addNodeText(
+            Status.FAILED, change.node(), " never became ready again: it " + change.reason());
+      }
+    }
+    return evidence.decideCheck(
+        NAME, "no ready node exited on its own, and none failed in a requested stop");
   }
 }

@@ -43,13 +43,7 @@ public record RunEvidence(
     NodeLoss.findExcessLoss(log).map(Finding::createUnknown).ifPresent(findings::add);
     duration.findInsufficientDuration().map(Finding::createUnknown).ifPresent(findings::add);
     List<Finding> untested =
-        clusters.stream()
-            .flatMap(
-                cluster ->
-                    cluster.findings().stream()
-                        .filter(finding -> finding.kind() == RunOutcome.Kind.UNKNOWN)
-                        .limit(1))
-            .toList();
+        clusters.stream().flatMap(cluster -> cluster.findUnknownCause().stream()).toList();
     untested.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT).forEach(findings::add);
     if (untested.size() > MAX_DESCRIBED_CLUSTER_COUNT) {
       findings.add(
@@ -63,23 +57,21 @@ public record RunEvidence(
     return findings;
   }
 
+  /** Returns whether {@code fault} ends stuck on a machine that is not lost. */
   static boolean failsRun(FaultRecord fault) {
     return fault.state() == FaultState.STUCK && !fault.isStuckOnlyOnLostMachines();
   }
 
-  /** Returns a finding unless each of {@code stuckFaults} is stuck only on lost machines. */
   static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults) {
     List<FaultRecord> faults = stuckFaults.stream().filter(RunEvidence::failsRun).toList();
-    return faults.stream()
-        .findFirst()
-        .map(
-            first ->
-                new Finding(
-                    RunOutcome.Kind.STUCK_FAULT,
-                    "Fault %d (%s) is stuck%s."
-                        .formatted(
-                            first.id(),
-                            first.specification().formatDescription(),
-                            faults.size() == 1 ? "" : ", the first of " + faults.size())));
+    if (faults.isEmpty()) {
+      return Optional.empty();
+    }
+    FaultRecord first = faults.getFirst();
+    String others = faults.size() == 1 ? "" : ", the first of " + faults.size();
+    String text =
+        "Fault %d (%s) is stuck%s."
+            .formatted(first.id(), first.specification().formatDescription(), others);
+    return Optional.of(new Finding(RunOutcome.Kind.STUCK_FAULT, text));
   }
 }
