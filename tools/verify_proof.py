@@ -43,7 +43,8 @@ CLAIM = (
 )
 OPERATION = ({"kind": "append", "key": str, "element": str}, {"kind": "read", "key": str, "elements": ([str], None)})
 TRANSACTION = {
-    **dict.fromkeys(["rank", "process"], LONG),
+    "rank": LONG,
+    "process": (LONG, str),
     **dict.fromkeys(["node", "error", "databaseTransactionId"], TEXT_OR_NULL),
     "id": str,
     "outcome": ("ok", "fail", "indeterminate"),

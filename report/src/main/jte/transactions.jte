@@ -9,7 +9,7 @@
     !{var transaction = labelled.transaction();}
     <tr>
       <td><b>${labelled.label()}</b>@if(transaction.sweep()) (final sweep)@endif
-        <div class="note">ID ${transaction.id()}, process ${transaction.process()}</div>
+        <div class="note">ID ${transaction.id()}, process ${Limits.truncateText(transaction.process().toString())}</div>
         @if(transaction.databaseTransactionId() != null)<div class="note">database ID ${Limits.truncateText(transaction.databaseTransactionId())}</div>@endif
       </td>
       <td class="operations">@for(var operation : labelled.operations())<span>@template.sentence(sentence = operation)</span> @endfor</td>

@@ -106,6 +106,11 @@ public interface HistorySource extends AutoCloseable {
     return Long.toString(element);
   }
 
+  /** Returns a process ID as the original history wrote it. */
+  default String formatProcess(long process) {
+    return Long.toString(process);
+  }
+
   /** Returns the control records, ordered by coordinator epoch and then by sequence. */
   default List<ControlRecord> getControlRecords() {
     return List.of();

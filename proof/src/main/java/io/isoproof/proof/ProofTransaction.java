@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record ProofTransaction(
     long rank,
     String id,
-    long process,
+    ProofProcess process,
     Outcome outcome,
     boolean sweep,
     List<Operation> operations,
@@ -35,7 +35,7 @@ public record ProofTransaction(
     return new ProofTransaction(
         rank,
         recorded.id(),
-        recorded.process(),
+        ProofProcess.fromId(history, recorded.process()),
         recorded.outcome(),
         recorded.sweep(),
         recorded.microOperations().stream()

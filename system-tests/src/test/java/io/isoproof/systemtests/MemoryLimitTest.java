@@ -84,6 +84,36 @@ class MemoryLimitTest {
     assertThat(result.standardOutput()).contains("forbidden anomalies: incompatible-order.");
   }
 
+  @ExtendedTest
+  @ParameterizedTest
+  @CsvSource({"ok, G-single-item", "fail, G1a"})
+  void transactionsOfManyKeysAreProven(String writerType, String expectedType) throws Exception {
+    int keyCount = 200_000;
+    String appends =
+        IntStream.range(0, keyCount).mapToObj("[:append %d 1]"::formatted).collect(joining());
+    String reads =
+        IntStream.range(0, keyCount)
+            .mapToObj(key -> "[:r %d [%s]]".formatted(key, key % 2 == 0 ? "" : "1"))
+            .collect(joining());
+    Files.writeString(
+        directory.resolve("history.edn"),
+        """
+        {:type :invoke, :process 0, :value [%1$s]}
+        {:type :%2$s, :process 0, :value [%1$s]}
+        {:type :invoke, :process 1, :value [%3$s]}
+        {:type :ok, :process 1, :value [%3$s]}
+        """
+            .formatted(appends, writerType, reads));
+
+    Result result =
+        IsoproofProcess.runCommand(
+            directory, "check", "history.edn", "-c=serializable", "--memory=512m", "-d=output");
+
+    assertThat(result.exitCode()).as(result.standardError()).isEqualTo(1);
+    assertThat(directory.resolve("output/proofs").toFile().list())
+        .containsExactly(expectedType + "-1.json");
+  }
+
   @Test
   void limitBelowTheMinimumIsRefusedBeforeTheHistoryIsRead() throws Exception {
     assertInputError(

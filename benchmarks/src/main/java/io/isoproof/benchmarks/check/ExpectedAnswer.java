@@ -88,6 +88,6 @@ record ExpectedAnswer(GeneratorOptions options, ConsistencyModel model) {
 
   private static boolean hasPlantedTransaction(Proof proof) {
     return proof.transactions().stream()
-        .anyMatch(transaction -> ProcessIds.isPlanted(transaction.process()));
+        .anyMatch(transaction -> ProcessIds.isPlanted((Long) transaction.process().value()));
   }
 }

@@ -16,10 +16,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 
 /** Reduces closed walks to minimal cycles. One thread owns an instance. */
@@ -100,7 +102,7 @@ final class CycleMinimizer {
       List<LoadedTransaction> members, List<ReadReference> conflictingReads) {
     InducedSubgraph graph = new InducedSubgraph(members.size());
     addOrderEdges(graph, members);
-    groupByKey(members).forEach((key, users) -> addDataEdges(graph, key, users, conflictingReads));
+    forEachSharedKey(members, (key, users) -> addDataEdges(graph, key, users, conflictingReads));
     return graph;
   }
 
@@ -153,23 +155,28 @@ final class CycleMinimizer {
                 new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank())));
   }
 
-  /** Returns the transactions by vertex for each key on which two of them can conflict. */
-  private static Map<Long, Map<Integer, LoadedTransaction>> groupByKey(
-      List<LoadedTransaction> members) {
-    Map<Long, Map<Integer, LoadedTransaction>> usersByKey = new TreeMap<>();
+  /** Passes each key on which two members can conflict, in order, with its users by vertex. */
+  private static void forEachSharedKey(
+      List<LoadedTransaction> members, BiConsumer<Long, Map<Integer, LoadedTransaction>> consumer) {
+    record KeyUse(long key, int vertex) {}
+    List<KeyUse> uses = new ArrayList<>();
     for (int vertex = 0; vertex < members.size(); vertex++) {
       for (long key : members.get(vertex).getKeys()) {
-        usersByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(vertex, members.get(vertex));
+        uses.add(new KeyUse(key, vertex));
       }
     }
-    usersByKey
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().size() == 1
-                    || entry.getValue().values().stream()
-                        .allMatch(user -> user.getAppends(entry.getKey()).isEmpty()));
-    return usersByKey;
+    uses.sort(Comparator.comparingLong(KeyUse::key));
+    for (int index = 0; index < uses.size(); ) {
+      long key = uses.get(index).key();
+      Map<Integer, LoadedTransaction> users = new TreeMap<>();
+      for (; index < uses.size() && uses.get(index).key() == key; index++) {
+        users.put(uses.get(index).vertex(), members.get(uses.get(index).vertex()));
+      }
+      if (users.size() > 1
+          && users.values().stream().anyMatch(user -> !user.getAppends(key).isEmpty())) {
+        consumer.accept(key, users);
+      }
+    }
   }
 
   /**

@@ -10,8 +10,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -42,6 +44,13 @@ final class InducedSubgraph {
           EdgeKind.READ_WRITE);
 
   private final List<List<Prefix>> prefixesByVertex;
+
+  /**
+   * Each relation's kind, and then its targets and the complements of its sources in their order.
+   * Large transactions have the same edges on many keys, and only the first key's are kept.
+   */
+  private final Set<IntList> signatures = new HashSet<>();
+
   private final BreadthFirstSearch search = new BreadthFirstSearch();
 
   /** A vertex precedes each other one whose {@code targetValue} exceeds its {@code sourceValue}. */
@@ -110,13 +119,25 @@ final class InducedSubgraph {
     targets.sort(Comparator.comparingLong(Endpoint::targetValue));
     IntList sources = new IntArrayList(0);
     Relation relation = new Relation(kind, sources, factory);
+    IntList prefixLengths = new IntArrayList(targets.size());
+    IntList signature = IntArrayList.of(kind);
     for (Endpoint target : targets) {
       while (sources.size() < sorted.size()
           && sorted.get(sources.size()).sourceValue() < target.targetValue()) {
+        signature.add(~sorted.get(sources.size()).vertex());
         sources.add(sorted.get(sources.size()).vertex());
       }
-      if (!sources.isEmpty()) {
-        prefixesByVertex.get(target.vertex()).add(new Prefix(relation, sources.size()));
+      signature.add(target.vertex());
+      prefixLengths.add(sources.size());
+    }
+    if (sources.isEmpty() || !signatures.add(signature)) {
+      return;
+    }
+    for (int index = 0; index < targets.size(); index++) {
+      if (prefixLengths.getInt(index) > 0) {
+        prefixesByVertex
+            .get(targets.get(index).vertex())
+            .add(new Prefix(relation, prefixLengths.getInt(index)));
       }
     }
   }

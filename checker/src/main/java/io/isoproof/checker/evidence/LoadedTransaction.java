@@ -4,50 +4,64 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.proof.ReadReference;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A transaction from the history's slow path, with its appends and ok reads indexed by key. */
 final class LoadedTransaction {
   private final long rank;
   private final RecordedTransaction recorded;
-  private final Map<Long, KeyAccess> accesses = new LinkedHashMap<>();
+
+  /** The distinct keys in ascending order. The other lists are grouped by key in that order. */
+  private final LongArrayList keys = new LongArrayList();
+
+  private final LongArrayList appends = new LongArrayList();
+  private final List<ObservedRead> reads = new ArrayList<>();
+  private final IntArrayList appendOffsets = new IntArrayList();
+  private final IntArrayList readOffsets = new IntArrayList();
 
   /** A read with a result, and the number of the transaction's appends to its key before it. */
   record ObservedRead(ReadReference reference, LongList values, int earlierAppendCount) {}
-
-  /** What the transaction did to one key, in order. */
-  record KeyAccess(LongList appends, List<ObservedRead> reads) {}
 
   LoadedTransaction(long rank, RecordedTransaction recorded) {
     this.rank = rank;
     this.recorded = recorded;
     List<MicroOperation> operations = recorded.microOperations();
-    for (int index = 0; index < operations.size(); index++) {
+    int[] indexes = IntStream.range(0, operations.size()).toArray();
+    IntArrays.stableSort(
+        indexes,
+        (first, second) -> Long.compare(operations.get(first).key(), operations.get(second).key()));
+    for (int index : indexes) {
       MicroOperation operation = operations.get(index);
-      KeyAccess access =
-          accesses.computeIfAbsent(
-              operation.key(), _ -> new KeyAccess(new LongArrayList(), new ArrayList<>()));
+      if (keys.isEmpty() || keys.topLong() != operation.key()) {
+        keys.add(operation.key());
+        addOffsets();
+      }
       if (operation instanceof MicroOperation.Append append) {
-        access.appends().add(append.value());
+        appends.add(append.value());
       } else if (isOk()
           && operation instanceof MicroOperation.Read(_, List<Long> values)
           && values != null) {
-        access
-            .reads()
-            .add(
-                new ObservedRead(
-                    new ReadReference(rank, index),
-                    new LongArrayList(values),
-                    access.appends().size()));
+        reads.add(
+            new ObservedRead(
+                new ReadReference(rank, index),
+                new LongArrayList(values),
+                appends.size() - appendOffsets.topInt()));
       }
     }
+    addOffsets();
+  }
+
+  private void addOffsets() {
+    appendOffsets.add(appends.size());
+    readOffsets.add(reads.size());
   }
 
   static boolean isPrefix(LongList prefix, LongList list) {
@@ -66,18 +80,26 @@ final class LoadedTransaction {
     return recorded.outcome() == Outcome.OK;
   }
 
-  Set<Long> getKeys() {
-    return accesses.keySet();
+  LongList getKeys() {
+    return keys;
   }
 
   LongList getAppends(long key) {
-    KeyAccess access = accesses.get(key);
-    return access == null ? LongList.of() : access.appends();
+    int index = findKeyIndex(key);
+    return index < 0
+        ? LongList.of()
+        : appends.subList(appendOffsets.getInt(index), appendOffsets.getInt(index + 1));
   }
 
   List<ObservedRead> getReads(long key) {
-    KeyAccess access = accesses.get(key);
-    return access == null ? List.of() : access.reads();
+    int index = findKeyIndex(key);
+    return index < 0
+        ? List.of()
+        : reads.subList(readOffsets.getInt(index), readOffsets.getInt(index + 1));
+  }
+
+  private int findKeyIndex(long key) {
+    return Arrays.binarySearch(keys.elements(), 0, keys.size(), key);
   }
 
   /** Returns the first read of {@code key} that matches. Inference guarantees that one exists. */

@@ -138,6 +138,11 @@ final class TransactionCache implements HistorySource {
   }
 
   @Override
+  public String formatProcess(long process) {
+    return history.formatProcess(process);
+  }
+
+  @Override
   public String formatElement(long element) {
     return history.formatElement(element);
   }

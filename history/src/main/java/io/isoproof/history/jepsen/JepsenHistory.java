@@ -132,6 +132,11 @@ public final class JepsenHistory implements HistorySource {
   }
 
   @Override
+  public String formatProcess(long process) {
+    return names.formatValue(process);
+  }
+
+  @Override
   public String formatElement(long element) {
     return names.formatValue(element);
   }

@@ -70,7 +70,9 @@ final class NameTable {
   }
 
   String formatValue(long value) {
-    return isNameCode(value) ? new String(getBytes(getIndex(value)), UTF_8) : Long.toString(value);
+    return isNameCode(value) && getIndex(value) < nameCount
+        ? new String(getBytes(getIndex(value)), UTF_8)
+        : Long.toString(value);
   }
 
   /** Returns the names in the order of their codes. */

@@ -139,6 +139,11 @@ public final class RunHistory extends BlockHistory {
   }
 
   @Override
+  public String formatProcess(long process) {
+    return importMetadata.formatValue(process);
+  }
+
+  @Override
   public String formatElement(long element) {
     return importMetadata.formatValue(element);
   }

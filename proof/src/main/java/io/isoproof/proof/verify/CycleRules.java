@@ -69,8 +69,10 @@ final class CycleRules {
       case Edge.ProcessOrder(long from, long to) ->
           requireThat(
               from < to
-                  && evidence.requireOutcome(from, Outcome.OK).process()
-                      == evidence.getTransaction(to).process(),
+                  && evidence
+                      .requireOutcome(from, Outcome.OK)
+                      .process()
+                      .equals(evidence.getTransaction(to).process()),
               "transaction %s does not precede transaction %s in one process",
               from,
               to);

@@ -5,6 +5,7 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.LongestReads;
+import io.isoproof.proof.ProofProcess;
 import io.isoproof.proof.ProofTransaction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
@@ -92,13 +93,15 @@ final class HistorySearch {
   }
 
   private Optional<ProofTransaction> findOriginalInBlock(int blockIndex, ProofTransaction quoted) {
+    ProofProcess process = quoted.process().resolveName(history);
     return findInBlock(
         blockIndex,
         block -> {
           history.readBlockWithWallTimes(blockIndex, block);
           return IntStream.range(0, block.getRowCount())
-              .filter(row -> block.getProcesses()[row] == quoted.process())
-              .filter(row -> block.getWallStartMicros()[row] == quoted.timing().wallStartMicros());
+              .filter(row -> block.getWallStartMicros()[row] == quoted.timing().wallStartMicros())
+              .filter(
+                  row -> ProofProcess.fromId(history, block.getProcesses()[row]).equals(process));
         },
         recorded -> recorded.id().equals(quoted.id()));
   }

@@ -66,7 +66,7 @@ public final class HistoryVerifier {
         new ProofTransaction(
             original.rank(),
             quoted.id(),
-            quoted.process(),
+            quoted.process().resolveName(history),
             quoted.outcome(),
             quoted.sweep(),
             quoted.operations(),

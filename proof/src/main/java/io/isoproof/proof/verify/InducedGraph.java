@@ -11,13 +11,16 @@ import io.isoproof.proof.Operation;
 import io.isoproof.proof.OrderScope;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
+import io.isoproof.proof.ReadReference;
 import io.isoproof.proof.verify.KeyObservations.DerivedEdge;
 import io.isoproof.proof.verify.OrderedEdges.Position;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +32,10 @@ import java.util.stream.Stream;
  * owns an instance.
  */
 final class InducedGraph {
+  /** The vertex of a read that only shows a key's order. */
+  private static final int WITNESS = -1;
+
+  private final Set<EdgeSet> addedEdges = new HashSet<>();
   private final CycleClass cycleClass;
   private final List<ProofTransaction> vertices;
   private final List<List<Source>> sourcesByVertex;
@@ -36,17 +43,25 @@ final class InducedGraph {
   /** A vertex as a source of some edges. */
   record Source(OrderedEdges edges, Position position) {}
 
+  private record EdgeSet(
+      boolean isAntiDependency, List<Position> sources, List<Position> targets) {}
+
+  private record KeyUse(ProofTransaction transaction, int index, int vertex) {
+    Operation getOperation() {
+      return transaction.operations().get(index);
+    }
+
+    String getKey() {
+      return getOperation().key();
+    }
+  }
+
   InducedGraph(Proof proof, Claim.Cycle cycle, Evidence evidence) {
     List<Edge> edges = cycle.edges();
     cycleClass = cycle.classifyAnomaly().getCycleClass();
     vertices = edges.stream().map(edge -> evidence.getTransaction(edge.from())).toList();
     sourcesByVertex = Stream.<List<Source>>generate(ArrayList::new).limit(edges.size()).toList();
-    Map<String, KeyObservations> keys = observeKeys(edges, evidence);
-    cycle.conflictingReads().stream()
-        .map(evidence::resolveRead)
-        .forEach(
-            read -> keys.computeIfAbsent(read.key(), _ -> new KeyObservations()).addWitness(read));
-    keys.values().forEach(key -> key.deriveEdges(this::addDataEdges));
+    addKeyEdges(listKeyUses(cycle, evidence), evidence);
     if (proof.type().getOrderScope().includes(OrderScope.PROCESS)) {
       addOrderEdges(ProofTransaction::process, ProofTransaction::rank, ProofTransaction::rank);
     }
@@ -61,28 +76,52 @@ final class InducedGraph {
     return sourcesByVertex.get(vertex);
   }
 
-  private Map<String, KeyObservations> observeKeys(List<Edge> edges, Evidence evidence) {
-    Map<String, KeyObservations> keys = new HashMap<>();
+  /** Returns the operations of the cycle and the reads that it cites, sorted by key. */
+  private List<KeyUse> listKeyUses(Claim.Cycle cycle, Evidence evidence) {
+    List<KeyUse> uses = new ArrayList<>();
+    List<ReadReference> witnesses = new ArrayList<>(cycle.conflictingReads());
     for (int vertex = 0; vertex < vertices.size(); vertex++) {
       ProofTransaction transaction = vertices.get(vertex);
       for (int index = 0; index < transaction.operations().size(); index++) {
-        Operation operation = transaction.operations().get(index);
-        KeyObservations key = keys.computeIfAbsent(operation.key(), _ -> new KeyObservations());
-        switch (operation) {
-          case Operation.Append append -> key.addAppend(vertex, append.element());
-          case Operation.Read read -> {
-            if (transaction.outcome() == Outcome.OK && read.elements() != null) {
-              key.addRead(vertex, evidence.resolveRead(transaction.rank(), index));
-            }
+        uses.add(new KeyUse(transaction, index, vertex));
+      }
+      if (cycle.edges().get(vertex) instanceof Edge.WriteWrite edge) {
+        witnesses.add(edge.witness());
+      }
+    }
+    for (ReadReference witness : witnesses) {
+      uses.add(new KeyUse(evidence.resolveRead(witness).reader(), witness.operation(), WITNESS));
+    }
+    uses.sort(Comparator.comparing(KeyUse::getKey));
+    return uses;
+  }
+
+  /** Holds the observations of one key at a time, because a transaction can have many keys. */
+  private void addKeyEdges(List<KeyUse> uses, Evidence evidence) {
+    for (int index = 0; index < uses.size(); ) {
+      String key = uses.get(index).getKey();
+      KeyObservations observations = new KeyObservations();
+      while (index < uses.size() && uses.get(index).getKey().equals(key)) {
+        addObservation(uses.get(index++), evidence, observations);
+      }
+      observations.deriveEdges(this::addDataEdges);
+    }
+  }
+
+  private static void addObservation(KeyUse use, Evidence evidence, KeyObservations observations) {
+    switch (use.getOperation()) {
+      case Operation.Append append -> observations.addAppend(use.vertex(), append.element());
+      case Operation.Read read -> {
+        if (use.transaction().outcome() == Outcome.OK && read.elements() != null) {
+          ResolvedRead resolved = evidence.resolveRead(use.transaction().rank(), use.index());
+          if (use.vertex() == WITNESS) {
+            observations.addWitness(resolved);
+          } else {
+            observations.addRead(use.vertex(), resolved);
           }
         }
       }
-      if (edges.get(vertex) instanceof Edge.WriteWrite edge) {
-        keys.computeIfAbsent(edge.key(), _ -> new KeyObservations())
-            .addWitness(evidence.resolveRead(edge.witness()));
-      }
     }
-    return keys;
   }
 
   private void addDataEdges(DerivedEdge kind, List<Position> sources, List<Position> targets) {
@@ -132,13 +171,13 @@ final class InducedGraph {
 
   /** Adds edges from the ok transactions, among those with an equal {@code group}. */
   private void addOrderEdges(
-      ToLongFunction<ProofTransaction> group,
+      Function<ProofTransaction, Object> group,
       ToLongFunction<ProofTransaction> sourceValue,
       ToLongFunction<ProofTransaction> targetValue) {
     for (List<Integer> members :
         IntStream.range(0, vertices.size())
             .boxed()
-            .collect(Collectors.groupingBy(vertex -> group.applyAsLong(vertices.get(vertex))))
+            .collect(Collectors.groupingBy(vertex -> group.apply(vertices.get(vertex))))
             .values()) {
       addEdges(
           false,
@@ -157,6 +196,11 @@ final class InducedGraph {
   }
 
   private void addEdges(boolean isAntiDependency, List<Position> sources, List<Position> targets) {
+    if (sources.isEmpty()
+        || targets.isEmpty()
+        || !addedEdges.add(new EdgeSet(isAntiDependency, sources, targets))) {
+      return;
+    }
     OrderedEdges edges = new OrderedEdges(isAntiDependency, targets);
     sources.forEach(source -> sourcesByVertex.get(source.vertex()).add(new Source(edges, source)));
   }

@@ -106,6 +106,10 @@ class ProofJsonTest {
       "rank":0             | "rank":0.0
       "rank":0             | "rank":"0"
       "rank":0             | "rank":0,"extra":0
+      "process":10         | "process":null
+      "process":10         | "process":10.0
+      "process":10         | "process":[10]
+      "process":10         | "process":9223372036854775808
       "key":"7"            | "key":7
       "outcome":"ok"       | "outcome":0
       "elements":["2"]     | "elements":["2",null]

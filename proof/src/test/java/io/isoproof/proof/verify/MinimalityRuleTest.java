@@ -101,7 +101,7 @@ class MinimalityRuleTest {
     for (ProofTransaction from : transactions) {
       for (ProofTransaction to : transactions) {
         reads.forEach((reference, read) -> addDataEdges(edges, from, to, reference, read));
-        if (from.process() == to.process() && from.rank() < to.rank()) {
+        if (from.process().equals(to.process()) && from.rank() < to.rank()) {
           edges.add(new Edge.ProcessOrder(from.rank(), to.rank()));
         }
         if (from.timing().endStamp() < to.timing().startStamp()) {
