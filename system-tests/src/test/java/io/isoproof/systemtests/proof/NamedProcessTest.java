@@ -58,7 +58,7 @@ class NamedProcessTest {
     checkHistory("history.edn");
     Proof proof = ProofJson.readProof(directory.resolve(PROOF_FILE));
     long processId;
-    try (HistorySource history = JepsenHistory.readFile(file, new JepsenOptions())) {
+    try (HistorySource history = JepsenHistory.readFile(file, new JepsenOptions(null, null))) {
       processId = history.getTransaction(0).process();
     }
     List<ProofTransaction> transactions =
