@@ -52,7 +52,7 @@ final class LoadedTransaction {
         reads.add(
             new ObservedRead(
                 new ReadReference(rank, index),
-                new LongArrayList(values),
+                values instanceof LongList list ? list : new LongArrayList(values),
                 appends.size() - appendOffsets.topInt()));
       }
     }

@@ -99,6 +99,8 @@ final class KeyPartition {
             index.replaceEntry(state.key, handle, archive.archiveKey(state, true));
           }
         });
+    activeKeys.reduceBudget();
+    activeKeys.selectExcessStates().forEach(state -> archiveKey(state, true, archive));
   }
 
   /** Visits the active and the unfinished keys that {@code filter} accepts, in ascending order. */

@@ -25,8 +25,8 @@ public final class ActiveKeys {
 
   private static final int MAX_HEAP_ARRAY_LENGTH = 1 << 17;
   private static final int SCAN_INTERVAL_RANKS_PER_STATE = 256;
+  private static final int FINAL_BUDGET_DIVISOR = 4;
 
-  private final long budgetBytes;
   private final long minIdleRanks;
   private final long maxIdleRanks;
   private final ElementAllocator allocator;
@@ -39,6 +39,7 @@ public final class ActiveKeys {
 
   private final List<KeyState> spareStates = new ArrayList<>();
   private final Prefetcher prefetcher = new Prefetcher();
+  private long budgetBytes;
   private long usedBytes;
   private long nextScanRank;
 
@@ -126,6 +127,13 @@ public final class ActiveKeys {
     prefetcher.consumeSum(sum);
     retired.removeIf(state -> !updateDueRank(state, rank));
     return retired;
+  }
+
+  /** Keeps only a part of the budget, because proofs need the heap after the last block. */
+  public void reduceBudget() {
+    budgetBytes /= FINAL_BUDGET_DIVISOR;
+    spareStates.clear();
+    allocator.trimSpareArrays(0);
   }
 
   /** Returns the least recently used states if the budget is exceeded, and otherwise none. */
