@@ -77,6 +77,6 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
         .loop()
         .runUntil(
             () -> supervisors.faults().getFaultLog().isSettled(exemptAgents),
-            supervisors.faults().computeHealTimeout());
+            context.getTimeouts().computeHealTimeout());
   }
 }

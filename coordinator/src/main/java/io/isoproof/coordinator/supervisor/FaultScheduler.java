@@ -116,11 +116,6 @@ public final class FaultScheduler {
     return faultLog.isClusterSettled(clusterIndex, agent -> !effects.isAgentResponsive(agent));
   }
 
-  /** Returns a time after which every heal is complete or stuck. */
-  public Duration computeHealTimeout() {
-    return context.getTimeouts().computeHealTimeout();
-  }
-
   /** Starts the faults that are due, except those that ended while no coordinator was active. */
   public void startDueFaults(long elapsedMillis) {
     for (int index = handledIndexes.nextClearBit(0);

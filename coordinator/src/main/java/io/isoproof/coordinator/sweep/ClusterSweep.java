@@ -241,7 +241,7 @@ public final class ClusterSweep {
 
   private void pollHeals() {
     if ((supervisors.faults().isClusterSettled(clusterIndex)
-            || getStateMillis() > supervisors.faults().computeHealTimeout().toMillis())
+            || getStateMillis() > context.getTimeouts().computeHealTimeout().toMillis())
         && (tasks.listAvailableProcesses().stream().allMatch(WorkerSlot::isIdle)
             || getStateMillis() > abortMillis + OPTIONAL_WAIT_MILLIS)) {
       enterState(context.host().isFinishRequested() ? State.MARKER : State.PROBE);
