@@ -32,8 +32,10 @@ final class CommitWitnessFinder {
 
   /** Returns the transaction that {@link #findWitness} loads unless it uses the sweep. */
   OptionalLong findFirstReader(LoadedTransaction writer) {
-    return writer.getKeys().stream()
-        .flatMapToLong(
+    return writer
+        .getKeys()
+        .longStream()
+        .flatMap(
             key -> {
               KeyView view = keyLoader.apply(key);
               return writer

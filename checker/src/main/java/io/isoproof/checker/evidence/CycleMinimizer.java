@@ -118,7 +118,9 @@ final class CycleMinimizer {
   /** The graph knows the writers that the sweep read only if a verdict needs them. */
   private boolean hasCertainlyCommitted(LoadedTransaction transaction) {
     return !dependencyGraph.mayHaveAborted(transaction.getRank())
-        || transaction.getKeys().stream()
+        || transaction
+            .getKeys()
+            .longStream()
             .anyMatch(key -> keyLoader.apply(key).isAnySwept(transaction.getAppends(key)));
   }
 
