@@ -130,6 +130,40 @@ class NodeScenarioTest {
   }
 
   @Test
+  void takeoverAfterTheSealKeepsAnUnobservedNodeUnchecked() {
+    try (SimulatedFleet standbyFleet =
+        new SimulatedFleet(new Simulator(1), SimulatedFleet.Layout.DEDICATED, true)) {
+      SimulatedRun sealedRun =
+          new SimulatedRun(standbyFleet, run.configuration, DatabaseDefect.NONE);
+      FailureInjector failures = new FailureInjector(sealedRun);
+      SimulatedMachine hiddenMachine = standbyFleet.getMachine("node-3");
+      sealedRun.scheduleInPhase(
+          RunPhase.RUNNING,
+          5_000,
+          () ->
+              failures.injectMachineFailure(
+                  hiddenMachine, FailureKind.BROKEN_ROUTE, FailureInjector.PERMANENT));
+      sealedRun.scheduleInPhase(
+          RunPhase.CHECKING,
+          0,
+          () -> {
+            failures.repairAll();
+            new FailureInjector(sealedRun).injectFailure(
+                Victim.COORDINATOR, FailureKind.PARTITION, FailureInjector.PERMANENT);
+          });
+
+      sealedRun.awaitEnd();
+
+      assertThat(sealedRun.readLog().getCoordinatorStarts()).as(standbyFleet.simulator::formatTrace).hasSize(2);
+      assertThat(sealedRun.readLog().getNodeTimeline().getState("n3"))
+          .isEqualTo(NodeState.UNOBSERVED);
+      assertThat(sealedRun.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.UNKNOWN);
+      assertThat(new ExpectedFindings(new RunTruth(sealedRun, failures, false)).lacksEvidence())
+          .isNotEqualTo(Certainty.NO);
+    }
+  }
+
+  @Test
   void crashInTheFinalStopFailsTheRunDespiteAnOlderReportInFlight() {
     try (SimulatedFleet slowFleet =
         new SimulatedFleet(new Simulator(1), SimulatedFleet.Layout.DEDICATED, false)) {
