@@ -110,6 +110,8 @@ record ExpectedFindings(RunTruth truth) {
         && brokenMillis - truth.observer.attemptStartMillis
             < truth.run.configuration.timeouts().recovery().toMillis()
         && truth.hasFailure(
+            brokenMillis,
+            brokenMillis + SimulatedFleet.TICK_MILLIS,
             failure -> failure.cutsPower() && failure.machine().equals(node.machine()))
         && truth.getSamples(node).serving().containsAny(brokenMillis, truth.endMillis);
   }

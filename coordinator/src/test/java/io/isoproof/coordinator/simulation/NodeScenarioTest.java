@@ -148,13 +148,16 @@ class NodeScenarioTest {
           0,
           () -> {
             failures.repairAll();
-            new FailureInjector(sealedRun).injectFailure(
-                Victim.COORDINATOR, FailureKind.PARTITION, FailureInjector.PERMANENT);
+            new FailureInjector(sealedRun)
+                .injectFailure(
+                    Victim.COORDINATOR, FailureKind.PARTITION, FailureInjector.PERMANENT);
           });
 
       sealedRun.awaitEnd();
 
-      assertThat(sealedRun.readLog().getCoordinatorStarts()).as(standbyFleet.simulator::formatTrace).hasSize(2);
+      assertThat(sealedRun.readLog().getCoordinatorStarts())
+          .as(standbyFleet.simulator::formatTrace)
+          .hasSize(2);
       assertThat(sealedRun.readLog().getNodeTimeline().getState("n3"))
           .isEqualTo(NodeState.UNOBSERVED);
       assertThat(sealedRun.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.UNKNOWN);

@@ -45,7 +45,7 @@ final class RunObserver {
 
   final Set<Integer> clustersWithLoggedConfirmation = new HashSet<>();
 
-  /** When each cluster's first finished sweep, or else its last result, was logged. */
+  /** When each cluster's last result was first logged. A successor logs a copy of it. */
   final Map<Integer, Long> sweptMillisByCluster = new HashMap<>();
 
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
@@ -54,6 +54,7 @@ final class RunObserver {
   private final Map<SimulatedMachine, MachineSamples> samplesByMachine = new HashMap<>();
   private final List<ClusterSamples> clusters;
   private final Set<Integer> sweptClusters = new HashSet<>();
+  private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
   private boolean stopped;
 
   RunObserver(SimulatedRun run) {
@@ -103,7 +104,7 @@ final class RunObserver {
       lateHealIds.add(fault.id());
     }
     if (record instanceof ClusterSwept sweep) {
-      if (!sweptClusters.contains(sweep.clusterIndex())) {
+      if (loggedSweeps.add(sweep)) {
         sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
       }
       if (sweep.failure() == null) {

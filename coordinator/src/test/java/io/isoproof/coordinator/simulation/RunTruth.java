@@ -109,18 +109,15 @@ final class RunTruth {
   Certainty isLost(SimulatedMachine machine) {
     RunObserver.MachineSamples samples = observer.getSamples(machine);
     // A successor keeps the losses with which a predecessor began the seal.
-    long sealMillis =
-        log.getCoordinatorStarts().size() > 1 && run.hasStartedPhase(RunPhase.SEALING)
-            ? run.getStartMillis(RunPhase.SEALING)
-            : endMillis;
+    long sealMillis = observer.observationEndMillis;
     boolean possible =
         (samples.silent().containsAny(endMillis - DETECTION_MILLIS, endMillis)
                 || samples.silent().containsAny(sealMillis - DETECTION_MILLIS, sealMillis))
             && samples.agentAway().measureMillis(0, endMillis) >= agentTimeoutMillis - 2_000;
-    long sinceMillis = endMillis - agentTimeoutMillis - DETECTION_MILLIS;
+    long sinceMillis = sealMillis - agentTimeoutMillis - DETECTION_MILLIS;
     boolean certain =
-        samples.silent().containsAll(sinceMillis, endMillis)
-            && !hasFailure(sinceMillis, endMillis, this::disturbsCoordinator);
+        samples.silent().containsAll(sinceMillis, sealMillis)
+            && !hasFailure(sinceMillis, sealMillis, this::disturbsCoordinator);
     return Certainty.of(certain && hasWitnesses(), possible);
   }
 

@@ -152,10 +152,14 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         "the sweep confirms a loss before timeouts.reread");
   }
 
-  /** Healed means ready again, unless a defect keeps the node from serving. */
+  /** Healed means ready again, unless a defect keeps the node from serving at that time. */
   private boolean isHealed(Node node, long timeMillis) {
     RunObserver.NodeSamples samples = truth.getSamples(node);
-    return (node.isDefective() && database.brokenMillis >= 0)
+    boolean isBroken =
+        node.isDefective()
+            && database.brokenMillis >= timeMillis - SimulatedFleet.TICK_MILLIS
+            && database.getDefectMillis() <= timeMillis + SimulatedFleet.TICK_MILLIS;
+    return isBroken
         ? samples.running().containsAny(timeMillis, timeMillis)
         : samples.serving().containsAny(timeMillis, timeMillis + SimulatedFleet.TICK_MILLIS);
   }
