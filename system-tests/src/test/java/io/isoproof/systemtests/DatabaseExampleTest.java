@@ -41,7 +41,7 @@ class DatabaseExampleTest {
   @Test
   void mariaDbLosesUpdatesAtRepeatableRead() throws Exception {
     InstalledDatabases.assumeInstalled("mariadb-10.11");
-    verifyExample("mariadb", List.of("lost-update", "G-single-item"), "--duration=5s");
+    verifyExampleUntilProof("mariadb", 0, "lost-update", "G-single-item");
   }
 
   @ExtendedTest
@@ -50,14 +50,24 @@ class DatabaseExampleTest {
     "mongodb, mongodb-8.0,",
     "mongodb-weak, mongodb-8.0, lost-write",
     "postgresql, postgresql-18,",
-    "postgresql-12.3, postgresql-12.3, G2-item",
-    "mariadb-snapshot-isolation, mariadb-10.11,",
-    "galera, mariadb-10.11, lost-update"
+    "mariadb-snapshot-isolation, mariadb-10.11,"
   })
   void exampleGivesItsDocumentedVerdict(String example, String installation, String anomaly)
       throws Exception {
     InstalledDatabases.assumeInstalled(installation);
     verifyExample(example, Stream.ofNullable(anomaly).toList());
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @CsvSource({
+    "postgresql-12.3, postgresql-12.3, 0, G2-item",
+    "galera, mariadb-10.11, 60, lost-update"
+  })
+  void exampleProvesItsDocumentedRace(
+      String example, String installation, int minSeconds, String anomaly) throws Exception {
+    InstalledDatabases.assumeInstalled(installation);
+    verifyExampleUntilProof(example, minSeconds, anomaly);
   }
 
   @ExtendedTest
@@ -94,16 +104,32 @@ class DatabaseExampleTest {
   private void verifyExample(String name, List<String> expectedAnomalies, String... options)
       throws Exception {
     try (TestRun run = startExample(name, options)) {
-      run.awaitExit(expectedAnomalies.isEmpty() ? 0 : 1);
-      JsonNode results = run.readResults();
-      assertThat(results.get("process-exits")).isEmpty();
-      assertThat(results.get("faults"))
-          .allMatch(fault -> fault.get("state").asText().equals("healed"));
-      for (String anomaly : expectedAnomalies) {
-        Path proof = run.getDirectory().resolve("proofs/" + anomaly + "-1.json");
-        assertThat(proof).exists();
-        assertThat(IsoproofProcess.runCommand(directory, "verify", proof).exitCode()).isZero();
-      }
+      verifyResults(run, expectedAnomalies);
+    }
+  }
+
+  /** A slow machine needs longer for the interleaving that an anomaly consists of. */
+  private void verifyExampleUntilProof(String name, int minSeconds, String... expectedAnomalies)
+      throws Exception {
+    try (TestRun run = startExample(name, "--duration=5m")) {
+      run.awaitStatus(
+          minSeconds + " s have passed", status -> status.elapsedMillis() >= minSeconds * 1_000L);
+      run.stopAfterProof(expectedAnomalies);
+      verifyResults(run, List.of(expectedAnomalies));
+    }
+  }
+
+  private void verifyResults(TestRun run, List<String> expectedAnomalies) throws Exception {
+    run.awaitExit(expectedAnomalies.isEmpty() ? 0 : 1);
+
+    JsonNode results = run.readResults();
+    assertThat(results.get("process-exits")).isEmpty();
+    assertThat(results.get("faults"))
+        .allMatch(fault -> fault.get("state").asText().equals("healed"));
+    for (String anomaly : expectedAnomalies) {
+      Path proof = run.getDirectory().resolve("proofs/" + anomaly + "-1.json");
+      assertThat(proof).exists();
+      assertThat(IsoproofProcess.runCommand(directory, "verify", proof).exitCode()).isZero();
     }
   }
 }

@@ -39,7 +39,7 @@ class ReferenceBugTest {
         Boolean.getBoolean("defaultRuns")
             ? DEFAULT_TEST
             : """
-            duration: 3m
+            duration: 5m
             database: {plugin: reference, nodes: 1}
             faults: none
             """;
@@ -55,14 +55,13 @@ class ReferenceBugTest {
         Boolean.getBoolean("defaultRuns")
             ? DEFAULT_TEST
             : """
-        duration: 12s
-        database: {plugin: reference}
-        faults:
-          schedule:
-            - {at: 3s, duration: 2s, kind: crash, target: primaries}
-            - {at: 9s, duration: 2s, kind: crash, target: primaries}
-        """;
+            duration: 5m
+            database: {plugin: reference}
+            faults: {interval: 4s, duration: 2s, random: [{kind: crash, target: primaries}]}
+            """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=lost-write")) {
+      // Only the final result has lost-write, but the live check sees the loss's effect.
+      run.stopAfterProof("incompatible-order");
       assertAnomalyProven(run, "lost-write");
     }
   }

@@ -52,12 +52,22 @@ public final class TestRun implements AutoCloseable {
   private final IsoproofProcess launcher;
 
   public TestRun(Path runDirectory, String testFileText, String... options) throws IOException {
+    this(runDirectory, createRunCommand(runDirectory, testFileText, options));
+  }
+
+  /** Starts {@code runCommand}, an {@code isoproof run} that writes to {@code runDirectory}. */
+  public TestRun(Path runDirectory, ProcessBuilder runCommand) throws IOException {
     files = new RunFiles(runDirectory);
+    launcher = startMarkedProcess(runDirectory, runCommand);
+  }
+
+  private static ProcessBuilder createRunCommand(
+      Path runDirectory, String testFileText, String... options) throws IOException {
     Path testFile = Files.writeString(Path.of(runDirectory + ".yaml"), testFileText);
     ProcessBuilder builder =
         IsoproofProcess.createBuilder("run", testFile, "--directory", runDirectory);
     builder.command().addAll(List.of(options));
-    launcher = startMarkedProcess(runDirectory, builder);
+    return builder;
   }
 
   /** Starts a process whose descendants {@link #listMarkedProcesses} finds by {@code marker}. */
@@ -141,9 +151,10 @@ public final class TestRun implements AutoCloseable {
     IsoproofProcess.waitUntil("the harness has exited", () -> findProcesses("cli.Main").isEmpty());
   }
 
-  /** Stops the workload once the live check has proven {@code anomalyType}. */
-  public void stopAfterProof(String anomalyType) throws Exception {
-    awaitStatus(anomalyType + " is proven", status -> status.anomalyTypes().contains(anomalyType));
+  /** Stops the workload once the live check has proven each of {@code anomalyTypes}. */
+  public void stopAfterProof(String... anomalyTypes) throws Exception {
+    List<String> types = List.of(anomalyTypes);
+    awaitStatus(types + " are proven", status -> status.anomalyTypes().containsAll(types));
     requestStop();
   }
 

@@ -96,9 +96,10 @@ class WrappedNodeTest {
   void exitOfAServerThatItsWrapperRestartsIsCounted(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent =
-        startWithWrapper(environment, directory, "while :; do timeout -s KILL 4 SERVER; done")) {
+        startWithWrapper(environment, directory, "while :; do timeout 1h SERVER; done")) {
       agent.startRun(RUN_ID, 1, Map.of());
       agent.markReady("n1");
+      ProcessTree.killProcesses(List.of(findServer(agent)));
       waitUntil("the exit is counted", () -> !agent.listExits("n1").isEmpty());
       assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
     }

@@ -3,6 +3,7 @@ package io.isoproof.systemtests.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.transport.Json;
@@ -43,7 +44,7 @@ class ClockAuditTest {
     try (AuditedRun audit = new AuditedRun(directory, seed, CLOCK_FAULTS)) {
       audit.awaitWorkload();
       restartEachRecorder(audit);
-      audit.getRun().requestStop();
+      audit.getRun().stopAfterCoverage();
       audit.getRun().awaitExit(0);
       audit.collectEvidence().verifyHistory();
 
@@ -67,13 +68,19 @@ class ClockAuditTest {
             "--set=database.options.staleness-ms=50")) {
       audit.awaitWorkload();
       restartEachRecorder(audit);
-      long restartedMillis =
-          audit.getRun().awaitStatus("there is a status", _ -> true).elapsedMillis();
+      RunStatus restarted =
+          audit.getRun().awaitStatus("there is a sample", status -> status.sample() != null);
+      long restartedMillis = restarted.elapsedMillis();
       audit
           .getRun()
           .awaitStatus(
-              "15 s have passed", status -> status.elapsedMillis() > restartedMillis + 15_000);
-      audit.getRun().requestStop();
+              "15 s have passed and 5,000 more transactions are recorded",
+              status ->
+                  status.elapsedMillis() > restartedMillis + 15_000
+                      && status.sample() != null
+                      && status.sample().recordedTotal()
+                          > restarted.sample().recordedTotal() + 5_000);
+      audit.getRun().stopAfterProof("G-single-item-realtime");
       audit.getRun().awaitExit(1);
       Evidence evidence = audit.collectEvidence();
       evidence.verifyHistory();

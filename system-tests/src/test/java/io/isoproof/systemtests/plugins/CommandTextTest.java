@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.TestRun;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.IOException;
@@ -24,17 +25,23 @@ class CommandTextTest {
 
   @Test
   void runStoresNoCommandAndHealStillUsesTheStopCommand() throws Exception {
-    ProcessBuilder run = RedisRuns.createRunCommand(writeTestFile(), List.of("kind: crash"));
-    run.command().add("--leave-db-running");
-    RedisRuns.runCommand(directory, run, 0);
-    try {
-      assertThat(directory.resolve("stopped")).doesNotExist();
-      try (Stream<Path> files = Files.walk(directory.resolve("run"))) {
-        assertThat(files.filter(Files::isRegularFile))
-            .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain(password));
+    ProcessBuilder builder =
+        RedisRuns.createRunCommand(writeTestFile(), List.of("kind: crash", "kind: crash"));
+    builder.command().add("--leave-db-running");
+    try (TestRun run = new TestRun(directory.resolve("run"), builder)) {
+      RedisRuns.awaitHealedFaults(run, 2);
+      run.stopAfterCoverage();
+      IsoproofProcess.waitUntil("the run has ended", () -> !run.getLauncher().isAlive());
+      try {
+        assertThat(directory.resolve("stopped")).doesNotExist();
+        try (Stream<Path> files = Files.walk(directory.resolve("run"))) {
+          assertThat(files.filter(Files::isRegularFile))
+              .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain(password));
+        }
+      } finally {
+        RedisRuns.runCommand(directory, IsoproofProcess.createBuilder("heal", "run"), 0);
       }
-    } finally {
-      RedisRuns.runCommand(directory, IsoproofProcess.createBuilder("heal", "run"), 0);
+      run.awaitExit(0);
     }
 
     assertServerStopped();

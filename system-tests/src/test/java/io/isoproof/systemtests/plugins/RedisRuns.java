@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
+import io.isoproof.systemtests.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,10 @@ final class RedisRuns {
 
   private RedisRuns() {}
 
-  /** Returns the command for a run in the directory {@code run} that applies each fault once. */
+  /**
+   * Returns the command for a run in the directory {@code run} that applies each fault once, and
+   * that the caller stops.
+   */
   static ProcessBuilder createRunCommand(Path testFile, List<String> faults) {
     List<String> schedule =
         IntStream.range(0, faults.size())
@@ -28,7 +32,7 @@ final class RedisRuns {
         "run",
         testFile,
         "--directory=run",
-        "--duration=" + (1 + 3 * faults.size()) + "s",
+        "--duration=1h",
         "--set=workload.timeout=500ms",
         "--set=timeouts.settle=100ms",
         "--set=faults={duration: 1s, schedule: " + schedule + "}");
@@ -50,8 +54,19 @@ final class RedisRuns {
   }
 
   static void assertValidRun(Path directory, Path testFile, List<String> faults) throws Exception {
-    assertThat(runCommand(directory, createRunCommand(testFile, faults), 0))
-        .contains("(" + faults.size() + " healed, 0 stuck, 0 without effect)");
+    try (TestRun run = new TestRun(directory.resolve("run"), createRunCommand(testFile, faults))) {
+      awaitHealedFaults(run, faults.size());
+      run.stopAfterCoverage();
+      assertThat(run.awaitExit(0).standardOutput())
+          .contains("(" + faults.size() + " healed, 0 stuck, 0 without effect)");
+    }
+  }
+
+  static void awaitHealedFaults(TestRun run, int faultCount) throws Exception {
+    for (int faultId = 1; faultId <= faultCount; faultId++) {
+      String message = "fault " + faultId + " healed";
+      run.awaitStatus(message, _ -> run.readProgress().contains(message));
+    }
   }
 
   /** Writes a test file for the Python client. {@code databaseKeys} ends with the options. */

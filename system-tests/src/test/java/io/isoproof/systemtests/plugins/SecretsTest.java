@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.TestRun;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.IOException;
@@ -66,7 +67,7 @@ class SecretsTest {
     ProcessBuilder builder =
         RedisRuns.createRunCommand(testFile, List.of("kind: restart", "kind: crash"));
     builder.environment().putAll(environment);
-    FutureTask<String> run = new FutureTask<>(() -> RedisRuns.runCommand(directory, builder, 0));
+    FutureTask<String> run = new FutureTask<>(() -> runUntilEachClientFailure(builder));
 
     Thread.startVirtualThread(run);
     Set<String> commandLines = new HashSet<>();
@@ -94,6 +95,25 @@ class SecretsTest {
     try (Stream<Path> files = Files.walk(directory.resolve("run"))) {
       assertThat(files.filter(Files::isRegularFile))
           .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain(marker));
+    }
+  }
+
+  /** Returns the standard output and standard error. */
+  private String runUntilEachClientFailure(ProcessBuilder builder) throws Exception {
+    try (TestRun run = new TestRun(directory.resolve("run"), builder)) {
+      RedisRuns.awaitHealedFaults(run, 2);
+      run.awaitStatus(
+          "the client has crashed and hung",
+          _ ->
+              Files.exists(directory.resolve("crashed"))
+                  && Files.exists(directory.resolve("hung")));
+      Path workerLog = directory.resolve("run/logs/w1.log");
+      IsoproofProcess.waitUntil(
+          "the client is killed",
+          () -> Files.readString(workerLog, ISO_8859_1).contains("and was killed"));
+      run.stopAfterCoverage();
+      IsoproofProcess.Result result = run.awaitExit(0);
+      return result.standardOutput() + result.standardError();
     }
   }
 

@@ -117,10 +117,19 @@ class TutorialTest {
   @ExtendedTest
   void findsLostWritesWithSnapshotPersistence() throws Exception {
     ProcessBuilder builder =
-        RedisRuns.createRunCommand(tutorialCopy.resolve("java/redis.yaml"), List.of("kind: crash"));
-    builder.command().add("--set=database.options.persistence=snapshot");
+        IsoproofProcess.createBuilder(
+            "run",
+            tutorialCopy.resolve("java/redis.yaml"),
+            "--directory=run",
+            "--duration=5m",
+            "--set=database.options.persistence=snapshot",
+            "--set=faults={interval: 3s, duration: 1s, random: [crash]}");
 
-    assertThat(runCommand(directory, builder, 1)).contains("lost-write");
+    try (TestRun run = new TestRun(directory.resolve("run"), builder)) {
+      // Only the final result has lost-write, but the live check sees the loss's effect.
+      run.stopAfterProof("incompatible-order");
+      assertThat(run.awaitExit(1).standardOutput()).contains("lost-write");
+    }
   }
 
   private void assertDefectNamed(String correctCode, String wrongCode, String expectedPattern)
