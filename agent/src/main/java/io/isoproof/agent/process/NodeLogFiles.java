@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
@@ -41,21 +42,44 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
     return settings.createRedactor().redactSecrets(text);
   }
 
-  /** Copies the node's log files to {@code logs/NAME.FILE}, and redacts all of its logs. */
+  /**
+   * Copies the node's log files to {@code logs/NAME.FILE}, and redacts all of its logs.
+   *
+   * @throws IOException after all files were tried, if one failed
+   */
   void copyLogFiles(String name) throws IOException {
     SecretRedactor redactor = settings.createRedactor();
-    redactor.redactFile(resolveOutput(name));
+    List<IOException> failures = new ArrayList<>();
+    Path output = resolveOutput(name);
+    storeLog(redactor, output, output, failures);
     for (Path logFile : listLogFiles(name)) {
       for (Path source : LogPaths.expandPath(logFile)) {
-        Path target = resolveOutput(name).resolveSibling(name + "." + source.getFileName());
-        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
-        redactLog(redactor, target);
+        storeLog(
+            redactor, source, output.resolveSibling(name + "." + source.getFileName()), failures);
       }
       for (Path source : LogPaths.listAllFiles(logFile)) {
         if (source.normalize().startsWith(runDirectory.resolveNode(name))) {
-          redactLog(redactor, source);
+          storeLog(redactor, source, source, failures);
         }
       }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  /** Leaves {@code target}, which may be {@code source}, redacted or else deleted. */
+  private static void storeLog(
+      SecretRedactor redactor, Path source, Path target, List<IOException> failures)
+      throws IOException {
+    try {
+      if (!source.equals(target)) {
+        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+      }
+      redactLog(redactor, target);
+    } catch (IOException e) {
+      failures.add(e);
+      Files.deleteIfExists(target);
     }
   }
 

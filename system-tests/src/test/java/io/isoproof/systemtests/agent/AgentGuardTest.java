@@ -100,6 +100,24 @@ class AgentGuardTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void logThatCannotBeRedactedIsDeletedAndTheOthersAreRedacted(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "secret-4711"));
+      // The temporary copy of the node's output fails, as on a full disk.
+      Files.createDirectories(agent.resolveRunFile("logs/n1.log.unredacted/entry"));
+      Path rotatedLog = agent.resolveRunFile("nodes/n1/initializations.1");
+      Files.writeString(rotatedLog, "login with secret-4711\n");
+
+      agent.call(new AgentRequest.EndRun(false, false));
+
+      assertThat(rotatedLog).hasContent("login with [redacted]");
+      assertThat(agent.resolveRunFile("logs/n1.log")).doesNotExist();
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = "FLEET")
   void laterRunsStopLeftoverNodesAndApplyRetention(Environment environment, @TempDir Path directory)
       throws Exception {
