@@ -122,14 +122,34 @@ seeds 0 to 4,999. A seed counted only if it passed without the defect. **The fir
 | Survivor | Cause | Change |
 |---|---|---|
 | 2 | The oracle. The simulated checker replaced the outcome of an unsealed history by `unknown`, so the outcome function never saw a gap | That history now has a gap. Seed 850 catches the defect |
-| 3 | The schedules. They do not combine a lost machine with a failed heal of the same fault | Two failures during one fault, in 5% of the draws, caught it at seed 114. Not merged |
+| 3 | The schedules. They do not combine a lost machine with a failed heal of the same fault | Two failures during one fault, in 5% of the draws, catch it (see below) |
 | 16 | The model, whose workers know the exact total. Real totals hardly differ after the probe either, so this was a poor choice | None |
-| 17 | Probably masked: `LIST` reports unswept keys, and `CONVERGE` reads them. Only read counts would change, and the oracle has no lower bound for them | It also survived 5,000 schedules with random read timeouts |
+| 17 | Probably masked: `LIST` reports unswept keys, and `CONVERGE` reads them. Only read counts would change, and the oracle has no lower bound for them | It also survived 5,000 schedules with random read timeouts, until the oracle got that bound |
 
 **The second pass caught 17 of 20.** The sweep's oracle now also requires that a recovering node serves before the probe, which catches 14 at
 seed 109. Defect 15 still needs more than the default 1,000 schedules.
 
-The two failures during one fault and the read timeouts (commit 3e8b30b) are not in effect, because new draws change the schedule of every seed. Five of their
-5,000 schedules failed without a defect. Two showed a defect of the product: after one broken route and one timeout from a second host,
-every retry went to the broken route, and a correct node failed `convergence`. The other three were not diagnosed. In two, a node was logged as
-up for over 3 s after it had ended, once in a reboot and once near a takeover. In one, a node that exits after each restart gave exit 4 instead of 3.
+## Read timeouts and two failures during one fault
+
+The first version of these draws (commit 3e8b30b) changed the schedule of every seed. Read timeouts now come from a second random stream, so
+they change only the schedules that have one. Five of the first version's 5,000 schedules failed without a planted defect.
+
+| Seeds at 3e8b30b | Symptom | Cause | Change |
+|---|---|---|---|
+| Two seeds | A correct node failed `convergence` | After one broken route and one timeout from a second host, every retry went to the broken route | A pass avoids only the hosts that failed in the previous one |
+| 1236 | A node that exits after each restart gave exit 4, not 3 | A cut-off coordinator declared the other machines lost, and logged the node's faults as healed on its own recorder. The successor adopted those records | A cut-off coordinator declares no machine lost. That change alone (5edafd7) makes the seed give exit 3 |
+| 4980 | A node was logged as up for 6 s after its exit | A report waited 7 s on a broken route, and was dated by its arrival. No later event can precede the last report | A report has an age |
+| 622 | A node was logged as up for 4 s of a reboot | The same, for a report that the model delivered after its machine had lost power | The model drops such a report |
+
+The oracle had excused wrong times on a broken route. That exemption is gone.
+
+| Option for a report's age | Result |
+|---|---|
+| Compare the two monotonic clocks with their best offset on the connection | Not built. A drift of 100 ppm adds 3 s in 8 hours, and a paused virtual machine would make all later reports look old |
+| Ignore a delayed report | Not built. It may be the only evidence of an exit |
+| Compare with the offset of the previous report | Chosen. Errors do not accumulate. Of two reports with the same delay, the second counts as current |
+
+The events of a report that is over 1 s old are logged with their true time, but the report does not end an unobserved interval.
+
+**The third pass caught defects 3 and 17 too, which makes 19 of 20.** Seed 754 catches 3. The oracle now requires a read of each key before the
+checker first lists incomplete keys, and seed 6 catches 17. The other 17 were not planted again.

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.fleet;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,6 +56,10 @@ public final class AgentSession {
   /** Increases when the connection or the epoch changes, which makes pending replies obsolete. */
   private int generation;
 
+  /** The agent's clock minus the coordinator's, at the last report on this connection. */
+  private OptionalLong reportOffsetMillis = OptionalLong.empty();
+
+  private long reportAgeMillis;
   private long lastContactMillis;
   private int staleEpochCount;
   private boolean refusesRun;
@@ -71,6 +77,7 @@ public final class AgentSession {
     connection.close();
     description = newDescription;
     connection = newConnection;
+    reportOffsetMillis = OptionalLong.empty();
     invalidateOpenRun();
   }
 
@@ -247,7 +254,22 @@ public final class AgentSession {
     return connection.fetchFiles(runId, remotePath, localPath);
   }
 
-  void updateStatus(AgentStatus status) {
+  /**
+   * Returns how much longer the last report took to arrive than the one before it. A comparison
+   * with earlier reports would accumulate the drift of the two monotonic clocks.
+   */
+  public long getReportAgeMillis() {
+    return reportAgeMillis;
+  }
+
+  void processReport(CoordinatorRequest.Report report) {
+    long offsetMillis = report.clockMillis() - loop.getClockMillis();
+    reportAgeMillis = Math.max(0, reportOffsetMillis.orElse(offsetMillis) - offsetMillis);
+    reportOffsetMillis = OptionalLong.of(offsetMillis);
+    updateStatus(report.status());
+  }
+
+  private void updateStatus(AgentStatus status) {
     lastContactMillis = loop.getClockMillis();
     startMillisByProcess
         .values()

@@ -114,7 +114,7 @@ public final class Fleet {
   private void processReport(AgentConnection connection, CoordinatorRequest.Report report) {
     AgentSession agent = agentsByConnection.get(connection);
     if (agent != null) {
-      agent.updateStatus(report.status());
+      agent.processReport(report);
       lastReportMillis = agent.getLastContactMillis();
       reportListeners.forEach(listener -> listener.accept(agent, report));
     }

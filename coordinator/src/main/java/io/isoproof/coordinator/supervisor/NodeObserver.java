@@ -25,6 +25,9 @@ final class NodeObserver {
   /** How long an agent of a small fleet, which reports once a second, may be silent. */
   private static final long REPORT_TIMEOUT_MILLIS = 3_000;
 
+  /** A report that has waited for longer does not tell a node's present state. */
+  private static final long MAX_REPORT_AGE_MILLIS = 1_000;
+
   /** How long after {@code timeouts.agent} the other machines may take to confirm a loss. */
   private static final Duration LOSS_CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
 
@@ -123,6 +126,7 @@ final class NodeObserver {
     if (finished || elapsedMillis.getAsLong() < inheritedElapsedMillis) {
       return;
     }
+    long agentMillis = report.clockMillis() + agent.getReportAgeMillis();
     for (Observation observation : observationsByAgent.getOrDefault(agent.getName(), List.of())) {
       ProcessStatus process =
           report.status().processes().stream()
@@ -139,13 +143,13 @@ final class NodeObserver {
       for (ProcessEvent event : process.events()) {
         if (!(stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown())) {
           journal.logEvent(
-              agent,
-              process.name(),
-              event,
-              () -> applyEvent(observation, event, report.clockMillis()));
+              agent, process.name(), event, () -> applyEvent(observation, event, agentMillis));
         }
       }
       observation.reportClockMillis = context.getClockMillis();
+      if (agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
+        continue;
+      }
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
       observation.awaitsReport = false;
       if (!stopping) {

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.log.RunPhase;
@@ -8,6 +9,8 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routes that fail at the coordinator's machine, which also has an agent and a recorder. */
 class BrokenRouteScenarioTest {
@@ -38,6 +41,27 @@ class BrokenRouteScenarioTest {
 
     assertThat(run.hasWorkloadStarted()).as(simulator::formatTrace).isTrue();
     assertThat(run.readLog().getRecorderReplacements()).isNotEmpty();
+  }
+
+  /** The report that waits has the exit if {@code exitDelayMillis} is 0, and else precedes it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void delayedReportDoesNotPostdateAnExit(int exitDelayMillis) {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        5_000,
+        () -> {
+          SimulatedNode node = run.database.getNode(SimulatedDatabase.DEFECTIVE_NODE_INDEX);
+          failMachine(node.machine.name, FailureKind.BROKEN_ROUTE, 7_000);
+          simulator.scheduleAction(exitDelayMillis, () -> node.exitProcess(139));
+        });
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getNodeTimeline().listFailures().getFirst().elapsedMillis())
+        .as(simulator::formatTrace)
+        .isCloseTo(5_000 + exitDelayMillis, within(1_000L));
+    assertThat(simulator.formatTrace()).contains("kind=BROKEN_ROUTE");
   }
 
   @Test

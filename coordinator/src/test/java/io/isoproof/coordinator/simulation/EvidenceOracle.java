@@ -74,8 +74,8 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private void checkTimeline(Node node) {
     List<NodeInterval> intervals = truth.log.getNodeTimeline().listIntervals(node.name());
-    // An agent that hangs cannot know when its node exited meanwhile, nor a coordinator how long a
-    // report has waited in its own hang or on a broken route.
+    // An agent that hangs cannot know when its node exited meanwhile, nor a coordinator that hangs
+    // how long a report has waited.
     boolean hasExactTimes =
         !run.hasClockPaused
             && !truth.healed
@@ -86,8 +86,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             && !(node.database().hasNodeExited
                 && truth.hasFailure(
                     failure ->
-                        (failure.victim() == FailureInjector.Victim.AGENT
-                                || failure.kind() == FailureInjector.FailureKind.BROKEN_ROUTE)
+                        failure.victim() == FailureInjector.Victim.AGENT
                             && failure.hidesAgent(node.machine())));
     for (NodeInterval interval : intervals) {
       require(

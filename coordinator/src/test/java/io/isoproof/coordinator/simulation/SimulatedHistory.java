@@ -139,6 +139,12 @@ final class SimulatedHistory {
 
   /** A run's checkers share the answer, which saves time. */
   CheckerMessage answerQuery(CheckerMessage.Query query) {
+    if (query instanceof CheckerMessage.ListIncompleteKeys listing) {
+      listing
+          .firstKeyByCluster()
+          .keySet()
+          .forEach(index -> run.databases.get(index).reads.markListing());
+    }
     if (!query.equals(lastQuery)) {
       try (LiveCheck check = openCheck()) {
         lastAnswer =

@@ -20,6 +20,9 @@ final class SweepReads {
   private final Map<Long, List<Long>> acknowledgedValuesByKey = new HashMap<>();
   private long probedKey;
 
+  /** The keys that had been read when the checker first listed incomplete keys, or null. */
+  private Set<Long> keysReadBeforeListing;
+
   /** By node index and key. */
   private final Map<List<Long>, Integer> incompleteCounts = new HashMap<>();
 
@@ -61,9 +64,20 @@ final class SweepReads {
     return count == 0 ? 0 : count + 1;
   }
 
+  void markListing() {
+    if (keysReadBeforeListing == null) {
+      keysReadBeforeListing =
+          lastListsByNode.stream()
+              .flatMap(lists -> lists.keySet().stream())
+              .collect(Collectors.toSet());
+    }
+  }
+
+  /** A reread of a key that the checker lists does not replace the key's first read. */
   Set<Long> listUnreadKeys() {
+    markListing();
     return acknowledgedValuesByKey.keySet().stream()
-        .filter(key -> lastListsByNode.stream().noneMatch(lists -> lists.containsKey(key)))
+        .filter(key -> !keysReadBeforeListing.contains(key))
         .collect(Collectors.toSet());
   }
 
