@@ -48,6 +48,8 @@ final class NodeExemptions {
         node.deactivate(Status.EXEMPT, "cannot be read by design");
       } else if (isStuck(node, exemptNodes)) {
         node.deactivate(Status.STUCK, "has a stuck fault");
+      } else if (exemptNodes.isStuck(node.name)) {
+        node.markReadUnderStuckFault();
       }
     }
   }
@@ -58,7 +60,11 @@ final class NodeExemptions {
     return nodes.stream()
         .filter(
             node ->
-                node.isExempted() && !exemptNodes.isLost(node.name) && !isStuck(node, exemptNodes))
+                node.isImpairedByStuckFault()
+                    ? !exemptNodes.isExempt(node.name)
+                    : node.isExempted()
+                        && !exemptNodes.isLost(node.name)
+                        && !isStuck(node, exemptNodes))
         .filter(node -> hasStuckStatus(node) || !isUnreadable(node, exemptNodes))
         .toList();
   }

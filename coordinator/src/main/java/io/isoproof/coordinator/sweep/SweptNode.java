@@ -42,6 +42,7 @@ final class SweptNode {
   private boolean active = true;
   private boolean timedOut;
   private boolean exempted;
+  private boolean readUnderStuckFault;
   private boolean routed;
   private long firstUnansweredMillis;
   private String lastError = "";
@@ -172,7 +173,27 @@ final class SweptNode {
     return exempted;
   }
 
+  /** From now on, a lag or a silence is no evidence against the node. Earlier evidence stays. */
+  void markReadUnderStuckFault() {
+    readUnderStuckFault |= !hasNegativeStatus();
+  }
+
+  /** Returns whether a stuck fault may be the cause of its lag or silence. */
+  boolean isImpairedByStuckFault() {
+    return readUnderStuckFault && hasNegativeStatus();
+  }
+
+  private boolean hasNegativeStatus() {
+    return status == Status.FAILED || isLagging();
+  }
+
   void reactivate() {
+    if (isImpairedByStuckFault()) {
+      status = Status.STUCK;
+      timedOut = false;
+      unansweredHosts.clear();
+    }
+    readUnderStuckFault = false;
     active = true;
     exempted = false;
     answeredByHost.clear(); // A pass may have been in progress when its reads ended.
@@ -183,6 +204,9 @@ final class SweptNode {
   }
 
   NodeResult createResult(long keyCount) {
-    return new NodeResult(name, Math.min(keyCount, readKeyCount), status, detail);
+    long count = Math.min(keyCount, readKeyCount);
+    return isImpairedByStuckFault()
+        ? new NodeResult(name, count, Status.STUCK, "has a stuck fault, and " + detail)
+        : new NodeResult(name, count, status, detail);
   }
 }

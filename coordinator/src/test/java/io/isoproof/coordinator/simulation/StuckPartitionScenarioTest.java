@@ -1,0 +1,90 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.ClusterSwept.NodeResult;
+import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A simulated local run in which a partition of n3 is stuck on all nodes, so that all are read. */
+class StuckPartitionScenarioTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.LOCAL, false);
+  private SimulatedRun run;
+  private FailureInjector injector;
+
+  private void startRun(DatabaseDefect defect) {
+    ScheduledFault partition =
+        new ScheduledFault(
+            25_000,
+            3_000,
+            new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
+                .withTargets(TargetSelector.NAMED, List.of("n3")));
+    ScheduleOptions schedule =
+        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
+    run = new SimulatedRun(fleet, SimulatedRun.createConfiguration(1, 30, 2, schedule), defect);
+    injector = new FailureInjector(run);
+    injector.scheduleMachineFailure(
+        26_000, "machine-1", FailureKind.FAILING_UNDO, FailureInjector.PERMANENT);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private void awaitOutcome(Kind expectedKind, Status expectedStatus) {
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    assertThat(run.readLog().listSweeps().getFirst().nodes())
+        .extracting(NodeResult::status)
+        .containsExactly(Status.PASSED, Status.PASSED, expectedStatus);
+  }
+
+  @Test
+  void isolatedNodeDoesNotFailConvergence() {
+    startRun(DatabaseDefect.NONE);
+
+    awaitOutcome(Kind.STUCK_FAULT, Status.EXEMPT);
+  }
+
+  @Test
+  void isolatedNodeIsNotCheckedIfItsFaultHealsAfterTheSeal() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.CHECKING,
+        0,
+        () -> injector.injectFailure(Victim.HARNESS, FailureKind.CRASH, FailureInjector.PERMANENT));
+    run.awaitEnd();
+    injector.repairAll();
+
+    assertThat(run.healRun()).isTrue();
+
+    awaitOutcome(Kind.UNKNOWN, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void stalledNodeFailsIfItsFaultHealsDuringTheSweep() {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    run.scheduleInPhase(RunPhase.SWEEPING, 10_000, injector::repairAll);
+
+    awaitOutcome(Kind.UNHEALTHY, Status.FAILED);
+  }
+}

@@ -1,0 +1,24 @@
+# Seeds on which the product and the oracle disagreed
+
+**Problem.** Each violation of the [simulator's](run-simulator.md) oracle needs a decision on which side is wrong. The five rules decide, and
+the oracle changes only where it misreads the ground truth. The first three seeds have the draws of commit 67d96ba.
+
+| Seeds | Situation | Wrong side | Change |
+|---|---|---|---|
+| 111920, 135669 | A disk is erased in the final stop: exit 2 after a wait of 21 s, although the same failure a second earlier gave 0 | The product. Only a refused start revealed lost data, and no node is started after the final stop | A report that lacks a node which has been up shows the loss, in every phase |
+| 216891 | An agent is unreachable through the final stop, and a standby takes over 18 s after the seal: exit 2 | The oracle. It looked for the absence near the log's last record, which was the successor's | Observations end at the last record before the seal |
+| 302462 | A machine fails after the seal, and a standby takes over: the log does not name it | The oracle, in the same way | A loss is certain only at that time |
+| 313332 | A partition is stuck on all nodes, so that all are read. The isolated one failed `convergence`, and after `heal` a correct database gave exit 4 | The product | A lag or a silence under a stuck fault has the status `stuck`. If the fault heals, the sweep starts again |
+
+Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
+
+In that seed the timeline gives up on the agent after `timeouts.agent` and 15 s, but the logs wait longer, and the agent returns in between.
+Finishing the timeline after the logs would give exit 0 for a node that was never stopped, so that was not built. A pass needs the stop to be repeated.
+
+## Narrower exemptions
+
+| Exemption | Before | Now |
+|---|---|---|
+| A heal's restart breaks a node after its sweep | After the first finished sweep | After the cluster's last new result |
+| A reboot ends a node's hang | Any reboot of its machine | One that begins when the hang ends |
+| A broken node need not serve at the probe | Broken at any time | Broken at the probe |
