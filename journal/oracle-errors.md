@@ -22,3 +22,4 @@ Finishing the timeline after the logs would give exit 0 for a node that was neve
 | A heal's restart breaks a node after its sweep | After the first finished sweep | After the cluster's last new result |
 | A reboot ends a node's hang | Any reboot of its machine | One that begins when the hang ends |
 | A broken node need not serve at the probe | Broken at any time | Broken at the probe |
+| A failed stop begins an interval in a cluster that never started | Any `stopped` interval of the node | Only the last, and only if the node was never up |

@@ -90,7 +90,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                             && failure.hidesAgent(node.machine())));
     for (NodeInterval interval : intervals) {
       require(
-          isExplained(node, interval.state())
+          isExplained(node, interval)
               || Objects.equals(interval.endMillis(), interval.startMillis()),
           "nothing explains %s",
           interval);
@@ -138,9 +138,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         && millis >= failure.startMillis() - 2 * SimulatedFleet.TICK_MILLIS);
   }
 
-  private boolean isExplained(Node node, NodeState state) {
+  private boolean isExplained(Node node, NodeInterval interval) {
     boolean isAgentHit = truth.hasFailure(failure -> failure.hidesAgent(node.machine()));
-    return switch (state) {
+    return switch (interval.state()) {
       case UP -> true;
       case HELD ->
           truth.log.getFaults().stream()
@@ -152,7 +152,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
       case STOPPED ->
           isAgentHit
               || truth.healed
-              || failsStopWithoutStart(node)
+              || failsStopWithoutStart(node, interval)
               || (truth.log.getCoordinatorStarts().size() > 1
                   && run.databases.stream()
                       .anyMatch(database -> truth.canCommit(database) != Certainty.YES));
@@ -164,8 +164,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   }
 
   /** A node that was never ready has no earlier state, so its failed stop begins an interval. */
-  private boolean failsStopWithoutStart(Node node) {
+  private boolean failsStopWithoutStart(Node node, NodeInterval interval) {
     return node.isDefective()
+        && interval.endMillis() == null
+        && !truth.log.getNodeTimeline().hasBeenUp(node.name())
         && !truth.log.isClusterStarted(node.database().clusterIndex)
         && (node.database().hasOccurred(DatabaseDefect.HANGS_IN_SHUTDOWN)
             || node.database().hasOccurred(DatabaseDefect.PANICS_IN_SHUTDOWN));
