@@ -23,6 +23,9 @@ public final class NodeTimeline {
   private final Map<String, NodeChanged> unobservedByNode = new LinkedHashMap<>();
   private final Set<EventKey> eventKeys = new HashSet<>();
 
+  /** For each node that has lost its data, the nodes that had not been up by then. */
+  private final Map<String, List<String>> unstartedNodesByLostNode = new LinkedHashMap<>();
+
   /**
    * Applies {@code change}. One that only repeats the last observed state ends the unobserved
    * interval.
@@ -40,6 +43,10 @@ public final class NodeTimeline {
       return false;
     }
     unobservedByNode.remove(node);
+    if (change.dataLost()) {
+      unstartedNodesByLostNode.putIfAbsent(
+          node, observedByNode.keySet().stream().filter(other -> !hasBeenUp(other)).toList());
+    }
     boolean repeatsState =
         eventId == null
             && !change.dataLost()
@@ -55,6 +62,7 @@ public final class NodeTimeline {
         (node, changes) -> copy.observedByNode.put(node, new ArrayList<>(changes)));
     copy.unobservedByNode.putAll(unobservedByNode);
     copy.eventKeys.addAll(eventKeys);
+    copy.unstartedNodesByLostNode.putAll(unstartedNodesByLostNode);
     return copy;
   }
 
@@ -85,6 +93,11 @@ public final class NodeTimeline {
   public boolean hasLostData(String node) {
     List<NodeChanged> observed = listObserved(node);
     return !observed.isEmpty() && observed.getLast().dataLost();
+  }
+
+  /** Returns whether {@code node} is up with data from before {@code lostNode} lost its own. */
+  public boolean hasKeptData(String node, String lostNode) {
+    return isUp(node) && !unstartedNodesByLostNode.getOrDefault(lostNode, List.of()).contains(node);
   }
 
   /** Returns the node's intervals in order, from its first record. Some may be empty. */

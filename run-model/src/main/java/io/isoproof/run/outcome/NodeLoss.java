@@ -35,7 +35,9 @@ final class NodeLoss {
             node ->
                 nodes.stream()
                     .anyMatch(
-                        other -> other.agent().equals(node.agent()) && timeline.isUp(other.name())))
+                        other ->
+                            other.agent().equals(node.agent())
+                                && timeline.hasKeptData(other.name(), node.name())))
         .findFirst()
         .map(
             node ->

@@ -347,6 +347,16 @@ class CheckOutcomeTest {
     verifyOutcome(run, 2, "n1 has lost its directory");
   }
 
+  @Test
+  void nodeThatIsFirstReadyAfterADataLossIsNoEvidenceOfAnIntactDisk() {
+    LoggedRun run = new LoggedRun();
+    run.nodeLocations = List.of(locateNode("n1", 1), locateNode("n2", 1), locateNode("n3", 2));
+    run.addRecord(new NodeChanged(0, 0, "n2", "a1", NodeState.UNOBSERVED, null, "", false, false));
+    run.addRecord(new NodeChanged(0, 0, "n1", "a1", NodeState.STOPPED, null, "", false, true));
+    run.addRecord(new NodeChanged(0, 0, "n2", "a1", NodeState.UP, 1L, "", false, false));
+    verifyPass(run);
+  }
+
   private static Placement.Location locateNode(String name, int machineNumber) {
     return new Placement.Location(name, "a" + machineNumber, "h" + machineNumber, 1);
   }
