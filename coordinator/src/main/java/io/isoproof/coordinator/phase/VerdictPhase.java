@@ -11,6 +11,7 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -57,9 +58,12 @@ record VerdictPhase(
     return new RunOutcome(
         check.get().kind(),
         check.get().summary().replace(check.get().directory(), directory.toString()),
-        supervisors.recorders().listRecorders(RecorderSupervisor::hasWholeHistory).stream()
-            .map(Placement.Location::name)
-            .toList());
+        // A seal can complete after its timeout. This result lacks it, so the run needs a heal.
+        sealedLengths == null
+            ? List.of()
+            : supervisors.recorders().listRecorders(RecorderSupervisor::hasWholeHistory).stream()
+                .map(Placement.Location::name)
+                .toList());
   }
 
   /** Returns the sealed stream lengths, or null if the history cannot be sealed. */

@@ -347,6 +347,20 @@ class RunScenarioTest {
         .isCloseTo(measureMillisToVerdict(), within(500L));
   }
 
+  @Test
+  void sealThatCompletesAfterItsTimeoutLeavesTheVerdictToHeal() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.SEALING,
+        0,
+        () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.PARTITION, 58_000));
+
+    awaitOutcome(RunOutcome.Kind.UNKNOWN);
+    assertThat(run.recorders.isSealed()).isTrue();
+    assertThat(run.healRun()).as("the outcome asks for a heal").isTrue();
+    awaitOutcome(RunOutcome.Kind.VALID);
+  }
+
   private long measureMillisToVerdict() {
     return run.getStartMillis(RunPhase.FINISHED) - run.getStartMillis(RunPhase.HEALING);
   }
