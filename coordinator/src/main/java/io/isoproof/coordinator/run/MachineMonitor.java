@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 /**
  * Decides which machines are lost, and logs them. A machine is lost while its agent has not
  * reported for {@code timeouts.agent}, and two other machines get no answer from it. If only one
- * other machine responds, that one decides while the log is written. If none does, as in a local
+ * other machine answers, that one decides while the log is written. If none does, as in a local
  * run, nothing is lost. Owned by the event loop.
  */
 public final class MachineMonitor {
@@ -57,6 +58,10 @@ public final class MachineMonitor {
   private final Map<String, MachineAddress> addressesByAgent = new TreeMap<>();
   private final Map<String, MachineAddress> unloggedAddresses = new TreeMap<>();
   private final Map<String, ProbeRound> roundsByAgent = new HashMap<>();
+
+  /** The agents whose machines did not answer their last completed round. */
+  private final Set<String> silentAgents = new HashSet<>();
+
   private final Map<String, Loss> lossesByAgent = new TreeMap<>();
   private final Map<String, String> agentsByNode = new HashMap<>();
   private final List<MachineRecord> recordsAfterSeal = new ArrayList<>();
@@ -149,14 +154,19 @@ public final class MachineMonitor {
     ProbeRound round = roundsByAgent.get(agentName);
     long remainingMillis =
         context.getTimeouts().agent().toMillis() - context.fleet().measureAbsenceMillis(agentName);
+    boolean hasAnswered = round != null && round.countReplies(true) > 0;
+    if (round == null || hasAnswered) {
+      silentAgents.remove(agentName);
+    } else if (round.isUnanswered()) {
+      silentAgents.add(agentName);
+    }
     if (loss != null
-        && (context.fleet().hasContactSince(agentName, loss.clockMillis())
-            || (round != null && round.countReplies(true) > 0))) {
+        && (context.fleet().hasContactSince(agentName, loss.clockMillis()) || hasAnswered)) {
       lossesByAgent.remove(agentName);
       roundsByAgent.remove(agentName);
       lossesChanged = true;
       context.printMessage("the machine of agent " + agentName + " answers again");
-    } else if (loss == null && remainingMillis < 0 && round != null && round.isUnanswered()) {
+    } else if (loss == null && remainingMillis < 0 && round != null && provesLoss(round, address)) {
       addLoss(agentName, address);
     } else if (loss == null
         && remainingMillis >= 0
@@ -165,6 +175,22 @@ public final class MachineMonitor {
     } else if (round == null || context.getClockMillis() - round.startMillis() > ROUND_MILLIS) {
       roundsByAgent.put(agentName, startRound(agentName, address));
     }
+  }
+
+  /**
+   * A machine that answers counts as a prober even if its agent sends no reports, as when it serves
+   * a successor. One prober's broken route then proves no loss.
+   */
+  private boolean provesLoss(ProbeRound round, MachineAddress address) {
+    return round.isUnanswered()
+        && round.replies().size()
+            >= addressesByAgent.entrySet().stream()
+                .filter(entry -> !silentAgents.contains(entry.getKey()) && !isLost(entry.getKey()))
+                .map(entry -> entry.getValue().host())
+                .filter(host -> !host.equals(address.host()))
+                .distinct()
+                .limit(PROBER_COUNT)
+                .count();
   }
 
   /** An agent on the same host that still responds is an answer too. */

@@ -7,6 +7,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,28 @@ class BrokenRouteScenarioTest {
         .as(simulator::formatTrace)
         .isCloseTo(5_000 + exitDelayMillis, within(1_000L));
     assertThat(simulator.formatTrace()).contains("kind=BROKEN_ROUTE");
+  }
+
+  @Test
+  void oneProberDeclaresNoMachineLostWhileOtherMachinesAnswer() {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        5_000,
+        () -> {
+          failMachine("machine-2", FailureKind.BROKEN_ROUTE, 30_000);
+          for (String name : List.of("machine-3", "machine-4")) {
+            SimulatedAgent agent = fleet.getMachine(name).getAgent();
+            agent.hung = true;
+            simulator.scheduleAction(25_000, () -> agent.hung = false);
+          }
+        });
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getMachines().listReturnedMachines())
+        .as(simulator::formatTrace)
+        .isEmpty();
+    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.VALID);
   }
 
   @Test
