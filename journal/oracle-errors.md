@@ -9,6 +9,8 @@ the oracle changes only where it misreads the ground truth. The first three seed
 | 216891 | An agent is unreachable through the final stop, and a standby takes over 18 s after the seal: exit 2 | The oracle. It looked for the absence near the log's last record, which was the successor's | Observations end at the last record before the seal |
 | 302462 | A machine fails after the seal, and a standby takes over: the log does not name it | The oracle, in the same way | A loss is certain only at that time |
 | 313332 | A partition is stuck on all nodes, so that all are read. The isolated one failed `convergence`, and after `heal` a correct database gave exit 4 | The product | A lag or a silence under a stuck fault has the status `stuck`. If the fault heals, the sweep starts again |
+| 374388 | A broken route makes a standby fence two agents. The old coordinator's only prober is on its own machine, and it logs a machine as lost that two others reach | The product. Rule 4 needs two machines, and the exception for small fleets counted reporting agents | One prober decides only if no other machine answers its probes |
+| 396697 | A replica stalls before it applies the marker, so `heal` does not sweep: exit 2 | The oracle. Rule 1 needs the marker on every reachable node, and the oracle looked only in the cluster's log | The marker must have committed before a readable node's stall |
 
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 

@@ -140,8 +140,11 @@ final class SimulatedDatabase {
     return abortedValueRead;
   }
 
+  /** Returns whether every readable node applies the marker. One that stalled earlier does not. */
   boolean hasMarker() {
-    return log.stream().anyMatch(entry -> KeySpace.isMarkerKey(entry.key()));
+    long stallMillis = isStalled() && canReadDefectiveNode() ? defectMillis : Long.MAX_VALUE;
+    return log.stream()
+        .anyMatch(entry -> KeySpace.isMarkerKey(entry.key()) && entry.commitMillis() < stallMillis);
   }
 
   private boolean isStalled() {

@@ -427,6 +427,18 @@ class SweepScenarioTest {
   }
 
   @Test
+  void healDoesNotSweepANodeThatStalledBeforeTheMarker() {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    run.database.defectDelayMillis = 0;
+    endRunWithoutASweep();
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(run.database.hasMarker()).isFalse();
+    assertThat(awaitOutcome(Kind.UNKNOWN).failure()).contains("n3 lacks the run's marker");
+  }
+
+  @Test
   void nodeHasTheRecoveryTimeoutToShowTheMarker() {
     startRun(DatabaseDefect.LOST_WRITE);
     endRunWithoutASweep();
