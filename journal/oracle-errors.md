@@ -17,6 +17,10 @@ Wrong guess: the partition of the coordinator seemed to cause the `unknown` of s
 In that seed the timeline gives up on the agent after `timeouts.agent` and 15 s, but the logs wait longer, and the agent returns in between.
 Finishing the timeline after the logs would give exit 0 for a node that was never stopped, so that was not built. A pass needs the stop to be repeated.
 
+That exposed a false pass, which no random seed had shown. The stop was sent once, and any later report completed the timeline. An agent that crashed
+before or during it gave exit 0 for a node that crashes in its shutdown. The stop is now repeated until it is confirmed, the agent's record keeps it
+pending until its result is journaled, and a node without a confirmation ends unobserved. `FinalStopScenarioTest` has these cases.
+
 ## Narrower exemptions
 
 | Exemption | Before | Now |

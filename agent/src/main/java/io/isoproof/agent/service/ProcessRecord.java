@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param faultIds the faults that hold the process in state PAUSED or DOWN
  * @param ready whether the node's latest server has passed the plugin's readiness check
+ * @param stopPending whether a stop has begun, and its result is not yet recorded
  * @param journal the events that no coordinator has acknowledged, oldest first
  */
 public record ProcessRecord(
@@ -23,6 +24,7 @@ public record ProcessRecord(
     State state,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> faultIds,
     boolean ready,
+    boolean stopPending,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<ProcessEvent> journal) {
 
   public ProcessStatus createStatus(long pid, long cpuMillis, long residentBytes) {
@@ -43,7 +45,7 @@ public record ProcessRecord(
   }
 
   ProcessRecord withRequest(StartProcess newRequest) {
-    return new ProcessRecord(newRequest, state, faultIds, ready, journal);
+    return new ProcessRecord(newRequest, state, faultIds, ready, stopPending, journal);
   }
 
   ProcessRecord withState(State newState) {
@@ -51,7 +53,7 @@ public record ProcessRecord(
   }
 
   private ProcessRecord withState(State newState, List<Long> newFaultIds) {
-    return new ProcessRecord(request, newState, newFaultIds, ready, journal);
+    return new ProcessRecord(request, newState, newFaultIds, ready, false, journal);
   }
 
   /** A process that is down stays so until its last fault ends, even if that is a pause. */
@@ -66,7 +68,11 @@ public record ProcessRecord(
   }
 
   ProcessRecord withReadiness(boolean newReady) {
-    return new ProcessRecord(request, state, faultIds, newReady, journal);
+    return new ProcessRecord(request, state, faultIds, newReady, stopPending, journal);
+  }
+
+  ProcessRecord withStopPending(boolean newStopPending) {
+    return new ProcessRecord(request, state, faultIds, ready, newStopPending, journal);
   }
 
   ProcessRecord withEvent(ProcessEvent event) {
@@ -75,6 +81,7 @@ public record ProcessRecord(
         state,
         faultIds,
         ready,
+        stopPending,
         Stream.concat(journal.stream(), Stream.of(event)).toList());
   }
 
@@ -84,6 +91,7 @@ public record ProcessRecord(
         state,
         faultIds,
         ready,
+        stopPending,
         journal.stream().filter(event -> event.id() != eventId).toList());
   }
 }

@@ -59,6 +59,8 @@ final class SupervisedProcess {
         detectExit();
       }
       adopting = false;
+    } else if (recovered.stopPending() && !control.isAlive() && control.hasDiedWithMachine()) {
+      updateRecord(recovered.withStopPending(false));
     }
   }
 
@@ -90,7 +92,8 @@ final class SupervisedProcess {
         findRecord()
             .map(previous -> previous.withRequest(request).withState(State.RUNNING))
             .orElseGet(
-                () -> new ProcessRecord(request, State.RUNNING, List.of(), false, List.of())));
+                () ->
+                    new ProcessRecord(request, State.RUNNING, List.of(), false, false, List.of())));
   }
 
   private boolean hasLostData(StartProcess request) {
@@ -168,18 +171,24 @@ final class SupervisedProcess {
     updateRecord(addEvent(getRecord().withState(State.STOPPED), Kind.STOPPED, description));
   }
 
+  /** A repeated call completes a node's stop that an error or the agent's restart interrupted. */
   synchronized void stopProcess(Duration timeout) throws IOException {
     if (getRecord().describesNode()) {
       detectExit();
     }
-    boolean wasRunning = getRecord().expectsProcess();
-    if (getRecord().state() != State.STOPPED) {
-      enterStoppedState("was stopped by its agent");
+    ProcessRecord process = getRecord();
+    if (process.state() != State.STOPPED) {
+      ProcessRecord stopping =
+          process
+              .withState(State.STOPPED)
+              .withStopPending(process.expectsProcess() && process.describesNode());
+      updateRecord(addEvent(stopping, Kind.STOPPED, "was stopped by its agent"));
     }
     ProcessControl.StopResult result =
         control.stopProcess(getRecord().request().role(), timeout, () -> {});
-    if (wasRunning && getRecord().describesNode()) {
+    if (getRecord().stopPending()) {
       recordStopResult(result, timeout);
+      updateRecord(getRecord().withStopPending(false));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
@@ -47,6 +49,9 @@ final class NodeObserver {
 
     /** Whether the timeline cannot be finished before the next report. */
     boolean awaitsReport;
+
+    /** Whether the final stop has ended without its agent's confirmation. */
+    boolean stopUnconfirmed;
 
     /**
      * Whether this coordinator has yet to log whether it observes the node. What it read of its
@@ -231,14 +236,13 @@ final class NodeObserver {
   }
 
   private void logSilence(Observation observation) {
+    logUnobserved(observation, "has no report from agent " + observation.agent);
+  }
+
+  private void logUnobserved(Observation observation, String reason) {
     if (observation.mayRun
         && (observation.inherited || timeline.getState(observation.node) != NodeState.UNOBSERVED)) {
-      logChange(
-          observation,
-          NodeState.UNOBSERVED,
-          observation.seenElapsedMillis,
-          "has no report from agent %s".formatted(observation.agent),
-          false);
+      logChange(observation, NodeState.UNOBSERVED, observation.seenElapsedMillis, reason, false);
     }
   }
 
@@ -283,16 +287,39 @@ final class NodeObserver {
     stopping = true;
   }
 
+  /** A report does not make up for the missing result of {@code node}'s final stop. */
+  void markStopUnconfirmed(String node) {
+    requireNonNull(observationsByNode.get(node)).stopUnconfirmed = true;
+  }
+
   void finishTimeline() {
     finishing = true;
     awaitReports();
+    for (Observation observation : observationsByNode.values()) {
+      if (observation.stopUnconfirmed) {
+        logUnobserved(
+            observation, "has no result of its final stop from agent " + observation.agent);
+      }
+    }
     finished = true;
   }
 
-  /**
-   * Takes a new report of each node that may run, which is one round trip. A silent agent gets the
-   * time in which it is restarted, or its machine is found lost.
-   */
+  /** Returns the time in which a silent agent is restarted, or its machine is found lost. */
+  Duration getAbsenceTimeout() {
+    return context.getTimeouts().agent().plus(LOSS_CONFIRMATION_TIMEOUT);
+  }
+
+  /** Returns whether {@code node} may run, and its agent may still report on it. */
+  boolean isAwaited(String node) {
+    Observation observation = requireNonNull(observationsByNode.get(node));
+    return !finished
+        && observation.mayRun
+        && !context.isMachineLost(observation.agent)
+        && context.getClockMillis() - Math.max(observation.reportClockMillis, isolatedClockMillis)
+            < getAbsenceTimeout().toMillis();
+  }
+
+  /** Takes a new report of each node that is awaited, which is one round trip. */
   void awaitReports() {
     if (finished) {
       return;
@@ -304,22 +331,14 @@ final class NodeObserver {
         .distinct()
         .flatMap(agent -> context.fleet().findReadyAgent(agent).stream())
         .forEach(agent -> agent.postRequest(new AgentRequest.RequestReport()));
-    Duration timeout = context.getTimeouts().agent().plus(LOSS_CONFIRMATION_TIMEOUT);
     context
         .loop()
         .runUntil(
             () ->
                 observations.stream()
                     .noneMatch(
-                        observation ->
-                            observation.awaitsReport
-                                && observation.mayRun
-                                && !context.isMachineLost(observation.agent)
-                                && context.getClockMillis()
-                                        - Math.max(
-                                            observation.reportClockMillis, isolatedClockMillis)
-                                    < timeout.toMillis()),
-            timeout);
+                        observation -> observation.awaitsReport && isAwaited(observation.node)),
+            getAbsenceTimeout());
     observations.stream().filter(observation -> observation.awaitsReport).forEach(this::logSilence);
   }
 }

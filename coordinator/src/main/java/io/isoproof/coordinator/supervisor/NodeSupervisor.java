@@ -12,10 +12,8 @@ import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,28 +51,23 @@ public final class NodeSupervisor {
     observer.finishTimeline();
   }
 
-  /** Stops the nodes for good, and waits until each has exited or its agent is gone. */
+  /**
+   * Stops the nodes for good, and waits until each stop is confirmed or its agent is gone. A node
+   * without that confirmation ends unobserved.
+   */
   public void stopNodes() {
     observer.awaitReports();
     observer.expectStops();
     stopped = true;
-    Duration timeout = context.database().getStopTimeout();
-    Map<ManagedNode, CompletableFuture<Void>> repliesByNode = new LinkedHashMap<>();
-    for (ManagedNode node : nodesByName.values()) {
-      context
-          .fleet()
-          .findReadyAgent(node.agentName)
-          .map(agent -> agent.sendRequest(new AgentRequest.StopProcess(node.name, timeout)))
-          .ifPresent(reply -> repliesByNode.put(node, reply));
-    }
+    nodesByName.values().forEach(ManagedNode::reconcileNode);
     context
         .loop()
         .runUntil(
-            () ->
-                repliesByNode.entrySet().stream()
-                    .allMatch(
-                        entry -> entry.getValue().isDone() || isNodeLost(entry.getKey().name)),
-            timeout.plus(context.getTimeouts().agent()));
+            () -> nodesByName.values().stream().noneMatch(ManagedNode::awaitsStop),
+            context.database().getStopTimeout().plus(observer.getAbsenceTimeout()));
+    nodesByName.values().stream()
+        .filter(node -> !node.stopConfirmed)
+        .forEach(node -> observer.markStopUnconfirmed(node.name));
     // An agent has at most one report in flight, which may be older than the stops. Only the report
     // after it, which finishTimeline awaits, is certain to have their results.
     observer.awaitReports();
@@ -121,6 +114,7 @@ public final class NodeSupervisor {
     private final String agentName;
     private final int clusterIndex;
     private final Throttle startThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
+    private final Throttle stopThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
 
     /** The incarnation whose readiness is awaited, or 0. */
     private long startingPid;
@@ -129,6 +123,8 @@ public final class NodeSupervisor {
     private long checkStartMillis;
 
     private boolean marking;
+    private boolean stopInFlight;
+    private boolean stopConfirmed;
 
     /** Why the agent last refused to start the node or to mark it ready. */
     private @Nullable String refusal;
@@ -142,6 +138,9 @@ public final class NodeSupervisor {
 
     void reconcileNode() {
       AgentSession agent = context.fleet().findReadyAgent(agentName).orElse(null);
+      if (agent != null && stopped) {
+        reconcileStop(agent);
+      }
       // Without the log, a node that has lost its data cannot be told from a new one.
       // After the seal, a predecessor may have deleted the data.
       if (agent == null
@@ -163,6 +162,27 @@ public final class NodeSupervisor {
         agent.startProcess(
             new AgentRequest.StartNode(name, getTimeline().hasBeenUp(name)), this::handleRefusal);
       }
+    }
+
+    private void reconcileStop(AgentSession agent) {
+      if (stopConfirmed || stopInFlight || !stopThrottle.tryAcquire()) {
+        return;
+      }
+      stopInFlight = true;
+      context
+          .loop()
+          .handleCompletion(
+              agent.sendRequest(
+                  new AgentRequest.StopProcess(name, context.database().getStopTimeout())),
+              _ -> {
+                stopInFlight = false;
+                stopConfirmed = true;
+              },
+              _ -> stopInFlight = false);
+    }
+
+    boolean awaitsStop() {
+      return !stopConfirmed && !isNodeLost(name) && (stopInFlight || observer.isAwaited(name));
     }
 
     private void pollServer(AgentSession agent, long pid) {

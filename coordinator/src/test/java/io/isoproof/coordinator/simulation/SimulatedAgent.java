@@ -69,6 +69,9 @@ final class SimulatedAgent extends SimulatedProcess implements AgentHost {
   @SuppressWarnings("unchecked") // The service replies with the request's type.
   <R> CompletableFuture<R> serveRequest(CoordinatorLink link, AgentRequest<R> request) {
     try {
+      if (request instanceof AgentRequest.StopProcess) {
+        machine.beforeStopRequest.runHook();
+      }
       return CompletableFuture.completedFuture((R) service.handleRequest(link, request));
     } catch (RequestFailedException | Simulator.ProcessKilled e) {
       return CompletableFuture.failedFuture(e);

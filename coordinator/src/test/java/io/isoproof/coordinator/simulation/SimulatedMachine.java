@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.run.log.RunLog;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,11 @@ import java.util.Map;
 /** A machine with its processes and its disk. Like systemd, it keeps its agent running. */
 final class SimulatedMachine {
   private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+
+  /** A scenario's failure inside the agent. */
+  interface AgentHook {
+    void runHook() throws IOException;
+  }
 
   final Simulator simulator;
   final SimulatedFleet fleet;
@@ -46,6 +52,12 @@ final class SimulatedMachine {
 
   /** The run log in the last results that its checker wrote, or null. */
   RunLog resultLog;
+
+  /** Runs before its agent handles a request to stop a node. */
+  AgentHook beforeStopRequest = () -> {};
+
+  /** Runs after its agent has stopped a node, and before that records the result. */
+  Runnable beforeStopResult = () -> {};
 
   /** The one machine to which it has no route, or null. */
   SimulatedMachine unreachableMachine;

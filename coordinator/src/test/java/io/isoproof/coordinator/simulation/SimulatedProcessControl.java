@@ -137,6 +137,9 @@ final class SimulatedProcessControl implements ProcessControl {
   public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
     boolean inTime = process.stopProcess(timeout);
     onExitRequested.run();
+    if (role == Role.NODE) {
+      machine.beforeStopResult.run();
+    }
     boolean abnormal =
         role == Role.NODE && inTime && !Set.of(0, 143).contains(process.getExitCode());
     return new StopResult(
