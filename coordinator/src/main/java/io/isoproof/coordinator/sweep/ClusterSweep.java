@@ -241,7 +241,7 @@ public final class ClusterSweep {
 
   private void pollHeals() {
     if ((supervisors.faults().isClusterSettled(clusterIndex)
-            || getStateMillis() > context.getTimeouts().computeHealTimeout().toMillis())
+            || getStateMillis() > timeouts.computeHealTimeout().toMillis())
         && (tasks.listAvailableProcesses().stream().allMatch(WorkerSlot::isIdle)
             || getStateMillis() > abortMillis + OPTIONAL_WAIT_MILLIS)) {
       enterState(context.host().isFinishRequested() ? State.MARKER : State.PROBE);
@@ -520,7 +520,7 @@ public final class ClusterSweep {
   }
 
   private List<Status> listStatuses() {
-    return nodes.stream().map(node -> node.createResult(keyCount).status()).toList();
+    return nodes.stream().map(SweptNode::getLoggedStatus).toList();
   }
 
   private List<SweptNode> listActiveNodes() {

@@ -70,7 +70,7 @@ final class NodeExemptions {
   }
 
   private static boolean hasStuckStatus(SweptNode node) {
-    return node.createResult(0).status() == Status.STUCK;
+    return node.getLoggedStatus() == Status.STUCK;
   }
 
   /** False while no readable node is left, because a failover can make {@code node} one. */

@@ -154,11 +154,13 @@ final class SweptNode {
     setStatus(Status.NOT_CHECKED, "was not checked to the end");
   }
 
-  /** Ends the reads on this node. */
+  /** Ends the reads on this node. A lag keeps the first {@code reason}. */
   void deactivate(Status newStatus, String reason) {
+    if (active || !isLagging()) {
+      setFinalStatus(newStatus, reason);
+    }
     active = false;
     exempted = !timedOut && (newStatus == Status.EXEMPT || newStatus == Status.STUCK);
-    setFinalStatus(newStatus, reason);
   }
 
   /** An outage does not excuse a node that was seen to lag. */
@@ -203,10 +205,13 @@ final class SweptNode {
     }
   }
 
+  Status getLoggedStatus() {
+    return isImpairedByStuckFault() ? Status.STUCK : status;
+  }
+
   NodeResult createResult(long keyCount) {
-    long count = Math.min(keyCount, readKeyCount);
-    return isImpairedByStuckFault()
-        ? new NodeResult(name, count, Status.STUCK, "has a stuck fault, and " + detail)
-        : new NodeResult(name, count, status, detail);
+    String prefix = isImpairedByStuckFault() ? "has a stuck fault, and " : "";
+    return new NodeResult(
+        name, Math.min(keyCount, readKeyCount), getLoggedStatus(), prefix + detail);
   }
 }

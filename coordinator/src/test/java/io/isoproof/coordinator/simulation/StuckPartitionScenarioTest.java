@@ -20,15 +20,19 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A simulated local run in which a partition of n3 is stuck on all nodes, so that all are read. */
+/** A simulated run in which a partition of n3 is stuck on all nodes, so that all are read. */
 class StuckPartitionScenarioTest {
   private final Simulator simulator = new Simulator(1);
-  private final SimulatedFleet fleet =
-      new SimulatedFleet(simulator, SimulatedFleet.Layout.LOCAL, false);
+  private SimulatedFleet fleet;
   private SimulatedRun run;
   private FailureInjector injector;
 
   private void startRun(DatabaseDefect defect) {
+    startRun(defect, SimulatedFleet.Layout.LOCAL);
+  }
+
+  private void startRun(DatabaseDefect defect, SimulatedFleet.Layout layout) {
+    fleet = new SimulatedFleet(simulator, layout, false);
     ScheduledFault partition =
         new ScheduledFault(
             25_000,
@@ -39,8 +43,10 @@ class StuckPartitionScenarioTest {
         new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
     run = new SimulatedRun(fleet, SimulatedRun.createConfiguration(1, 30, 2, schedule), defect);
     injector = new FailureInjector(run);
-    injector.scheduleMachineFailure(
-        26_000, "machine-1", FailureKind.FAILING_UNDO, FailureInjector.PERMANENT);
+    for (SimulatedMachine machine : fleet.machines) {
+      injector.scheduleMachineFailure(
+          26_000, machine.name, FailureKind.FAILING_UNDO, FailureInjector.PERMANENT);
+    }
   }
 
   @AfterEach
@@ -78,6 +84,21 @@ class StuckPartitionScenarioTest {
     assertThat(run.healRun()).isTrue();
 
     awaitOutcome(Kind.UNKNOWN, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void laggingNodeThatLosesItsDataIsDescribedOnce() {
+    startRun(DatabaseDefect.NONE, SimulatedFleet.Layout.DEDICATED);
+    run.scheduleInPhase(
+        RunPhase.SWEEPING,
+        10_000,
+        () ->
+            injector.injectMachineFailure(fleet.getMachine("node-3"), FailureKind.EMPTY_DISK, 100));
+
+    awaitOutcome(Kind.STUCK_FAULT, Status.EXEMPT);
+
+    assertThat(run.readLog().listSweeps().getFirst().nodes().getLast().detail())
+        .containsOnlyOnce("and then is lost");
   }
 
   @Test
