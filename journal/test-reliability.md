@@ -18,6 +18,8 @@ in the third run, but that is wall time, and only line order is proven.
 
 Tests that need an anomaly now run until the live check proves it. The live check doesn't report `lost-write`, so those tests repeat their crash until it proves
 `incompatible-order`. `ClockAuditTest` keeps 50 ms, because that sensitivity is what it audits.
+Its live proof can date from before the recorders' restarts, so it also exports the running history until the part after them has the anomaly.
+A run that stops at its first proof gives the verifiers few proofs to compare, so `StandaloneVerifierTest` also keeps its former duration as a minimum.
 
 ## Ports
 

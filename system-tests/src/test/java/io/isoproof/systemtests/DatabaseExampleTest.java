@@ -112,8 +112,7 @@ class DatabaseExampleTest {
   private void verifyExampleUntilProof(String name, int minSeconds, String... expectedAnomalies)
       throws Exception {
     try (TestRun run = startExample(name, "--duration=5m")) {
-      run.awaitStatus(
-          minSeconds + " s have passed", status -> status.elapsedMillis() >= minSeconds * 1_000L);
+      run.awaitElapsedSeconds(minSeconds);
       run.stopAfterProof(expectedAnomalies);
       verifyResults(run, List.of(expectedAnomalies));
     }

@@ -175,6 +175,10 @@ public final class TestRun implements AutoCloseable {
     return match.get();
   }
 
+  public void awaitElapsedSeconds(int seconds) throws Exception {
+    awaitStatus(seconds + " s have passed", status -> status.elapsedMillis() >= seconds * 1_000L);
+  }
+
   /** Waits until a sample that starts after this call has commits. */
   public void awaitCommits() throws Exception {
     long startMillis = files.readStatus().map(RunStatus::elapsedMillis).orElse(0L);

@@ -109,6 +109,7 @@ class FaultStateMachineTest {
     applyFault(1, 7);
     fake.diskFull = true;
     assertThat(applyFault(1, 8)).isEqualTo(State.NO_EFFECT);
+    assertThat(fake.activeFaultIds).containsExactly(7L);
     assertThat(machine.healFault(1, 8)).isEqualTo(new FaultStatus(8, State.NO_EFFECT, "disk full"));
     assertThatThrownBy(() -> machine.acceptEpoch(2)).hasMessage("disk full");
     assertThatThrownBy(() -> applyFault(2, 9)).hasMessage("disk full");

@@ -3,7 +3,6 @@ package io.isoproof.systemtests.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.run.state.RunStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.transport.Json;
@@ -68,18 +67,11 @@ class ClockAuditTest {
             "--set=database.options.staleness-ms=50")) {
       audit.awaitWorkload();
       restartEachRecorder(audit);
-      RunStatus restarted =
-          audit.getRun().awaitStatus("there is a sample", status -> status.sample() != null);
-      long restartedMillis = restarted.elapsedMillis();
-      audit
-          .getRun()
-          .awaitStatus(
-              "15 s have passed and 5,000 more transactions are recorded",
-              status ->
-                  status.elapsedMillis() > restartedMillis + 15_000
-                      && status.sample() != null
-                      && status.sample().recordedTotal()
-                          > restarted.sample().recordedTotal() + 5_000);
+      Duration restartTime =
+          Duration.ofMillis(
+              audit.getRun().awaitStatus("there is a status", _ -> true).elapsedMillis());
+      audit.getRun().awaitElapsedSeconds((int) restartTime.toSeconds() + 15);
+      awaitStaleRead(audit, restartTime);
       audit.getRun().stopAfterProof("G-single-item-realtime");
       audit.getRun().awaitExit(1);
       Evidence evidence = audit.collectEvidence();
@@ -89,7 +81,7 @@ class ClockAuditTest {
       assertThat(audit.getRun().readResults().get("anomaly-types"))
           .map(JsonNode::asText)
           .contains("G-single-item-realtime");
-      assertThat(listAnomalyTypes(exportHistory(audit, Duration.ofMillis(restartedMillis))))
+      assertThat(listAnomalyTypes(exportHistory(audit, restartTime)))
           .contains("G-single-item-realtime");
     }
   }
@@ -102,18 +94,36 @@ class ClockAuditTest {
     }
   }
 
+  /**
+   * Waits until the history from {@code start} on shows a stale read, which needs transactions that
+   * take less than the staleness. An export fails if a recorder replaces a file meanwhile.
+   */
+  private void awaitStaleRead(AuditedRun audit, Duration start) throws Exception {
+    IsoproofProcess.waitUntil(
+        "the history from " + start + " on has a stale read in real-time order",
+        () -> {
+          audit.getRun().awaitCommits();
+          IsoproofProcess.Result export = runExport(audit, start);
+          Path history = Files.writeString(directory.resolve("live.edn"), export.standardOutput());
+          IsoproofProcess.Result check = runCheck(history);
+          return export.exitCode() == 0
+              && check.exitCode() == 1
+              && parseAnomalyTypes(check).contains("G-single-item-realtime");
+        });
+  }
+
+  private IsoproofProcess.Result runExport(AuditedRun audit, Duration start) throws Exception {
+    return IsoproofProcess.runCommand(
+        directory, "export", audit.getRun().getDirectory(), "--from=" + start.toMillis() + "ms");
+  }
+
   private Path exportHistory(AuditedRun audit, Duration start) throws Exception {
-    IsoproofProcess.Result export =
-        IsoproofProcess.runCommand(
-            directory,
-            "export",
-            audit.getRun().getDirectory(),
-            "--from=" + start.toMillis() + "ms");
+    IsoproofProcess.Result export = runExport(audit, start);
     assertThat(export.exitCode()).as(export.standardError()).isZero();
     return Files.writeString(directory.resolve("history.edn"), export.standardOutput());
   }
 
-  private List<String> listAnomalyTypes(Path history, String... options) throws Exception {
+  private IsoproofProcess.Result runCheck(Path history, String... options) throws Exception {
     List<Object> arguments =
         new ArrayList<>(
             List.of(
@@ -122,10 +132,19 @@ class ClockAuditTest {
                 "--output=json",
                 "--consistency-models=strong-snapshot-isolation"));
     Collections.addAll(arguments, options);
-    IsoproofProcess.Result check = IsoproofProcess.runCommand(directory, arguments.toArray());
+    return IsoproofProcess.runCommand(directory, arguments.toArray());
+  }
+
+  private List<String> listAnomalyTypes(Path history, String... options) throws Exception {
+    IsoproofProcess.Result check = runCheck(history, options);
     assertThat(check.exitCode()).as(check.standardError()).isIn(0, 1);
-    JsonNode types = Json.MAPPER.readTree(check.standardOutput()).get("anomaly-types");
+    List<String> types = parseAnomalyTypes(check);
     System.out.printf("Audited the export with options %s: %s%n", List.of(options), types);
+    return types;
+  }
+
+  private static List<String> parseAnomalyTypes(IsoproofProcess.Result check) throws Exception {
+    JsonNode types = Json.MAPPER.readTree(check.standardOutput()).get("anomaly-types");
     return types.valueStream().map(JsonNode::asText).toList();
   }
 }

@@ -61,6 +61,8 @@ class StandaloneVerifierTest {
   private static final int MAX_ALTERED_ELEMENTS = 6;
 
   /** In characters. Longer proofs quote a sweep transaction, which makes each variant slow. */
+  private static final int DEFAULT_RUN_SECONDS = 60;
+
   private static final int MAX_MALFORMED_PROOF_LENGTH = 10_000;
 
   @TempDir private Path directory;
@@ -163,42 +165,51 @@ class StandaloneVerifierTest {
     "dirty-read, G1a"
   })
   void agreesOnTheProofsOfEachOtherBug(String bug, String expectedType) throws Exception {
-    verifyProofsOfRun("duration: 5m", bug, expectedType, expectedType);
+    runUntilProof(DEFAULT_RUN_SECONDS, expectedType, "--bug", bug);
+
+    assertThat(verifyProofs()).contains(expectedType);
   }
 
   /** Only the final result has {@code lost-write}, but the live check sees the loss's effect. */
   @ExtendedTest
   @Test
   void agreesOnTheProofsOfARunWithLostWrites() throws Exception {
-    String testFile =
-        """
-        duration: 5m
-        faults: {interval: 5s, duration: 2s, random: [{kind: crash, target: primaries}]}
-        """;
-    verifyProofsOfRun(testFile, "lost-write", "incompatible-order", "lost-write");
+    runUntilProof(
+        DEFAULT_RUN_SECONDS,
+        "incompatible-order",
+        "--bug=lost-write",
+        "--set=faults={interval: 5s, duration: 2s, random: [{kind: crash, target: primaries}]}");
+
+    assertThat(verifyProofs()).contains("lost-write");
   }
 
   /** Real-time order needs a staleness above the transactions' latency plus the skew bound. */
   @Test
   void agreesOnTheProofsOfARunWithStaleReads() throws Exception {
-    String testFile =
-        """
-        duration: 5m
-        database: {nodes: 1, options: {staleness-ms: 1000}}
-        faults: none
-        """;
-    verifyProofsOfRun(testFile, "stale-read", "G-single-item-realtime", "G-single-item-realtime");
+    runUntilProof(
+        5,
+        "G-single-item-realtime",
+        "--bug=stale-read",
+        "--set=database.options.staleness-ms=1000",
+        "--set=database.nodes=1",
+        "--set=faults=none");
+
+    assertThat(verifyProofs()).contains("G-single-item-realtime");
   }
 
-  /** Runs the reference store with {@code bug} until the live check proves {@code liveType}. */
-  private void verifyProofsOfRun(String testFile, String bug, String liveType, String expectedType)
-      throws Exception {
-    try (TestRun run = new TestRun(directory.resolve("output"), testFile, "--bug=" + bug)) {
+  /**
+   * Runs the default test until the live check proves {@code liveType}, and for at least {@code
+   * minSeconds}, so that the proofs also have the rarer types.
+   */
+  private void runUntilProof(int minSeconds, String liveType, String... options) throws Exception {
+    ProcessBuilder builder =
+        IsoproofProcess.createBuilder("run", "--duration=5m", "--directory=output");
+    builder.command().addAll(List.of(options));
+    try (TestRun run = new TestRun(directory.resolve("output"), builder)) {
+      run.awaitElapsedSeconds(minSeconds);
       run.stopAfterProof(liveType);
       run.awaitExit(1);
     }
-
-    assertThat(verifyProofs()).contains(expectedType);
   }
 
   /**
