@@ -110,12 +110,19 @@ public record CheckReport(
 
   /** Returns a row for each cluster, or none unless the run has several. */
   public List<ClusterOutcome> listClusters() {
-    return outcome.run() == null || outcome.run().clusters().size() == 1
+    return outcome.run() == null
+            || runLog
+                .findRunStart()
+                .filter(start -> start.configuration().database().namesClusters())
+                .isEmpty()
         ? List.of()
         : outcome.run().clusters();
   }
 
-  /** Returns the clusters of {@code proof}, or none unless the run has several. */
+  /**
+   * Returns the run-wide indexes of the clusters of {@code proof}, or none unless the run has
+   * several.
+   */
   public List<Integer> listClusterIndexes(Proof proof) {
     return ProofClusters.listClusterIndexes(runLog, Stream.of(proof));
   }

@@ -97,7 +97,15 @@ public final class ResultsJson {
     ObjectNode anomalies = root.putObject(ANOMALIES_FIELD);
     for (ProofFile file : report.listProofFiles()) {
       for (int clusterIndex : report.listClusterIndexes(file.proof())) {
-        root.withArray("/clusters/" + clusterIndex + "/proofs").add(file.path());
+        int firstIndex =
+            report
+                .runLog()
+                .findRunStart()
+                .orElseThrow()
+                .configuration()
+                .database()
+                .computeRunWideIndex(0);
+        root.withArray("/clusters/" + (clusterIndex - firstIndex) + "/proofs").add(file.path());
       }
       anomalies
           .withArrayProperty(file.proof().type().toString())

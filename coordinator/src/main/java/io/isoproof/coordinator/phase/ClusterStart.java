@@ -8,7 +8,6 @@ import io.isoproof.coordinator.run.ReadinessMonitor;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.placement.Placement.Location;
-import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -217,8 +216,11 @@ final class ClusterStart {
   private void failStart(String reason) {
     step = Step.ENDED;
     context.clusters().logFailure(clusterIndex, reason);
-    if (context.countClusters() > 1) {
-      context.printMessage(ClusterNames.formatName(clusterIndex) + " did not start: " + reason);
+    if (context.getConfiguration().database().namesClusters()) {
+      context.printMessage(
+          context.getConfiguration().database().formatClusterName(clusterIndex)
+              + " did not start: "
+              + reason);
     }
   }
 }

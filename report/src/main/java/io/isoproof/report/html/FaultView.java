@@ -39,7 +39,7 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
   /** A fault without a cluster affects the whole run. */
   boolean affectsAnyCluster(List<Integer> clusterIndexes) {
     return record.specification().cluster() == 0
-        || clusterIndexes.contains(record.specification().computeClusterIndex());
+        || clusterIndexes.contains(record.specification().cluster() - 1);
   }
 
   boolean overlapsInterval(long startMicros, long endMicros) {

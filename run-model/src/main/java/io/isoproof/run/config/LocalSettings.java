@@ -62,10 +62,20 @@ public record LocalSettings(
    * @param coordinators {@code host:port} of the coordinator, then of each standby
    * @param agentCount the run starts when this many agents have joined, or after {@code
    *     joinTimeout}
+   * @param cellCount {@code fleet.cells}, or 0 for its default
    */
   public record FleetSection(
       List<String> coordinators,
       @Nullable String credentialsDirectory,
       int agentCount,
-      Duration joinTimeout) {}
+      Duration joinTimeout,
+      int cellCount) {
+    public FleetSection(
+        List<String> coordinators,
+        @Nullable String credentialsDirectory,
+        int agentCount,
+        Duration joinTimeout) {
+      this(coordinators, credentialsDirectory, agentCount, joinTimeout, 0);
+    }
+  }
 }

@@ -2,6 +2,7 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.run.schedule.ClusterNames;
@@ -59,6 +60,7 @@ public record TestConfiguration(
    * @param firstPort the port of the first node on each machine, or 0 for the agent's choice
    * @param options the plugin's options of scope TEST
    * @param clusterOptions for each cluster, the options that override {@code options}
+   * @param firstClusterIndex in a cell, the run-wide index of its first cluster; otherwise null
    */
   public record DatabaseSection(
       String plugin,
@@ -67,9 +69,48 @@ public record TestConfiguration(
       int firstPort,
       Map<String, String> options,
       boolean leaveRunning,
-      List<Map<String, String>> clusterOptions) {
+      List<Map<String, String>> clusterOptions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer firstClusterIndex) {
     public DatabaseSection {
       clusterOptions = requireNonNullElse(clusterOptions, List.of(Map.of())); // Absent from 0.1.0.
+    }
+
+    /** Creates the section of a whole run. */
+    public DatabaseSection(
+        String plugin,
+        int nodeCount,
+        List<String> attachedAddresses,
+        int firstPort,
+        Map<String, String> options,
+        boolean leaveRunning,
+        List<Map<String, String>> clusterOptions) {
+      this(
+          plugin,
+          nodeCount,
+          attachedAddresses,
+          firstPort,
+          options,
+          leaveRunning,
+          clusterOptions,
+          null);
+    }
+
+    public boolean belongsToCell() {
+      return firstClusterIndex != null;
+    }
+
+    /** Returns whether the whole run has several clusters, which then have names. */
+    public boolean namesClusters() {
+      return countClusters() > 1 || belongsToCell();
+    }
+
+    /** Returns the index that one of these clusters has in the whole run. */
+    public int computeRunWideIndex(int clusterIndex) {
+      return requireNonNullElse(firstClusterIndex, 0) + clusterIndex;
+    }
+
+    public String formatClusterName(int clusterIndex) {
+      return ClusterNames.formatName(computeRunWideIndex(clusterIndex));
     }
 
     public int countClusters() {
@@ -89,7 +130,7 @@ public record TestConfiguration(
 
     private List<String> listNodeNames() {
       return IntStream.range(0, countClusters())
-          .mapToObj(index -> countClusters() == 1 ? "" : ClusterNames.formatName(index))
+          .mapToObj(index -> namesClusters() ? formatClusterName(index) : "")
           .flatMap(prefix -> createNames(prefix + "n", nodeCount).stream())
           .toList();
     }
@@ -220,12 +261,16 @@ public record TestConfiguration(
   }
 
   public List<ScheduledFault> generateSchedule() {
-    return ScheduleGenerator.generateClusterSchedules(
-        faults,
-        listUnqualifiedNames(database, workload, recording),
-        duration,
-        seed,
-        database.countClusters());
+    Map<TargetRole, List<String>> names = listUnqualifiedNames(database, workload, recording);
+    return database.namesClusters()
+        ? ScheduleGenerator.generateClusterSchedules(
+            faults,
+            names,
+            duration,
+            seed,
+            database.computeRunWideIndex(0),
+            database.countClusters())
+        : ScheduleGenerator.generateSchedule(faults, names, duration, seed);
   }
 
   static List<String> createNames(String prefix, int count) {

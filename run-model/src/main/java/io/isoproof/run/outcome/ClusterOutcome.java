@@ -8,7 +8,6 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
@@ -41,7 +40,9 @@ public record ClusterOutcome(
     Set<String> nodes = Set.copyOf(workload.nodes());
 
     List<Finding> findings = new ArrayList<>();
-    List<String> anomalyTypes = ProofClusters.listAnomalyTypes(log, result, clusterIndex);
+    List<String> anomalyTypes =
+        ProofClusters.listAnomalyTypes(
+            log, result, workload.configuration().database().computeRunWideIndex(clusterIndex));
     if (!anomalyTypes.isEmpty()) {
       findings.add(
           new Finding(
@@ -63,7 +64,7 @@ public record ClusterOutcome(
         .filter(HealthCheck::hasFailed)
         .forEach(check -> check.toFinding().ifPresent(findings::add));
     return new ClusterOutcome(
-        ClusterNames.formatName(clusterIndex),
+        workload.configuration().database().formatClusterName(clusterIndex),
         coverage,
         nodes.size(),
         sweep.stream()

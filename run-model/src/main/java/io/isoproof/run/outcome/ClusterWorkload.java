@@ -6,7 +6,6 @@ import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerActivity;
@@ -58,7 +57,7 @@ record ClusterWorkload(
               duration,
               index,
               configuration.database().selectClusterPart(allNodes, index),
-              Stream.of(0, index + 1)
+              Stream.of(0, configuration.database().computeRunWideIndex(index) + 1)
                   .flatMap(number -> faultsByClusterNumber.getOrDefault(number, List.of()).stream())
                   .sorted(Comparator.comparingInt(PlannedFault::id))
                   .toList(),
@@ -117,9 +116,9 @@ record ClusterWorkload(
 
   /** Returns the cluster as the subject of a sentence. */
   String formatSubject() {
-    return configuration.database().countClusters() == 1
-        ? "The database"
-        : ClusterNames.formatName(clusterIndex);
+    return configuration.database().namesClusters()
+        ? configuration.database().formatClusterName(clusterIndex)
+        : "The database";
   }
 
   /** Describes the longest outage that lasted until {@code minEndMillis} or later. */

@@ -3,9 +3,11 @@ package io.isoproof.run.outcome;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
+import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.workload.generator.KeySpace;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the clusters of an anomaly by the keys of its transactions. */
@@ -13,23 +15,29 @@ public final class ProofClusters {
   private ProofClusters() {}
 
   /**
-   * Returns the ascending indexes of the clusters of {@code proofs}, or none unless the run has
-   * several clusters.
+   * Returns the ascending run-wide indexes of the clusters of {@code proofs}, or none unless the
+   * run has several clusters.
    */
   public static List<Integer> listClusterIndexes(RunLog log, Stream<Proof> proofs) {
-    return log.findRunStart()
-            .filter(start -> start.configuration().database().countClusters() > 1)
-            .isEmpty()
+    Optional<DatabaseSection> database =
+        log.findRunStart()
+            .map(start -> start.configuration().database())
+            .filter(DatabaseSection::namesClusters);
+    return database.isEmpty()
         ? List.of()
         : proofs
             .flatMap(proof -> proof.transactions().stream())
             .map(ProofClusters::computeClusterIndex)
+            .map(database.get()::computeRunWideIndex)
             .distinct()
             .sorted()
             .toList();
   }
 
-  /** Returns the forbidden anomalies of {@code result} that have a proof from the cluster. */
+  /**
+   * Returns the forbidden anomalies of {@code result} that have a proof from the cluster with the
+   * run-wide {@code clusterIndex}.
+   */
   static List<String> listAnomalyTypes(RunLog log, CheckResult result, int clusterIndex) {
     return result.proofs().entrySet().stream()
         .filter(

@@ -1,10 +1,12 @@
 package io.isoproof.run.placement;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.transport.Addresses;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -12,8 +14,21 @@ import java.util.stream.IntStream;
  * its machine is lost.
  *
  * @param nodes the managed database nodes; empty if the run attaches to a running cluster
+ * @param cells empty unless the run is divided. Each cell then has the recorders and nodes in a
+ *     placement of its own
  */
-public record Placement(List<Location> recorders, List<Location> nodes) {
+public record Placement(
+    List<Location> recorders,
+    List<Location> nodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cell> cells) {
+  public Placement {
+    cells = Objects.requireNonNullElse(cells, List.of());
+  }
+
+  public Placement(List<Location> recorders, List<Location> nodes) {
+    this(recorders, nodes, List.of());
+  }
+
   /**
    * One process, its agent and the address on which it listens.
    *
@@ -60,6 +75,7 @@ public record Placement(List<Location> recorders, List<Location> nodes) {
         IntStream.range(0, recorders.size())
             .mapToObj(index -> recorders.get(index).mergeLocation(known.getLocation(index)))
             .toList(),
-        nodes);
+        nodes,
+        cells);
   }
 }

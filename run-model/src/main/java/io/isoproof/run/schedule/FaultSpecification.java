@@ -12,6 +12,7 @@ import java.util.List;
  * @param offsetMillis used by {@link FaultKind#CLOCK_OFFSET} only
  * @param cluster the number of the targets' cluster, from 1. It is 0 for other roles than the
  *     database, in a run with one cluster, and for a test file's fault that every cluster gets.
+ * @param firstClusterIndex in a cell's schedule, the run-wide index of the cell's first cluster
  */
 public record FaultSpecification(
     FaultKind kind,
@@ -21,9 +22,23 @@ public record FaultSpecification(
     PartitionShape shape,
     int lossPercent,
     long offsetMillis,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cluster) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cluster,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int firstClusterIndex) {
   public static final int DEFAULT_LOSS_PERCENT = 20;
   public static final long DEFAULT_OFFSET_MILLIS = 10_000;
+
+  /** Creates a specification of a test file. */
+  public FaultSpecification(
+      FaultKind kind,
+      TargetRole role,
+      TargetSelector selector,
+      List<String> targets,
+      PartitionShape shape,
+      int lossPercent,
+      long offsetMillis,
+      int cluster) {
+    this(kind, role, selector, targets, shape, lossPercent, offsetMillis, cluster, 0);
+  }
 
   /** Creates a specification with the default shape, loss and offset. */
   public FaultSpecification(FaultKind kind, TargetRole role, TargetSelector selector) {
@@ -40,11 +55,19 @@ public record FaultSpecification(
 
   public FaultSpecification withTargets(TargetSelector newSelector, List<String> newTargets) {
     return new FaultSpecification(
-        kind, role, newSelector, newTargets, shape, lossPercent, offsetMillis, cluster);
+        kind,
+        role,
+        newSelector,
+        newTargets,
+        shape,
+        lossPercent,
+        offsetMillis,
+        cluster,
+        firstClusterIndex);
   }
 
   /** Returns this fault in one of several clusters, with the run-wide names of its targets. */
-  FaultSpecification assignToCluster(int clusterIndex) {
+  FaultSpecification assignToCluster(int clusterIndex, int firstIndex) {
     return new FaultSpecification(
         kind,
         role,
@@ -53,12 +76,13 @@ public record FaultSpecification(
         shape,
         lossPercent,
         offsetMillis,
-        clusterIndex + 1);
+        clusterIndex + 1,
+        firstIndex);
   }
 
   /** Returns the targets of a scheduled fault as a test file names them, without their cluster. */
   public List<String> listUnqualifiedTargets() {
-    int prefixLength = cluster == 0 ? 0 : ClusterNames.formatName(computeClusterIndex()).length();
+    int prefixLength = cluster == 0 ? 0 : ClusterNames.formatName(cluster - 1).length();
     return targets.stream().map(name -> name.substring(prefixLength)).toList();
   }
 
@@ -68,8 +92,9 @@ public record FaultSpecification(
         && (role == TargetRole.WORKER || shape == PartitionShape.CLIENTS);
   }
 
+  /** Returns the index of the targets' cluster among those of its cell. */
   public int computeClusterIndex() {
-    return Math.max(0, cluster - 1);
+    return Math.max(0, cluster - 1 - firstClusterIndex);
   }
 
   /** Returns a short description, such as {@code partition (isolate) n2 [primaries]}. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /** Expands {@link ScheduleOptions} into a schedule that depends only on the arguments. */
 public final class ScheduleGenerator {
@@ -55,16 +56,15 @@ public final class ScheduleGenerator {
    * faults.
    *
    * @param processNames with the unqualified node names of one cluster
+   * @param firstClusterIndex the run-wide index of the first cluster, which is 0 except in a cell
    */
   public static List<ScheduledFault> generateClusterSchedules(
       ScheduleOptions options,
       Map<TargetRole, List<String>> processNames,
       Duration runDuration,
       long seed,
+      int firstClusterIndex,
       int clusterCount) {
-    if (clusterCount == 1) {
-      return generateSchedule(options, processNames, runDuration, seed);
-    }
     List<ScheduledFault> schedule =
         new ArrayList<>(
             generateSchedule(
@@ -72,8 +72,11 @@ public final class ScheduleGenerator {
                 processNames,
                 runDuration,
                 seed));
-    SplittableRandom seeds = new SplittableRandom(seed);
-    for (int clusterIndex = 0; clusterIndex < clusterCount; clusterIndex++) {
+    long[] seeds =
+        LongStream.generate(new SplittableRandom(seed)::nextLong)
+            .limit((long) firstClusterIndex + clusterCount)
+            .toArray();
+    for (int clusterIndex = firstClusterIndex; clusterIndex < seeds.length; clusterIndex++) {
       int number = clusterIndex + 1;
       ScheduleOptions clusterOptions =
           options.filterFaults(
@@ -81,12 +84,12 @@ public final class ScheduleGenerator {
                   fault.role() == TargetRole.DATABASE
                       && (fault.cluster() == 0 || fault.cluster() == number));
       for (ScheduledFault fault :
-          generateSchedule(clusterOptions, processNames, runDuration, seeds.nextLong())) {
+          generateSchedule(clusterOptions, processNames, runDuration, seeds[clusterIndex])) {
         schedule.add(
             new ScheduledFault(
                 fault.startMillis(),
                 fault.durationMillis(),
-                fault.specification().assignToCluster(clusterIndex),
+                fault.specification().assignToCluster(clusterIndex, firstClusterIndex),
                 fault.skippable()));
       }
     }

@@ -7,6 +7,7 @@ import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Cell;
 import io.isoproof.transport.Json;
 import java.io.File;
 import java.io.IOException;
@@ -138,6 +139,11 @@ public record RunFiles(Path directory) {
 
   public Path resolveLog(String processName) {
     return new RunDirectory(directory).resolveLog(processName);
+  }
+
+  /** Returns the run directory of one of this run's cells. */
+  public RunFiles resolveCell(Cell cell) {
+    return new RunFiles(directory.resolve("cells", cell.name()));
   }
 
   public Path resolveScheduleFile() {

@@ -4,6 +4,7 @@ import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
@@ -36,6 +37,11 @@ public record RunManifest(
     return placement == null
         ? this
         : withRun(new RunDescription(runId, configuration, placement.mergeRecorders(known)));
+  }
+
+  /** Returns the cells of the run, or none unless it has been divided. */
+  public List<Cell> listCells() {
+    return placement == null ? List.of() : placement.cells();
   }
 
   public boolean usesFleet() {

@@ -1,0 +1,23 @@
+package io.isoproof.run.placement;
+
+import java.util.List;
+
+/**
+ * A part of a large run that is a run of its own, with its own agents, clusters and history.
+ *
+ * @param name such as {@code cell2}
+ * @param firstClusterIndex the run-wide index of the first of its consecutive clusters
+ * @param coordinators the cell's coordinator, then its standby
+ * @param agents the names of all of the cell's agents
+ */
+public record Cell(
+    String name,
+    String runId,
+    int firstClusterIndex,
+    int clusterCount,
+    List<Placement.Location> coordinators,
+    List<String> agents) {
+  public List<String> listCoordinatorAddresses() {
+    return coordinators.stream().map(Placement.Location::formatAddress).toList();
+  }
+}
