@@ -60,9 +60,9 @@ class StandaloneVerifierTest {
    */
   private static final int MAX_ALTERED_ELEMENTS = 6;
 
-  /** In characters. Longer proofs quote a sweep transaction, which makes each variant slow. */
   private static final int DEFAULT_RUN_SECONDS = 60;
 
+  /** In characters. Longer proofs quote a sweep transaction, which makes each variant slow. */
   private static final int MAX_MALFORMED_PROOF_LENGTH = 10_000;
 
   @TempDir private Path directory;
