@@ -33,7 +33,21 @@ final class Scheduler {
 
   /** Schedules {@code action} after a uniformly random delay of up to {@code maxMillis}. */
   void scheduleWithin(long maxMillis, Runnable action) {
-    events.add(new Event(nowMicros + 1 + random.nextLong(maxMillis * 1000), eventCount++, action));
+    scheduleAfter(1 + random.nextLong(maxMillis * 1000), action);
+  }
+
+  void scheduleAfter(long delayMicros, Runnable action) {
+    events.add(new Event(nowMicros + delayMicros, eventCount++, action));
+  }
+
+  /** Runs {@code action} every {@code intervalMicros}, from a random phase on. */
+  void scheduleRepeatedly(long intervalMicros, Runnable action) {
+    scheduleAfter(random.nextLong(intervalMicros), () -> runRepeatedly(intervalMicros, action));
+  }
+
+  private void runRepeatedly(long intervalMicros, Runnable action) {
+    scheduleAfter(intervalMicros, () -> runRepeatedly(intervalMicros, action));
+    action.run();
   }
 
   /** Runs events for {@code millis} of simulated time. */

@@ -1,0 +1,57 @@
+package io.isoproof.recorder.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.simulation.OverloadSimulation.Measurement;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads recorders with limited CPU and bandwidth, in simulated time. */
+final class OverloadTest {
+  private static final long SEED = 1;
+
+  /** The batches a second that the simulated recorders sustain with 10 writers. */
+  private static final double BEST_RATE = 450;
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10, 40})
+  void twiceTheBestRateFlattensItAndSendsEachBatchOnce(int writerCount) {
+    OverloadSimulation simulation = new OverloadSimulation(SEED, writerCount, 2 * BEST_RATE);
+    simulation.runFor(10);
+
+    Measurement overload = simulation.runFor(20);
+
+    System.out.println(writerCount + " writers: " + overload.computeRate() + " " + overload);
+    assertThat(overload.computeRate()).isGreaterThan(0.9 * BEST_RATE);
+    assertThat(overload.batchCounts()).allMatch(count -> count > 0.7 * BEST_RATE);
+    assertThat(overload.copiesPerBatch()).isLessThan(1.02);
+    assertThat(overload.longestSilenceMillis()).isLessThan(500);
+    assertThat(overload.maxLogCount()).isLessThanOrEqualTo(18);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10, 40})
+  void twoReplacementsCatchUpWithoutSlowingTheWriters(int writerCount) {
+    double rate = 0.7 * BEST_RATE;
+    OverloadSimulation simulation = new OverloadSimulation(SEED, writerCount, rate);
+    simulation.runFor(120);
+    simulation.getRecorder(0).destroy();
+    simulation.getRecorder(1).destroy();
+    Measurement outage = simulation.runFor(10);
+    simulation.startRecorder(0);
+    simulation.startRecorder(1);
+
+    Measurement catchUp = simulation.runFor(60);
+
+    System.out.println(writerCount + " writers: " + catchUp.computeRate() + " " + catchUp);
+    assertThat(outage.longestStallMillis()).isLessThan(500);
+    assertThat(catchUp.longestStallMillis()).isLessThan(500);
+    assertThat(catchUp.batchCounts()).allMatch(count -> count > 0.9 * rate);
+    for (int index = 0; index < 2; index++) {
+      RecorderStatus status = simulation.getRecorder(index).getReplica().getStatus();
+      assertThat(status.state()).isEqualTo(RecorderStatus.State.ACTIVE);
+      assertThat(status.missingBatchCount()).isZero();
+    }
+  }
+}
