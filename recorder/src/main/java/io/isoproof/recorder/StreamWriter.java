@@ -35,6 +35,12 @@ public interface StreamWriter extends AutoCloseable {
     default void onStoredSamples(
         int recorderIndex, List<ClockSample> samples, long localReceiveNanos) {}
 
+    /**
+     * The recorders ask for at least {@code interval} between batches, because their cost is mostly
+     * for each message. Called when the interval changes. It is zero at first.
+     */
+    default void onBatchInterval(Duration interval) {}
+
     /** A reply says that the workload has ended. Precedes the acknowledgement that it completes. */
     default void onWorkloadEnded() {}
 

@@ -72,6 +72,7 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
                 true,
                 true,
                 false,
+                0,
                 StreamCounts.copyOf(lengths),
                 StreamCounts.EMPTY);
     ByteBuf frame = connection.getChannel().alloc().ioBuffer();

@@ -1,7 +1,6 @@
 package io.isoproof.benchmarks.recording;
 
 import io.isoproof.recorder.RelayPlan;
-import java.time.Duration;
 
 /**
  * The size of a {@link RecordingLoad}.
@@ -40,7 +39,7 @@ public record LoadOptions(int streamCount, long rate, long initialCount, boolean
   }
 
   /** Like worker processes with a lookahead of 6: a batch every 6 to 11 ms. */
-  Duration getBatchInterval() {
-    return Duration.ofNanos(Math.clamp(450_000L * streamCount, 6_000_000, 11_000_000));
+  long computeBatchIntervalNanos(long requestedNanos) {
+    return Math.clamp(Math.max(450_000L * streamCount, requestedNanos), 6_000_000, 11_000_000);
   }
 }

@@ -47,6 +47,7 @@ final class StreamLoad implements StreamWriter.Listener {
   private long batchCount;
   private volatile long acknowledgedBatchCount;
   private volatile long completionCount;
+  private volatile long requestedIntervalNanos;
   private volatile @Nullable RecordingException failure;
 
   StreamLoad(RecorderGroup group, int stream, LoadOptions options) {
@@ -58,22 +59,23 @@ final class StreamLoad implements StreamWriter.Listener {
 
   /** Invokes until {@code isStopped}, then completes the open invocations. */
   void runUntil(BooleanSupplier isStopped) throws InterruptedException {
-    long intervalNanos = options.getBatchInterval().toNanos();
-    double invocationsPerBatch =
-        options.rate() == LoadOptions.UNLIMITED_RATE
-            ? MAX_BATCH_INVOCATIONS
-            : intervalNanos / 1e9 * options.rate() / options.streamCount();
-    long startNanos = System.nanoTime() + intervalNanos * stream / options.streamCount();
-    for (long tick = 0; !isStopped.getAsBoolean() || !openInvocations.isEmpty(); tick++) {
-      Thread.sleep(Duration.ofNanos(startNanos + tick * intervalNanos - System.nanoTime()));
+    long dueNanos =
+        System.nanoTime() + options.computeBatchIntervalNanos(0) * stream / options.streamCount();
+    double dueTotal = 0;
+    while (!isStopped.getAsBoolean() || !openInvocations.isEmpty()) {
+      long intervalNanos = options.computeBatchIntervalNanos(requestedIntervalNanos);
+      dueNanos += intervalNanos;
+      Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
       if (failure != null) {
         throw failure;
       }
-      long dueCount =
-          completionCount * options.streamCount() < options.initialCount()
+      long previousTotal = (long) dueTotal;
+      dueTotal +=
+          options.rate() == LoadOptions.UNLIMITED_RATE
+                  || completionCount * options.streamCount() < options.initialCount()
               ? MAX_BATCH_INVOCATIONS
-              : (long) ((tick + 1) * invocationsPerBatch) - (long) (tick * invocationsPerBatch);
-      sendBatch(isStopped.getAsBoolean() ? 0 : dueCount);
+              : intervalNanos / 1e9 * options.rate() / options.streamCount();
+      sendBatch(isStopped.getAsBoolean() ? 0 : (long) dueTotal - previousTotal);
     }
   }
 
@@ -89,6 +91,11 @@ final class StreamLoad implements StreamWriter.Listener {
   @Override
   public void onRoundTrip(RoundTrip roundTrip) {
     roundTrips.add(roundTrip);
+  }
+
+  @Override
+  public void onBatchInterval(Duration interval) {
+    requestedIntervalNanos = interval.toNanos();
   }
 
   @Override

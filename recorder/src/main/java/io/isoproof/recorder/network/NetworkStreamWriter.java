@@ -169,6 +169,11 @@ public final class NetworkStreamWriter implements StreamWriter {
     }
 
     @Override
+    public void onBatchInterval(Duration interval) {
+      listener.onBatchInterval(interval);
+    }
+
+    @Override
     public void onWorkloadEnded() {
       listener.onWorkloadEnded();
     }

@@ -8,6 +8,7 @@ public sealed interface Message {
   /**
    * Writer to recorder: consecutive batches. Without batches it is a probe.
    *
+   * @param firstRetainedSequence the first batch that the writer can still send
    * @param attempt counts the writer's retransmissions to this recorder; echoed
    * @param invocationCount the number of invocations in the stream's recorded batches
    * @param sendStamp the writer's clock; echoed
@@ -17,13 +18,21 @@ public sealed interface Message {
       int stream,
       long firstSequence,
       List<byte[]> batches,
+      long firstRetainedSequence,
       int attempt,
       long invocationCount,
       long sendStamp)
       implements Message {
     public Append withAttempt(int newAttempt) {
       return new Append(
-          vector, stream, firstSequence, batches, newAttempt, invocationCount, sendStamp);
+          vector,
+          stream,
+          firstSequence,
+          batches,
+          firstRetainedSequence,
+          newAttempt,
+          invocationCount,
+          sendStamp);
     }
   }
 
@@ -31,7 +40,6 @@ public sealed interface Message {
    * Active recorder to writer: the reply to an {@link Append}.
    *
    * @param length the number of the stream's batches on the recorder's disk
-   * @param writerCount the number of writers that the recorder currently serves
    * @param workloadEnded whether a coordinator has announced the end of the workload
    */
   record Acknowledgement(
@@ -41,7 +49,7 @@ public sealed interface Message {
       long length,
       int attempt,
       long invocationTotal,
-      int writerCount,
+      FlowControl flowControl,
       long sendStamp,
       long arrivalReading,
       long replyReading,
@@ -84,6 +92,7 @@ public sealed interface Message {
    * @param complete the disk has been caught up at some time and has shown no damage since
    * @param active this incarnation has caught up; only then is the summary a vote
    * @param sealStored the disk holds the seal of {@code group} and every batch that it names
+   * @param backlogPercentage the logs that await compaction, as a percentage of their limit
    */
   record Summary(
       int recorder,
@@ -91,6 +100,7 @@ public sealed interface Message {
       boolean complete,
       boolean active,
       boolean sealStored,
+      int backlogPercentage,
       StreamCounts lengths,
       StreamCounts invocationCounts)
       implements Message {

@@ -108,6 +108,7 @@ public final class MessageCodec {
         .writeInt(append.stream())
         .writeLong(append.firstSequence())
         .writeList(append.batches(), writer::writeBytes)
+        .writeLong(append.firstRetainedSequence())
         .writeInt(append.attempt())
         .writeLong(append.invocationCount())
         .writeLong(append.sendStamp());
@@ -119,6 +120,7 @@ public final class MessageCodec {
         reader.readInt(),
         reader.readCount(),
         reader.readList(reader::readPayload),
+        reader.readCount(),
         reader.readInt(),
         reader.readCount(),
         reader.readLong());
@@ -132,7 +134,9 @@ public final class MessageCodec {
         .writeLong(reply.length())
         .writeInt(reply.attempt())
         .writeLong(reply.invocationTotal())
-        .writeInt(reply.writerCount())
+        .writeInt(reply.flowControl().writerCount())
+        .writeLong(reply.flowControl().pauseNanos())
+        .writeLong(reply.flowControl().batchIntervalNanos())
         .writeLong(reply.sendStamp())
         .writeLong(reply.arrivalReading())
         .writeLong(reply.replyReading())
@@ -147,7 +151,7 @@ public final class MessageCodec {
         reader.readCount(),
         reader.readInt(),
         reader.readCount(),
-        reader.readInt(),
+        new FlowControl(reader.readInt(), reader.readCount(), reader.readCount()),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),
@@ -179,6 +183,7 @@ public final class MessageCodec {
         .writeBoolean(summary.complete())
         .writeBoolean(summary.active())
         .writeBoolean(summary.sealStored())
+        .writeInt(summary.backlogPercentage())
         .writeCounts(summary.lengths())
         .writeCounts(summary.invocationCounts());
   }
@@ -190,6 +195,7 @@ public final class MessageCodec {
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readIndex(101),
         reader.readCounts(),
         reader.readCounts());
   }

@@ -19,18 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies from peers the batches that this recorder lacks, whether it restarted, was slow or cannot
- * be reached by a writer. One request is outstanding at a time, which bounds the load on peers. The
- * next segment is transferred while the previous one is stored. The source changes only when
- * necessary, because consecutive segments of one peer can be stored without decoding. Owned by the
- * replica's thread.
+ * be reached by a writer. One request is outstanding at a time, and the source's compaction backlog
+ * spaces them, so that the source has CPU time left for its writers. The next segment is
+ * transferred while the previous one is stored. The source changes only when necessary, because
+ * consecutive segments of one peer can be stored without decoding. Owned by the replica's thread.
  */
 final class CatchUp {
   private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long MAX_SILENCE_NANOS = 4 * Replica.SUMMARY_INTERVAL_NANOS;
 
+  /** Covers the probe interval of 1,000 writers. */
+  private static final long WRITER_TIMEOUT_NANOS = Duration.ofMillis(1200).toNanos();
+
+  /** A source whose backlog is full gets six requests a second. */
+  private static final long REQUEST_INTERVAL_NANOS_PER_BACKLOG_PERCENT = 1_600_000;
+
   /** A peer's last two summaries. Batches newer than {@code previous} are probably in transit. */
-  private record PeerLengths(StreamCounts previous, StreamCounts latest, long receiveNanos) {}
+  private record PeerLengths(
+      StreamCounts previous, StreamCounts latest, int backlogPercentage, long receiveNanos) {}
 
   private final List<? extends Endpoint> recorders;
   private final Storage storage;
@@ -39,6 +46,9 @@ final class CatchUp {
   private final Int2LongMap deliveryNanosByStream = new Int2LongOpenHashMap();
   private boolean fetching;
   private boolean installing;
+
+  /** Whether a request awaits the end of its source's request interval. */
+  private boolean throttled;
 
   /** Handles a reply that arrived while the previous one was being installed. */
   private @Nullable Runnable deferredReply;
@@ -53,6 +63,7 @@ final class CatchUp {
     this.recorders = recorders;
     this.storage = storage;
     this.environment = environment;
+    requestNanos = environment.readTimerNanos() - MAX_TIMEOUT_NANOS;
   }
 
   /**
@@ -68,16 +79,24 @@ final class CatchUp {
     StreamCounts previous = urgent || known == null ? summary.lengths() : known.latest();
     peers.put(
         summary.recorder(),
-        new PeerLengths(previous, summary.lengths(), environment.readTimerNanos()));
+        new PeerLengths(
+            previous,
+            summary.lengths(),
+            summary.backlogPercentage(),
+            environment.readTimerNanos()));
     requestMissingBatches();
   }
 
   /**
-   * Notes that a writer delivered batches. An overloaded recorder must not fetch what is already
-   * queued in its sockets, which would double its load.
+   * Notes whether the writer of {@code stream} can send what this recorder lacks. Fetching that as
+   * well would double the load of a recorder that is merely slow.
    */
-  void onDelivery(int stream) {
-    deliveryNanosByStream.put(stream, environment.readTimerNanos());
+  void onWriterMessage(int stream, long firstRetainedSequence) {
+    if (firstRetainedSequence <= storage.getLength(stream)) {
+      deliveryNanosByStream.put(stream, environment.readTimerNanos());
+    } else {
+      deliveryNanosByStream.remove(stream);
+    }
   }
 
   void onReply(FetchReply reply, Runnable onInstalled) {
@@ -124,6 +143,8 @@ final class CatchUp {
     if (fetching && !installing && environment.readTimerNanos() - requestNanos > timeoutNanos) {
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
       abandonSource();
+    } else if (throttled) {
+      requestMissingBatches();
     }
   }
 
@@ -152,6 +173,7 @@ final class CatchUp {
   }
 
   private void requestBatchesAfter(IntToLongFunction localLengths) {
+    throttled = false;
     for (int i = 0; i < recorders.size() && !fetching; i++) {
       int candidate = (source + i) % recorders.size();
       PeerLengths peer = peers.get(candidate);
@@ -159,6 +181,12 @@ final class CatchUp {
           && isReachable(peer)
           && findMissing(localLengths, peer.previous()).size() > 0) {
         source = candidate;
+        throttled =
+            environment.readTimerNanos() - requestNanos
+                < peer.backlogPercentage() * REQUEST_INTERVAL_NANOS_PER_BACKLOG_PERCENT;
+        if (throttled) {
+          return;
+        }
         fetching = true;
         requestId = environment.random().nextLong();
         requestNanos = environment.readTimerNanos();
@@ -169,8 +197,7 @@ final class CatchUp {
 
   private boolean isWriterDelivering(int stream) {
     return deliveryNanosByStream.containsKey(stream)
-        && environment.readTimerNanos() - deliveryNanosByStream.get(stream)
-            < Replica.SUMMARY_INTERVAL_NANOS;
+        && environment.readTimerNanos() - deliveryNanosByStream.get(stream) < WRITER_TIMEOUT_NANOS;
   }
 
   private boolean isReachable(PeerLengths peer) {

@@ -6,6 +6,7 @@ import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.FlowControl;
 import io.isoproof.recorder.protocol.GroupState;
 import io.isoproof.recorder.protocol.InvocationCounter;
 import io.isoproof.recorder.protocol.Message;
@@ -54,6 +55,7 @@ public final class Replica implements StateMachine {
   private final Recovery recovery;
   private final CatchUp catchUp;
   private final WriterCounter writers;
+  private final AdmissionControl admission;
   private final InvocationCounter invocations = new InvocationCounter();
 
   /** Acknowledgements are cumulative, so each stream gets one for each group commit. */
@@ -69,6 +71,7 @@ public final class Replica implements StateMachine {
   private int storedSealEpoch;
   private long summaryNanos;
   private long saveNanos;
+  private long batchIntervalNanosPerWriter;
 
   /** Starts a new incarnation. The endpoint at {@code index} in {@code recorders} is not used. */
   public Replica(
@@ -85,6 +88,9 @@ public final class Replica implements StateMachine {
     recovery = new Recovery(index, recorders.size(), storage);
     catchUp = new CatchUp(index, recorders, storage, environment);
     writers = new WriterCounter(environment.readTimerNanos());
+    admission =
+        new AdmissionControl(
+            () -> storage.getCompactionBacklog().getHeadroom(), environment.timer());
     group = storage.getState().group();
     // The directory of an earlier placement lacks what the machines in between acknowledged.
     complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
@@ -142,6 +148,11 @@ public final class Replica implements StateMachine {
     workloadEnded = true;
   }
 
+  /** Asks the writers to send, all together, at most one batch in {@code interval}. */
+  public void setBatchInterval(Duration interval) {
+    batchIntervalNanosPerWriter = interval.toNanos();
+  }
+
   public CrashVector getVector() {
     return group.vector();
   }
@@ -193,7 +204,8 @@ public final class Replica implements StateMachine {
     if (!append.vector().equals(group.vector())) {
       mergeGroup(group.withVector(append.vector()));
     }
-    if (isActive() && canAccept(append.stream())) {
+    // Without space, the message counts as lost: a later probe finds the gap.
+    if (isActive() && storage.hasSpaceFor(append.stream())) {
       long arrivalReading = environment.readStamp();
       writers.addMessage(append.stream(), environment.readTimerNanos());
       pendingReplies.put(
@@ -208,25 +220,20 @@ public final class Replica implements StateMachine {
     }
   }
 
-  /** A refused message counts as lost: the writer's next probe finds the gap, and it resends. */
-  private boolean canAccept(int stream) {
-    return storage.hasSpaceFor(stream)
-        && (StreamIds.isControl(stream) || !storage.isCompactionBacklogFull());
-  }
-
   private Message.AppendResult storeBatches(Append append) {
     if (group.fence().isClosed(append.stream())) {
       return Message.AppendResult.FENCED;
     }
+    catchUp.onWriterMessage(append.stream(), append.firstRetainedSequence());
     if (append.firstSequence() > storage.getLength(append.stream())) {
       return Message.AppendResult.GAP;
     }
     long sequence = append.firstSequence();
     for (byte[] payload : append.batches()) {
-      storage.append(new Batch(append.stream(), sequence++, payload));
-    }
-    if (!append.batches().isEmpty()) {
-      catchUp.onDelivery(append.stream());
+      long weight = storage.append(new Batch(append.stream(), sequence++, payload));
+      if (!StreamIds.isControl(append.stream())) {
+        admission.addBatch(append.stream(), weight);
+      }
     }
     invocations.update(append.stream(), append.invocationCount());
     return Message.AppendResult.STORED;
@@ -345,7 +352,10 @@ public final class Replica implements StateMachine {
         storage.getLength(stream),
         pending.attempt(),
         invocations.getTotal(),
-        writers.getCount(),
+        new FlowControl(
+            writers.getCount(),
+            admission.computePauseNanos(stream),
+            writers.getCount() * batchIntervalNanosPerWriter),
         pending.sendStamp(),
         pending.arrivalReading(),
         environment.readStamp(),
@@ -359,6 +369,7 @@ public final class Replica implements StateMachine {
         complete,
         isActive(),
         isSealStored(),
+        storage.getCompactionBacklog().getPercentage(),
         storage.getLengths(),
         invocations.getCounts());
   }

@@ -33,8 +33,8 @@ public interface Storage {
   /** Returns whether to accept batches of {@code stream} from its writer. */
   boolean hasSpaceFor(int stream);
 
-  /** Returns whether workers must wait for compaction, which the seal and the checker wait for. */
-  boolean isCompactionBacklogFull();
+  /** Returns the work that the seal and the checker wait for. */
+  CompactionBacklog getCompactionBacklog();
 
   /**
    * Returns whether to copy batches of {@code stream} from peers. This may use reserved space,
@@ -42,8 +42,12 @@ public interface Storage {
    */
   boolean hasSpaceToCatchUp(int stream);
 
-  /** Stores {@code batch} if it is the next of its stream. It is durable after {@link #sync}. */
-  void append(Batch batch);
+  /**
+   * Stores {@code batch} if it is the next of its stream. It is durable after {@link #sync}.
+   *
+   * @return the weight that this added to the log, or 0 if the batch was not stored
+   */
+  long append(Batch batch);
 
   void sync();
 

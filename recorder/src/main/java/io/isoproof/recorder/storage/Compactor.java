@@ -4,6 +4,7 @@ import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.replica.CompactionBacklog;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -35,8 +36,9 @@ final class Compactor {
     startQueuedWork();
   }
 
-  boolean isBacklogFull() {
-    return queuedLogs.size() >= MAX_QUEUED_LOGS_PER_THREAD * parallelism;
+  CompactionBacklog getBacklog(long weightPerLog) {
+    return new CompactionBacklog(
+        weightPerLog * queuedLogs.size(), weightPerLog * MAX_QUEUED_LOGS_PER_THREAD * parallelism);
   }
 
   void runWhenIdle(Runnable action) {

@@ -31,7 +31,8 @@ final class OpenLog {
     return ranges.canAdd(batch);
   }
 
-  void append(Batch batch) {
+  /** Returns the weight that {@code batch} added. */
+  long append(Batch batch) {
     int recordLength = LogFormat.getRecordLength(batch);
     if (unwritten.remaining() < recordLength) {
       unwritten =
@@ -39,9 +40,11 @@ final class OpenLog {
     }
     LogFormat.putRecord(unwritten, batch);
     byteCount += recordLength;
-    weight += LogFormat.HEADER_BYTES + weighPayload(batch);
+    long recordWeight = LogFormat.HEADER_BYTES + weighPayload(batch);
+    weight += recordWeight;
     ranges.add(batch);
     batches.add(batch);
+    return recordWeight;
   }
 
   void sync() {

@@ -12,6 +12,7 @@ import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.recorder.replica.CompactionBacklog;
 import io.isoproof.recorder.replica.DurableState;
 import io.isoproof.recorder.replica.Storage;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final StreamIndex index = new StreamIndex();
   private final InvocationCounter invocations = new InvocationCounter();
   private final StoredSamples storedSamples = new StoredSamples();
+  private final int logBytes;
   private int listedFileCount;
 
   /**
@@ -47,6 +49,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   public RecorderStore(Disk disk, StoreOptions options, BackgroundExecutor executor) {
     this.disk = disk;
     this.executor = executor;
+    logBytes = options.logBytes();
     space = new SpaceMonitor(disk, options.maxBytes());
     stateFile = new StateFile(disk, options.runId(), options.membership());
     membershipFile = new MembershipFile(disk, options.membership());
@@ -115,8 +118,8 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   @Override
-  public boolean isCompactionBacklogFull() {
-    return compactor.isBacklogFull();
+  public CompactionBacklog getCompactionBacklog() {
+    return compactor.getBacklog(logBytes);
   }
 
   @Override
@@ -131,12 +134,14 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   @Override
-  public void append(Batch batch) {
-    if (batch.sequence() == index.getLength(batch.stream())) {
-      (StreamIds.isControl(batch.stream()) ? controlLog : workerLog).append(batch);
-      index.addRange(batch.stream(), batch.sequence(), batch.sequence() + 1);
-      invocations.addBatch(batch);
+  public long append(Batch batch) {
+    if (batch.sequence() != index.getLength(batch.stream())) {
+      return 0;
     }
+    long weight = (StreamIds.isControl(batch.stream()) ? controlLog : workerLog).append(batch);
+    index.addRange(batch.stream(), batch.sequence(), batch.sequence() + 1);
+    invocations.addBatch(batch);
+    return weight;
   }
 
   @Override

@@ -25,14 +25,15 @@ final class RollingLog {
     byteLimit = logBytes * (membership.recorderIndex() + 1L) / membership.recorderCount();
   }
 
-  void append(Batch batch) {
+  /** Returns the weight that {@code batch} added. */
+  long append(Batch batch) {
     if (current != null && (current.getWeight() >= byteLimit || !current.canAppend(batch))) {
       finishLog();
     }
     if (current == null) {
       current = new OpenLog(disk, catalog.allocateNumber());
     }
-    current.append(batch);
+    return current.append(batch);
   }
 
   void sync() {

@@ -12,6 +12,7 @@ import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
 import io.isoproof.recorder.protocol.Quorums;
 import io.isoproof.recorder.protocol.StateMachine;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,12 +29,22 @@ public final class QuorumWriter implements StateMachine {
   /** Limits the probes of all writers together to 900 a second for each recorder. */
   private static final long PROBE_INTERVAL_NANOS_PER_WRITER = 1_100_000;
 
+  /** All writers together queue at most this many full windows at a recorder. */
+  private static final int SHARED_WINDOW_COUNT = 8;
+
+  /** A recorder that lags further copies segments from a peer, which need no compaction. */
+  private static final long RETENTION_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final int stream;
   private final BufferLimits limits;
   private final Environment environment;
   private final StreamWriter.Listener listener;
   private final List<RecorderProgress> recorders;
   private final BatchQueue batches = new BatchQueue();
+
+  /** The time at which each retained, recorded batch was recorded. */
+  private final LongArrayFIFOQueue recordedNanos = new LongArrayFIFOQueue();
+
   private final BitSet answeredRecorders = new BitSet();
   private final long[] sortedLengths;
   private CrashVector vector;
@@ -42,6 +53,8 @@ public final class QuorumWriter implements StateMachine {
   private long invocationTotal;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private long probeNanosPerWriter = PROBE_INTERVAL_NANOS_PER_WRITER;
+  private long windowBytes;
+  private long batchIntervalNanos;
   private boolean failed;
 
   public QuorumWriter(
@@ -54,6 +67,7 @@ public final class QuorumWriter implements StateMachine {
     this.limits = limits;
     this.environment = environment;
     this.listener = listener;
+    windowBytes = limits.windowBytes();
     long sendNanos = environment.readTimerNanos() - probeIntervalNanos;
     recorders =
         endpoints.stream().map(endpoint -> new RecorderProgress(endpoint, sendNanos)).toList();
@@ -113,7 +127,11 @@ public final class QuorumWriter implements StateMachine {
 
   @Override
   public void flush() {
+    long nowNanos = environment.readTimerNanos();
     for (RecorderProgress recorder : recorders) {
+      if (nowNanos - recorder.resumeNanos < 0) {
+        continue;
+      }
       List<byte[]> payloads = new ArrayList<>();
       for (long sequence = recorder.nextSequence; canSend(recorder, sequence); sequence++) {
         payloads.add(batches.getPayload(sequence));
@@ -134,7 +152,7 @@ public final class QuorumWriter implements StateMachine {
         && sequence < batches.getEndSequence()
         && sequence >= batches.getFirstSequence()
         && recorder.reportedLength >= batches.getFirstSequence()
-        && batches.countBytes(recorder.reportedLength, sequence) < limits.windowBytes();
+        && batches.countBytes(recorder.reportedLength, sequence) < windowBytes;
   }
 
   private void sendAppend(RecorderProgress recorder, List<byte[]> payloads) {
@@ -147,6 +165,7 @@ public final class QuorumWriter implements StateMachine {
             stream,
             recorder.nextSequence,
             payloads,
+            batches.getFirstSequence(),
             recorder.attempt,
             recordedInvocationCount,
             environment.readStamp()));
@@ -168,13 +187,29 @@ public final class QuorumWriter implements StateMachine {
       listener.onWorkloadEnded();
     }
     invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
-    probeIntervalNanos =
-        Math.max(MIN_PROBE_INTERVAL_NANOS, reply.writerCount() * probeNanosPerWriter);
+    int writerCount = reply.flowControl().writerCount();
+    probeIntervalNanos = Math.max(MIN_PROBE_INTERVAL_NANOS, writerCount * probeNanosPerWriter);
+    windowBytes =
+        Math.ceilDiv(
+            (long) limits.windowBytes() * SHARED_WINDOW_COUNT,
+            Math.max(SHARED_WINDOW_COUNT, writerCount));
     answeredRecorders.set(reply.recorder());
     discardVotesOfRestartedRecorders(reply.vector());
     if (incarnation == vector.getIncarnation(reply.recorder())) {
-      recorders.get(reply.recorder()).update(reply);
+      recorders.get(reply.recorder()).update(reply, environment.readTimerNanos());
+      updateBatchInterval();
       advanceRecordedLength();
+    }
+  }
+
+  private void updateBatchInterval() {
+    long longestNanos = 0;
+    for (RecorderProgress recorder : recorders) {
+      longestNanos = Math.max(longestNanos, recorder.batchIntervalNanos);
+    }
+    if (longestNanos != batchIntervalNanos) {
+      batchIntervalNanos = longestNanos;
+      listener.onBatchInterval(Duration.ofNanos(longestNanos));
     }
   }
 
@@ -195,13 +230,21 @@ public final class QuorumWriter implements StateMachine {
     if (majorityLength > recordedLength) {
       while (recordedLength < majorityLength) {
         recordedInvocationCount += batches.getInvocationCount(recordedLength++);
+        recordedNanos.enqueue(environment.readTimerNanos());
       }
       listener.onAcknowledged(recordedLength, invocationTotal);
     }
-    while (batches.getFirstSequence() < sortedLengths[0]
-        || batches.countBytes(0, recordedLength) > limits.retainedBytes()) {
+    while (batches.getFirstSequence() < sortedLengths[0] || exceedsRetention()) {
       batches.removeFirst();
+      recordedNanos.dequeueLong();
     }
+  }
+
+  /** Returns whether to drop the oldest recorded batch although a recorder lacks it. */
+  private boolean exceedsRetention() {
+    return !recordedNanos.isEmpty()
+        && (batches.countBytes(0, recordedLength) > limits.retainedBytes()
+            || environment.readTimerNanos() - recordedNanos.firstLong() > RETENTION_NANOS);
   }
 
   private void reportFailure(Reason reason, Acknowledgement reply, String cause) {

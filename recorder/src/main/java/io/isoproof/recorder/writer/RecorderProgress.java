@@ -15,12 +15,18 @@ final class RecorderProgress {
   int attempt;
   long sendNanos;
 
+  /** The end of the pause that the recorder asked for. */
+  long resumeNanos;
+
+  long batchIntervalNanos;
+
   /** The start of the send window, which survives the recorder's restart. */
   long reportedLength;
 
   RecorderProgress(Endpoint endpoint, long sendNanos) {
     this.endpoint = endpoint;
     this.sendNanos = sendNanos;
+    resumeNanos = sendNanos;
   }
 
   /** Treats the unconfirmed batches from {@code sequence} on as not sent. */
@@ -30,7 +36,9 @@ final class RecorderProgress {
   }
 
   /** Applies a reply of the latest known incarnation. */
-  void update(Acknowledgement reply) {
+  void update(Acknowledgement reply, long nowNanos) {
+    resumeNanos = nowNanos + reply.flowControl().pauseNanos();
+    batchIntervalNanos = reply.flowControl().batchIntervalNanos();
     confirmedLength = Math.max(confirmedLength, reply.length());
     reportedLength = confirmedLength;
     nextSequence = Math.max(nextSequence, confirmedLength);

@@ -179,7 +179,16 @@ public final class RelayRouter implements StateMachine {
       getOrAddRequest(append).targets().add(new RelayRequest.Target(recorder, append.attempt()));
     }
     // At sequence number 0, no recorder reports a gap.
-    probe = new Append(append.vector(), append.stream(), 0, List.of(), 0, 0, append.sendStamp());
+    probe =
+        new Append(
+            append.vector(),
+            append.stream(),
+            0,
+            List.of(),
+            append.firstRetainedSequence(),
+            0,
+            0,
+            append.sendStamp());
   }
 
   /** Appends of the same batches share the earliest send stamp, which precedes them all. */

@@ -34,9 +34,20 @@ final class MessageCodecTest {
     GroupState group =
         new GroupState(VECTOR, new Fence(3, 99, 2), new SealedLengths(2, counts), true);
     return Stream.of(
-        new Append(VECTOR, 4, 5, List.of(new byte[] {1, 2}, new byte[0]), 6, 7, -8),
-        new Acknowledgement(2, VECTOR, Message.AppendResult.GAP, 3, 4, 5, 9, -6, 7, 8, true),
-        new Summary(1, group, true, false, true, counts, StreamCounts.EMPTY),
+        new Append(VECTOR, 4, 5, List.of(new byte[] {1, 2}, new byte[0]), 3, 6, 7, -8),
+        new Acknowledgement(
+            2,
+            VECTOR,
+            Message.AppendResult.GAP,
+            3,
+            4,
+            5,
+            new FlowControl(9, 10, 11),
+            -6,
+            7,
+            8,
+            true),
+        new Summary(1, group, true, false, true, 100, counts, StreamCounts.EMPTY),
         new ControlRequest(group),
         new Message.PlacementGossip(
             RecorderPlacement.parseAddresses(List.of("a:1", "[::1]:2@3", "c:3@1023/spare"))),

@@ -6,6 +6,7 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.FlowControl;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
@@ -197,7 +198,17 @@ final class RelayTest {
       long length = lengths.merge(append.stream(), end, Math::max);
       AppendResult result = hasGap ? AppendResult.GAP : AppendResult.STORED;
       return new Acknowledgement(
-          index, append.vector(), result, length, append.attempt(), 0, 0, 0, 0, 0, false);
+          index,
+          append.vector(),
+          result,
+          length,
+          append.attempt(),
+          0,
+          FlowControl.UNLIMITED,
+          0,
+          0,
+          0,
+          false);
     }
   }
 

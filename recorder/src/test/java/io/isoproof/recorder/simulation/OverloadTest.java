@@ -12,7 +12,7 @@ final class OverloadTest {
   private static final long SEED = 1;
 
   /** The batches a second that the simulated recorders sustain with 10 writers. */
-  private static final double BEST_RATE = 450;
+  private static final double BEST_RATE = 520;
 
   @ParameterizedTest
   @ValueSource(ints = {4, 10, 40})
@@ -22,7 +22,6 @@ final class OverloadTest {
 
     Measurement overload = simulation.runFor(20);
 
-    System.out.println(writerCount + " writers: " + overload.computeRate() + " " + overload);
     assertThat(overload.computeRate()).isGreaterThan(0.9 * BEST_RATE);
     assertThat(overload.batchCounts()).allMatch(count -> count > 0.7 * BEST_RATE);
     assertThat(overload.copiesPerBatch()).isLessThan(1.02);
@@ -44,7 +43,6 @@ final class OverloadTest {
 
     Measurement catchUp = simulation.runFor(60);
 
-    System.out.println(writerCount + " writers: " + catchUp.computeRate() + " " + catchUp);
     assertThat(outage.longestStallMillis()).isLessThan(500);
     assertThat(catchUp.longestStallMillis()).isLessThan(500);
     assertThat(catchUp.batchCounts()).allMatch(count -> count > 0.9 * rate);

@@ -88,6 +88,7 @@ enum PlantedDefect {
           summary.complete(),
           summary.active(),
           summary.sealStored(),
+          summary.backlogPercentage(),
           summary.lengths(),
           summary.invocationCounts());
     }
@@ -150,7 +151,7 @@ enum PlantedDefect {
         length,
         reply.attempt(),
         reply.invocationTotal(),
-        reply.writerCount(),
+        reply.flowControl(),
         reply.sendStamp(),
         reply.arrivalReading(),
         reply.replyReading(),

@@ -182,7 +182,9 @@ final class RecorderStoreTest {
   @Test
   void reportsAFullBacklogUntilCompactionCatchesUp() throws IOException {
     RecorderStore store = openStore("a");
-    for (int sequence = 0; sequence < 10_000 && !store.isCompactionBacklogFull(); sequence++) {
+    for (int sequence = 0;
+        sequence < 10_000 && store.getCompactionBacklog().getHeadroom() > 0;
+        sequence++) {
       store.append(TestBatches.createBatch(0, sequence));
     }
 
@@ -191,7 +193,7 @@ final class RecorderStoreTest {
         .filteredOn(name -> name.endsWith(".log"))
         .hasSize(Compactor.MAX_QUEUED_LOGS_PER_THREAD + 2);
     executor.runAllTasks();
-    assertThat(store.isCompactionBacklogFull()).isFalse();
+    assertThat(store.getCompactionBacklog().weight()).isZero();
   }
 
   @Test

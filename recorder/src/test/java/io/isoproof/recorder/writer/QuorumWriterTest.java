@@ -11,6 +11,7 @@ import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.TestEndpoint;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.FlowControl;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
@@ -36,7 +37,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
           this);
   private CrashVector vector = TestVectors.createVector(1, 1, 1);
   private long acknowledgedCount;
-  private int writerCount = 1;
+  private FlowControl flowControl = FlowControl.UNLIMITED;
   private Reason failure;
 
   @Override
@@ -135,9 +136,42 @@ final class QuorumWriterTest implements StreamWriter.Listener {
   void idleWriterProbesLessOftenAmongManyWriters() {
     assertThat(countProbesInTenSeconds()).isEqualTo(100);
 
-    writerCount = 1000;
+    flowControl = new FlowControl(1000, 0, 0);
     receiveReply(0, STORED, 0);
     assertThat(countProbesInTenSeconds()).isEqualTo(9);
+  }
+
+  @Test
+  void pauseOfOneRecorderDelaysOnlyItsOwnBatches() {
+    flowControl = new FlowControl(1, 1000, 0);
+    receiveReply(0, STORED, 0);
+    appendBatch();
+    assertThat(recorders.get(0).takeMessages(Append.class)).isEmpty();
+    assertThat(recorders.get(1).takeMessages(Append.class)).hasSize(1);
+
+    timerNanos.addAndGet(1000);
+    appendBatch();
+
+    assertThat(recorders.get(0).takeMessages(Append.class))
+        .extracting(append -> append.batches().size())
+        .containsExactly(2);
+  }
+
+  @Test
+  void dropsARecordedBatchAfterFiveSecondsAndAnnouncesThat() {
+    appendBatch();
+    appendBatch();
+    receiveReply(0, STORED, 1);
+    receiveReply(1, STORED, 1);
+    recorders.get(2).takeMessages(Append.class);
+
+    timerNanos.addAndGet(Duration.ofMillis(5001).toNanos());
+    receiveReply(0, STORED, 1);
+    writer.onTick();
+
+    assertThat(recorders.get(2).takeMessages(Append.class))
+        .extracting(Append::firstRetainedSequence)
+        .containsExactly(1L);
   }
 
   private int countProbesInTenSeconds() {
@@ -155,7 +189,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
 
   private void receiveReply(int recorder, Message.AppendResult result, long length) {
     writer.onMessage(
-        new Acknowledgement(recorder, vector, result, length, 0, 0, writerCount, 0, 0, 0, false),
+        new Acknowledgement(recorder, vector, result, length, 0, 0, flowControl, 0, 0, 0, false),
         recorders.get(recorder));
     writer.flush();
   }

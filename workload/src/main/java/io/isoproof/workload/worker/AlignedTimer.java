@@ -6,6 +6,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Runs actions when the machine's monotonic clock is a multiple of their interval. The worker
@@ -26,7 +27,12 @@ final class AlignedTimer implements AutoCloseable {
 
   /** Runs {@code action} now, then until it throws or this timer closes. Skips missed times. */
   void schedulePeriodically(Runnable action, Duration interval) {
-    executor.execute(() -> runAction(action, interval.toNanos()));
+    schedulePeriodically(action, interval::toNanos);
+  }
+
+  /** Like the other form, with an interval that is read again after each run. */
+  void schedulePeriodically(Runnable action, LongSupplier intervalNanos) {
+    executor.execute(() -> runAction(action, intervalNanos));
   }
 
   @Override
@@ -34,10 +40,11 @@ final class AlignedTimer implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private void runAction(Runnable action, long intervalNanos) {
+  private void runAction(Runnable action, LongSupplier intervalNanos) {
     try {
       action.run();
-      long delayNanos = intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos);
+      long periodNanos = intervalNanos.getAsLong();
+      long delayNanos = periodNanos - Math.floorMod(System.nanoTime(), periodNanos);
       var _ =
           executor.schedule(
               () -> runAction(action, intervalNanos), delayNanos, TimeUnit.NANOSECONDS);

@@ -26,6 +26,11 @@ final class FlushPolicy {
 
   private FlushPolicy() {}
 
+  /** Returns the interval that the recorders ask for, as far as clock samples allow it. */
+  static long limitRequestedInterval(Duration interval) {
+    return Math.min(interval.toNanos(), MAX_INTERVAL_NANOS);
+  }
+
   /** Returns the time between batches that no worker waits for. */
   static Duration computeInterval(int processCount, int minLookahead) {
     return Duration.ofNanos(

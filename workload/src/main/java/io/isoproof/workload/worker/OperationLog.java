@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Collects the events of a process's workers into the batches of its stream. Thread-safe.
  *
  * <p>A batch is sent when a worker waits for it, or else at the next {@link #flushOperations}.
- * Workers with enough lookahead never wait, so the timer alone sets the message rate.
+ * Workers with enough lookahead never wait, so the timer alone sets the message rate. If the
+ * recorders ask for a batch interval, the workload's transactions always wait for the timer.
  *
  * <p>Workers add events to a lock-free queue, and the thread that sends a batch encodes them under
  * this object's monitor. One database reply resumes many workers at once, so a monitor on their
@@ -67,6 +68,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private volatile long invocationTotal;
   private volatile boolean workloadEnded;
   private volatile long recordingNanos;
+  private volatile long requestedIntervalNanos;
 
   OperationLog(
       int streamId,
@@ -94,6 +96,11 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   /** Returns a time within which most invocations are sent and acknowledged. */
   long getRecordingNanos() {
     return recordingNanos;
+  }
+
+  /** Returns the interval at which {@link #flushOperations} is expected. */
+  long getFlushIntervalNanos() {
+    return Math.max(flushIntervalNanos, requestedIntervalNanos);
   }
 
   long getRecordedCompletionCount() {
@@ -150,7 +157,8 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   /** Blocks until a majority of recorders has {@code invocation}. */
   void awaitRecorded(Invocation invocation) throws InterruptedException {
-    if (!invocation.isSent()) {
+    boolean waitsForTimer = requestedIntervalNanos > 0 && invocation.sweepKind == SweepKind.NONE;
+    if (!invocation.isSent() && !waitsForTimer) {
       // Lets the other runnable workers add their invocations to the same batch.
       yieldCarrier();
       if (!invocation.isSent()) {
@@ -191,7 +199,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
       SentBatch batch = sentBatches.removeFirst();
       recordedCompletionCount = batch.completionCount();
       acknowledgementLatency.addSample(System.nanoTime() - batch.sendNanos());
-      recordingNanos = flushIntervalNanos + acknowledgementLatency.getUpperBoundNanos();
+      recordingNanos = getFlushIntervalNanos() + acknowledgementLatency.getUpperBoundNanos();
       batch.latches().forEach(CountDownLatch::countDown);
     }
     flushIfRequested();
@@ -216,6 +224,11 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   public synchronized void onStoredSamples(
       int recorderIndex, List<ClockSample> samples, long localReceiveNanos) {
     clockSampler.offerStoredSamples(recorderIndex, samples, toMicros(localReceiveNanos));
+  }
+
+  @Override
+  public void onBatchInterval(Duration interval) {
+    requestedIntervalNanos = FlushPolicy.limitRequestedInterval(interval);
   }
 
   @Override

@@ -64,7 +64,7 @@ public final class WorkerProcess implements AutoCloseable {
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
     context = new WorkerContext(configuration, plugin, clock, log);
-    timer.schedulePeriodically(log::flushOperations, flushInterval);
+    timer.schedulePeriodically(log::flushOperations, log::getFlushIntervalNanos);
     timer.schedulePeriodically(log::flushClockSamples, FlushPolicy.CLOCK_SAMPLE_INTERVAL);
     timer.schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
     timer.schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
