@@ -6,6 +6,7 @@ import io.isoproof.api.Transaction;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
@@ -25,13 +26,13 @@ record PinnedClient(NodeConnection connection, Duration timeout) implements Clie
     }
     ByteBuf body = Unpooled.buffer();
     TransactionCodec.writeOperations(body, reads);
-    List<long[]> lists =
+    // All clients share one event loop, so it only copies the reply.
+    byte[] result =
         connection
-            .sendRequest(
-                Frames.READ_APPLIED,
-                body,
-                reply -> Objects.requireNonNull(TransactionCodec.readResult(reply.body(), reads)))
+            .sendRequest(Frames.READ_APPLIED, body, reply -> ByteBufUtil.getBytes(reply.body()))
             .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    List<long[]> lists =
+        Objects.requireNonNull(TransactionCodec.readResult(Unpooled.wrappedBuffer(result), reads));
     for (int index = 0; index < reads.size(); index++) {
       ((MicroOperation.Read) reads.get(index)).setResult(lists.get(index));
     }

@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.protocol;
 
 import io.isoproof.api.MicroOperation;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,21 +69,32 @@ public final class TransactionCodec {
     return lists;
   }
 
+  /** Decodes from an array, because a buffer checks its bounds and its references for each byte. */
   private static long[] readList(ByteBuf input) {
-    ByteBuf list = input.readSlice(Varints.readInt(input));
+    byte[] bytes = ByteBufUtil.getBytes(input.readSlice(Varints.readInt(input)));
     int elementCount = 0;
-    for (int index = 0; index < list.writerIndex(); index++) {
-      elementCount += list.getByte(index) >= 0 || index == list.writerIndex() - 1 ? 1 : 0;
+    for (byte nextByte : bytes) {
+      elementCount += ~nextByte >>> 31;
     }
     long[] elements = new long[elementCount];
-    for (int index = 0; index < elementCount; index++) {
-      try {
-        elements[index] = Varints.readLong(list);
-      } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
-        // A node sends its stored bytes unparsed, so this is a corrupt document.
-        elements[index] = MicroOperation.Read.CORRUPT_ELEMENT;
-        return Arrays.copyOf(elements, index + 1);
+    int index = 0;
+    int shift = 0;
+    long value = 0;
+    for (byte nextByte : bytes) {
+      value |= (nextByte & 0x7FL) << shift;
+      shift += 7;
+      if (nextByte >= 0) {
+        elements[index++] = value;
+        shift = 0;
+        value = 0;
+      } else if (shift >= Long.SIZE) {
+        break;
       }
+    }
+    if (shift > 0) {
+      // A node sends its stored bytes unparsed, so a truncated or overlong varint is corrupt data.
+      elements = Arrays.copyOf(elements, index + 1);
+      elements[index] = MicroOperation.Read.CORRUPT_ELEMENT;
     }
     return elements;
   }
