@@ -20,6 +20,7 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
 import java.io.PrintWriter;
@@ -59,6 +60,7 @@ final class RunFollower {
   private final HistoryReader reader;
   private final StreamedHistory history;
   private final LiveCheck check;
+  private final ControlStreams controlStreams = new ControlStreams();
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicReference<@Nullable CheckerMessage> pendingRequest = new AtomicReference<>();
   private final Set<AnomalyType> provenTypes = new CopyOnWriteArraySet<>();
@@ -215,7 +217,7 @@ final class RunFollower {
             directory.toString(),
             history,
             check.computeInterimResult(),
-            RunLog.readFromHistory(history)),
+            new RunLog(controlStreams.decodeRecords(history))),
         history);
     nextWarmUpNanos = System.nanoTime() + WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos();
   }
@@ -237,12 +239,13 @@ final class RunFollower {
 
   private CheckFinished reportResult(
       HistorySource checkedHistory, CheckResult result, FinishCheck request) {
+    List<ControlRecord> stored = controlStreams.decodeRecords(checkedHistory);
     RunLog log =
         new RunLog(
             Stream.concat(
-                    ControlStreams.readRecords(checkedHistory).stream(),
-                    request.unacknowledgedRecords().stream())
-                .distinct()
+                    stored.stream(),
+                    request.unacknowledgedRecords().stream()
+                        .filter(record -> !stored.contains(record)))
                 .toList());
     CheckReport report = new CheckReport(directory.toString(), checkedHistory, result, log);
     StringWriter text = new StringWriter();

@@ -184,7 +184,7 @@ final class ActiveCoordinator {
     RunLog log;
     try {
       log =
-          RunLog.decodeRecords(
+          RunLog.decodeLatestState(
               context.log().acquireEpoch(context.getTimeouts().recorderMajority()).records());
     } catch (ExecutionException e) {
       messageSink.accept("cannot read the run's log: " + EventLoop.describeError(e));

@@ -12,14 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Decodes the control records of a history. */
+/** Decodes the control records of a history. An instance decodes each only once. Thread-safe. */
 public final class ControlStreams {
-  private ControlStreams() {}
+  private final Map<String, ControlRecord> recordsByJson = new ConcurrentHashMap<>();
 
   /** Returns the coordinators' records, by epoch and position, and then the workers'. */
   public static List<ControlRecord> readRecords(HistorySource history) {
+    return new ControlStreams().decodeRecords(history);
+  }
+
+  /** As {@link #readRecords}. For a growing history, it decodes only the new records. */
+  public List<ControlRecord> decodeRecords(HistorySource history) {
     Map<Integer, List<String>> streams = new HashMap<>();
     List<ControlRecord> activities = new ArrayList<>();
     for (var record : history.getControlRecords()) {
@@ -43,7 +49,7 @@ public final class ControlStreams {
     }
     return Stream.concat(
             streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
-                .map(ControlRecord::decodeJson),
+                .map(json -> recordsByJson.computeIfAbsent(json, ControlRecord::decodeJson)),
             activities.stream())
         .toList();
   }

@@ -35,6 +35,9 @@ public final class RunLog {
   /** A workload ends at most this long after its last sample. */
   private static final long MAX_UNSAMPLED_MILLIS = 2_000;
 
+  private static final String SAMPLE_PREFIX =
+      "{\"type\":\"" + MetricsSample.class.getSimpleName() + "\"";
+
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
   private final Map<String, String> directoriesByAgent = new HashMap<>();
@@ -71,6 +74,22 @@ public final class RunLog {
   /** Replays JSON-encoded records, which are ordered as for the constructor. */
   public static RunLog decodeRecords(List<String> records) {
     return new RunLog(records.stream().map(ControlRecord::decodeJson).toList());
+  }
+
+  /**
+   * As {@link #decodeRecords}, but keeps only the last of consecutive samples, which are nearly all
+   * of a long log. Only {@link #getSamples} differs.
+   */
+  public static RunLog decodeLatestState(List<String> records) {
+    return decodeRecords(
+        IntStream.range(0, records.size())
+            .filter(
+                index ->
+                    index + 1 == records.size()
+                        || !records.get(index).startsWith(SAMPLE_PREFIX)
+                        || !records.get(index + 1).startsWith(SAMPLE_PREFIX))
+            .mapToObj(records::get)
+            .toList());
   }
 
   /** Replays a history's control streams. The log of an imported history has no run start. */

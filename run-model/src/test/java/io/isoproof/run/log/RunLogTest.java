@@ -38,6 +38,34 @@ class RunLogTest {
   }
 
   @Test
+  void latestStateOmitsOnlySamplesThatAnotherFollows() {
+    List<String> records =
+        Stream.of(
+                createStart(1),
+                new ControlRecord.PhaseStarted(0, RunPhase.RUNNING, null),
+                createSample(1_000),
+                createSample(2_000),
+                new ControlRecord.PhaseStarted(2_500, RunPhase.HEALING, null),
+                createSample(3_000),
+                createSample(4_000))
+            .map(ControlRecord::encodeJson)
+            .toList();
+
+    RunLog log = RunLog.decodeLatestState(records);
+
+    assertThat(log.getSamples()).containsExactly(createSample(2_000), createSample(4_000));
+    assertThat(log.getWorkloadMillis())
+        .isEqualTo(RunLog.decodeRecords(records).getWorkloadMillis())
+        .isEqualTo(2_500);
+  }
+
+  private static MetricsSample createSample(long millis) {
+    MetricsSample.Latency latency = MetricsSample.Latency.UNMEASURED;
+    return new MetricsSample(
+        millis, millis, 1_000, 0, 0, 0, 0, latency, latency, List.of(), List.of(), List.of());
+  }
+
+  @Test
   void successorsViewReplacesAnUnacknowledgedTail() {
     assertThat(replayRecords(createStart(1), INTENT, createStart(2)).getFaults()).isEmpty();
     assertThat(
