@@ -13,8 +13,11 @@ import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the fleet's other coordinators until none of them answers. Owned by one thread. */
@@ -27,6 +30,15 @@ final class Standby {
   /** Separates the takeovers of several standbys. */
   private static final Duration DELAY_PER_POSITION = Duration.ofSeconds(2);
 
+  /**
+   * After the workload, the verdict waits for a takeover. A coordinator whose machine does not even
+   * refuse a request for this long, plus a second for each position, will not be restarted soon.
+   */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A request that fails sooner was refused. */
+  private static final long MAX_REFUSAL_MILLIS = 1_000;
+
   private static final Duration PLACEMENT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -37,6 +49,13 @@ final class Standby {
 
   private @Nullable String runId;
   private boolean sawCoordinator;
+  private @Nullable String activeAddress;
+
+  /** The end of the workload on this process's clock, by the last status. */
+  private long workloadEndMillis = Long.MAX_VALUE;
+
+  /** When the silence of {@link #activeAddress} ends the wait, while it has one. */
+  private long silenceDeadlineMillis = Long.MAX_VALUE;
 
   Standby(CoordinatorHost host) {
     this.host = host;
@@ -75,7 +94,7 @@ final class Standby {
       if (status.isPresent() || (!knewRun && runId != null)) {
         sawCoordinator = true;
         deadlineMillis = loop.getClockMillis() + computeTakeoverDelay().toMillis();
-      } else if (loop.getClockMillis() >= deadlineMillis) {
+      } else if (loop.getClockMillis() >= Math.min(deadlineMillis, silenceDeadlineMillis)) {
         if (needsContact && !sawCoordinator) {
           printUnknownOutcome(
               "No coordinator answered at " + manifest.listOtherCoordinators() + ".");
@@ -103,15 +122,21 @@ final class Standby {
   }
 
   private Duration computeTakeoverDelay() {
-    int position =
-        requireNonNull(manifest.localSettings().fleet())
-            .coordinators()
-            .indexOf(manifest.listenAddress());
-    return TAKEOVER_DELAY.plus(DELAY_PER_POSITION.multipliedBy(position));
+    return TAKEOVER_DELAY.plus(DELAY_PER_POSITION.multipliedBy(getPosition()));
+  }
+
+  private int getPosition() {
+    return requireNonNull(manifest.localSettings().fleet())
+        .coordinators()
+        .indexOf(manifest.listenAddress());
   }
 
   private Optional<RunStatus> pollCoordinators() throws IOException {
-    for (String address : manifest.listOtherCoordinators()) {
+    // A successor is looked for after the request that may time out.
+    for (String address :
+        manifest.listOtherCoordinators().stream()
+            .sorted(Comparator.comparing(other -> !other.equals(activeAddress)))
+            .toList()) {
       try {
         if (runId == null) {
           RunDescription run = sendRequest(address, new StatusRequest.DescribeRun());
@@ -121,6 +146,7 @@ final class Standby {
         }
         RunStatus status = sendRequest(address, new StatusRequest.GetRunStatus());
         if (status.runId().equals(runId)) {
+          recordStatus(address, status);
           if (placementThrottle.tryAcquire() || status.outcome() != null) {
             updatePlacement(address);
           }
@@ -131,6 +157,17 @@ final class Standby {
       }
     }
     return Optional.empty();
+  }
+
+  private void recordStatus(String address, RunStatus status) {
+    activeAddress = address;
+    silenceDeadlineMillis = Long.MAX_VALUE;
+    workloadEndMillis =
+        switch (status.phase()) {
+          case STARTING -> Long.MAX_VALUE;
+          case RUNNING -> loop.getClockMillis() + status.durationMillis() - status.elapsedMillis();
+          default -> loop.getClockMillis();
+        };
   }
 
   /** Follows the replacements of recorders, for a takeover and for {@code isoproof fetch}. */
@@ -150,6 +187,23 @@ final class Standby {
   }
 
   private <R> R sendRequest(String address, StatusRequest<R> request) throws ExecutionException {
-    return loop.awaitResult(host.sendStatusRequest(address, request), REQUEST_TIMEOUT);
+    CompletableFuture<R> reply = host.sendStatusRequest(address, request);
+    if (!address.equals(activeAddress)) {
+      return loop.awaitResult(reply, REQUEST_TIMEOUT);
+    }
+    long startMillis = loop.getClockMillis();
+    long endMillis = startMillis + SILENCE_TIMEOUT.plusSeconds(getPosition()).toMillis();
+    silenceDeadlineMillis = Math.min(silenceDeadlineMillis, Math.max(endMillis, workloadEndMillis));
+    try {
+      return loop.awaitResult(
+          reply,
+          Duration.ofMillis(
+              Math.min(REQUEST_TIMEOUT.toMillis(), silenceDeadlineMillis - startMillis)));
+    } finally {
+      if (reply.state() == Future.State.SUCCESS
+          || (reply.isDone() && loop.getClockMillis() - startMillis < MAX_REFUSAL_MILLIS)) {
+        silenceDeadlineMillis = Long.MAX_VALUE;
+      }
+    }
   }
 }
