@@ -61,11 +61,8 @@ public interface ControlClient extends AutoCloseable {
   /** Returns each recorder's status, by index. Needs no epoch, and does not fail on timeout. */
   CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout);
 
-  /**
-   * Returns a length for each worker stream that covers every batch recorded before this call.
-   * Needs no epoch.
-   */
-  CompletableFuture<Map<Integer, Long>> getWorkerStreamLengths(Duration timeout);
+  /** Returns bounds that cover every batch recorded before this call. Needs no epoch. */
+  CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout);
 
   @Override
   void close();

@@ -22,10 +22,12 @@ public final class EventLoop implements Executor {
   /** For a wait whose condition has timeouts of its own. */
   public static final Duration NO_TIMEOUT = Duration.ofDays(365);
 
-  private static final long TICK_MILLIS = 20;
+  private static final long DEFAULT_TICK_MILLIS = 20;
+  private static final long SHORT_TICK_MILLIS = 2;
 
   private final Scheduler scheduler;
   private final List<Runnable> periodicTasks = new CopyOnWriteArrayList<>();
+  private long tickMillis = DEFAULT_TICK_MILLIS;
 
   public EventLoop(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -59,6 +61,11 @@ public final class EventLoop implements Executor {
         });
   }
 
+  /** From now on, spends more CPU time to end each wait sooner after its condition holds. */
+  public void shortenTicks() {
+    tickMillis = SHORT_TICK_MILLIS;
+  }
+
   /**
    * Runs tasks until {@code condition} holds, and returns false if {@code timeout} passes first.
    */
@@ -68,7 +75,7 @@ public final class EventLoop implements Executor {
       if (getClockMillis() >= deadlineMillis) {
         return false;
       }
-      scheduler.runTasks(TICK_MILLIS);
+      scheduler.runTasks(tickMillis);
       periodicTasks.forEach(Runnable::run);
     }
     return true;

@@ -59,6 +59,7 @@ final class RunPhases {
       earlyEnd = workload.runWorkload();
     }
     startup.cancelStarts();
+    context.loop().shortenTicks(); // About 25 waits precede the verdict.
     timer.startTimer(
         predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
             ? supervisors.sampler().getElapsedMillis() - predecessorLog.getWorkloadMillis()

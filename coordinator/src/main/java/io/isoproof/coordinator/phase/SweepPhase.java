@@ -26,7 +26,7 @@ final class SweepPhase {
   SweepPhase(RunContext context, RunLog predecessorLog, Supervisors supervisors, PhaseLog phases) {
     this.context = context;
     this.phases = phases;
-    plan = new SweepPlan(context, supervisors.checker());
+    plan = new SweepPlan(context, supervisors);
     List<ClusterSwept> logged = predecessorLog.listSweeps();
     for (int index = 0; index < context.countClusters(); index++) {
       if (logged.isEmpty() || logged.get(index).failure() != null) {

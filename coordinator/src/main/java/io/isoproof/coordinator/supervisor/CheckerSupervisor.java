@@ -7,6 +7,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.state.CheckerLag;
@@ -126,18 +127,18 @@ public final class CheckerSupervisor {
     long requestId = context.log().allocateRequestId();
     var answer = new CompletableFuture<Optional<CheckerMessage>>();
     RecordedPrefix prefix = new RecordedPrefix();
-    Consumer<Map<Integer, Long>> sendIfPending =
-        lengths -> {
+    Consumer<WorkerStreams> sendIfPending =
+        streams -> {
           if (!answer.isDone()) {
             sendMessage(
                 queryFactory.apply(
-                    requestId, context.log().addOwnLength(prefix.addReading(lengths))));
+                    requestId, context.log().addOwnLength(prefix.addReading(streams.lengths()))));
           }
         };
     query =
         new PendingQuery(
             requestId,
-            () -> recorders.requestWorkerStreamLengths(sendIfPending),
+            () -> recorders.requestWorkerStreams(sendIfPending),
             context.createThrottle(RESEND_INTERVAL),
             answer);
     pool.startRequest();

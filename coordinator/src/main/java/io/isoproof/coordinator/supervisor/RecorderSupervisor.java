@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.TestConfiguration;
@@ -15,9 +16,9 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.Keywords;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,7 +52,6 @@ public final class RecorderSupervisor {
   private long epochLeaseStartMillis = Long.MAX_VALUE;
   private long epochLeaseEndMillis = Long.MIN_VALUE;
   private boolean polling;
-  private long pollCount;
 
   public RecorderSupervisor(
       RunContext context, ControlClient client, ExitMonitor exitMonitor, boolean hasPredecessor) {
@@ -144,7 +144,6 @@ public final class RecorderSupervisor {
     statuses = poll.statuses().stream().map(this::discardIfReplaced).toList();
     statuses.forEach(
         status -> shortages.get(status.index()).addStatus(status, context.getClockMillis()));
-    pollCount++;
     if (holdsForMajority(
         status -> isActive(status) && status.epoch() <= context.log().getEpoch())) {
       epochLeaseEndMillis = startMillis + EPOCH_LEASE_MILLIS;
@@ -164,20 +163,26 @@ public final class RecorderSupervisor {
 
   /**
    * Returns a supplier of the run's invocation total, once a majority has answered after this call.
+   * Until then, its calls repeat the request.
    */
   public Supplier<OptionalLong> requestInvocationTotal() {
-    long freshPollCount = pollCount + (polling ? 2 : 1);
-    return () ->
-        pollCount >= freshPollCount && hasMajority()
-            ? statuses.stream().mapToLong(RecorderStatus::invocationTotal).max()
-            : OptionalLong.empty();
+    Throttle throttle = context.createThrottle(POLL_PERIOD);
+    CompletableFuture<OptionalLong> total = new CompletableFuture<>();
+    Supplier<OptionalLong> poller =
+        () -> {
+          if (!total.isDone() && throttle.tryAcquire()) {
+            requestWorkerStreams(
+                streams -> total.complete(OptionalLong.of(streams.invocationTotal())));
+          }
+          return total.getNow(OptionalLong.empty());
+        };
+    var _ = poller.get();
+    return poller;
   }
 
-  /** Passes lengths that cover every recorded batch to {@code consumer}, if a majority answers. */
-  void requestWorkerStreamLengths(Consumer<Map<Integer, Long>> consumer) {
-    context
-        .loop()
-        .handleCompletion(client.getWorkerStreamLengths(STATUS_TIMEOUT), consumer, _ -> {});
+  /** Passes bounds that cover every recorded batch to {@code consumer}, if a majority answers. */
+  void requestWorkerStreams(Consumer<WorkerStreams> consumer) {
+    context.loop().handleCompletion(client.getWorkerStreams(STATUS_TIMEOUT), consumer, _ -> {});
   }
 
   /** Returns why a recorder has failed to start, if one has on every recorder agent. */

@@ -56,8 +56,8 @@ public final class ClusterSweep {
     FAILED
   }
 
-  /** Bounds the waits that only save work: for idle workers, and for the checker's digests. */
-  private static final long OPTIONAL_WAIT_MILLIS = 10_000;
+  /** How long workers may take to stop, beyond the timeout of their last transactions. */
+  private static final long STOP_TIMEOUT_MILLIS = 10_000;
 
   private static final long MIN_PASS_DELAY_MILLIS = 250;
 
@@ -96,6 +96,10 @@ public final class ClusterSweep {
   private long stateStartMillis;
   private Supplier<OptionalLong> recordedTotal = OptionalLong::empty;
   private OptionalLong readStartMillis = OptionalLong.empty();
+
+  /** Set until the first reread, whose appends have been missing since the end of READ. */
+  private OptionalLong readEndMillis = OptionalLong.empty();
+
   private OptionalLong passStartMillis = OptionalLong.empty();
   private long nextPassMillis;
   private long keyCount;
@@ -209,8 +213,9 @@ public final class ClusterSweep {
           case CONFIRM -> findCommitFailure("did not commit the appends that tell loss from lag");
           case SETTLE ->
               findTimeout(
-                  timeouts.recorderMajority().plus(settleTime).plusMillis(OPTIONAL_WAIT_MILLIS),
-                  "got no key count from the recorders");
+                      timeouts.recorderMajority().plus(settleTime),
+                      "got no key count from the recorders")
+                  .filter(_ -> recordedTotal.get().isEmpty() || !plan.hasChosenOlderKeys());
           case LIST -> findTimeout(timeouts.check(), "got no keys to reread from a checker");
           case MARKER, READ, CONVERGE ->
               findTimeout(
@@ -243,7 +248,8 @@ public final class ClusterSweep {
     if ((supervisors.faults().isClusterSettled(clusterIndex)
             || getStateMillis() > timeouts.computeHealTimeout().toMillis())
         && (tasks.listAvailableProcesses().stream().allMatch(WorkerSlot::isIdle)
-            || getStateMillis() > abortMillis + OPTIONAL_WAIT_MILLIS)) {
+            || getStateMillis() > abortMillis + STOP_TIMEOUT_MILLIS)) {
+      plan.requestDigests();
       enterState(context.host().isFinishRequested() ? State.MARKER : State.PROBE);
       reads.replaceReads(List.of(marker), List.of(), (_, _, length) -> length > 0);
     }
@@ -265,10 +271,9 @@ public final class ClusterSweep {
 
   private void pollSettling() {
     OptionalLong recorded = recordedTotal.get();
-    if (recorded.isEmpty()
-        || getStateMillis()
-            < settleTime.toMillis()
-                + (plan.pollDigests(recorded.getAsLong()) ? 0 : OPTIONAL_WAIT_MILLIS)) {
+    // LIST needs the checker anyway, and lists instead of digests would delay it further.
+    Duration delay = plan.hasDigests() ? settleTime : settleTime.plus(timeouts.check());
+    if (recorded.isEmpty() || !plan.hasChosenOlderKeys() || getStateMillis() < delay.toMillis()) {
       return;
     }
     // This bounds every worker's total, and with it the keys that the run can have used.
@@ -340,6 +345,7 @@ public final class ClusterSweep {
                       node.name + " lacks the run's marker, so its data is not this run's"));
     } else if (state == State.READ && reads.isFinished()) {
       enterState(State.LIST);
+      readEndMillis = OptionalLong.of(stateStartMillis);
       listing.startListing();
     } else if (state == State.CONVERGE && !awaitsNode && lists.listMissingKeys().isEmpty()) {
       continueListing();
@@ -410,7 +416,9 @@ public final class ClusterSweep {
       // Except in the first pass, appends have appeared on their own.
       revealedKey = missingCount == Long.MAX_VALUE ? revealedKey : null;
       missingCount = count;
-      rereadDeadlineMillis = context.getClockMillis() + timeouts.resolveReread().toMillis();
+      rereadDeadlineMillis =
+          readEndMillis.orElse(context.getClockMillis()) + timeouts.resolveReread().toMillis();
+      readEndMillis = OptionalLong.empty();
     }
   }
 

@@ -8,6 +8,8 @@ import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.ListDigests;
 import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
+import io.isoproof.coordinator.supervisor.RecorderSupervisor;
+import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.generator.KeySpace;
@@ -17,9 +19,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,44 +39,56 @@ public final class SweepPlan {
   final KeySpace keySpace;
   private final RunContext context;
   private final CheckerSupervisor checker;
+  private final RecorderSupervisor recorders;
   private final Map<String, Throttle> throttleByFormat = new HashMap<>();
   private Map<Integer, Long> firstKeyByCluster = new TreeMap<>();
   private CompletableFuture<Optional<CheckerMessage>> nextListing = new CompletableFuture<>();
+  private @Nullable Supplier<OptionalLong> recordedTotal;
   private @Nullable CompletableFuture<Optional<CheckerMessage>> digests;
 
   /** A key is older if it had retired at this invocation total. */
   private long retiredTotal;
 
-  public SweepPlan(RunContext context, CheckerSupervisor checker) {
+  public SweepPlan(RunContext context, Supervisors supervisors) {
     this.context = context;
-    this.checker = checker;
+    checker = supervisors.checker();
+    recorders = supervisors.recorders();
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
     keySpace = new KeySpace(workload.options(), workload.workerCount(), 0, context.countClusters());
   }
 
-  /**
-   * Chooses the older keys at the first call. Returns whether the query for their digests has
-   * ended.
-   */
-  boolean pollDigests(long invocationTotal) {
-    if (digests == null) {
-      double recentPeriod =
-          (double) context.host().getRecentKeyCount()
-              * keySpace.getRotationPeriod()
-              / keySpace.getSlotCount()
-              / Math.min(context.countClusters(), MAX_RECENT_KEY_DIVISOR);
-      retiredTotal =
-          context.getConfiguration().sweepAllNodes()
-              ? 0
-              : Math.max(0, invocationTotal - (long) recentPeriod);
-      digests =
-          retiredTotal == 0
-              ? CompletableFuture.completedFuture(Optional.empty())
-              : checker.startQuery(
-                  (requestId, batchCounts) ->
-                      new ListDigests(requestId, batchCounts, retiredTotal, invocationTotal));
+  /** Starts to choose the older keys and to get their digests, unless that has begun. */
+  void requestDigests() {
+    if (recordedTotal == null) {
+      recordedTotal = recorders.requestInvocationTotal();
     }
-    return digests.isDone();
+  }
+
+  boolean hasChosenOlderKeys() {
+    return digests != null;
+  }
+
+  /** Returns whether the query for the digests has ended, with or without an answer. */
+  boolean hasDigests() {
+    return digests != null && digests.isDone();
+  }
+
+  private void chooseOlderKeys(long invocationTotal) {
+    double recentPeriod =
+        (double) context.host().getRecentKeyCount()
+            * keySpace.getRotationPeriod()
+            / keySpace.getSlotCount()
+            / Math.min(context.countClusters(), MAX_RECENT_KEY_DIVISOR);
+    retiredTotal =
+        context.getConfiguration().sweepAllNodes()
+            ? 0
+            : Math.max(0, invocationTotal - (long) recentPeriod);
+    digests =
+        retiredTotal == 0
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : checker.startQuery(
+                (requestId, batchCounts) ->
+                    new ListDigests(requestId, batchCounts, retiredTotal, invocationTotal));
   }
 
   KeySelection selectRecentKeys(long invocationTotal, int shareIndex, int shareCount) {
@@ -105,8 +121,11 @@ public final class SweepPlan {
                 keys -> ((CheckerMessage.IncompleteKeys) keys).pageByCluster().get(clusterIndex)));
   }
 
-  /** Sends the requests for pages, once the checker has answered the previous query. */
+  /** Sends the next query, once the checker has answered the previous one. */
   public void sendRequests() {
+    if (recordedTotal != null && digests == null) {
+      recordedTotal.get().ifPresent(this::chooseOlderKeys);
+    }
     if (!firstKeyByCluster.isEmpty() && !checker.hasQuery()) {
       Map<Integer, Long> firstKeys = firstKeyByCluster;
       var _ =

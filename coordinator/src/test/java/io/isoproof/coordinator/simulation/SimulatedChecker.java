@@ -26,6 +26,8 @@ final class SimulatedChecker extends SimulatedProcess {
   private long nextSearchMillis;
   private long nextProgressMillis;
   private long requestMillis;
+  private long queryId;
+  private long queryEndMillis;
   private Long finishMillis;
 
   SimulatedChecker(SimulatedMachine machine, SimulatedRun run, Consumer<Object> output) {
@@ -49,6 +51,10 @@ final class SimulatedChecker extends SimulatedProcess {
   @Override
   void receiveMessage(Object message) {
     request = Json.MAPPER.convertValue(message, CheckerMessage.class);
+    if (request instanceof CheckerMessage.Query query && query.requestId() != queryId) {
+      queryId = query.requestId();
+      queryEndMillis = simulator.getNowMillis() + run.queryMillis;
+    }
     requestMillis = simulator.getNowMillis();
   }
 
@@ -64,6 +70,7 @@ final class SimulatedChecker extends SimulatedProcess {
     }
     searchAnomalies();
     if (request instanceof CheckerMessage.Query query
+        && simulator.getNowMillis() >= queryEndMillis
         && run.recorders.hasMajority(this)
         && (machine.checkerHasGaps
             || !run.delaysGaplessListings

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecordingException;
+import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
@@ -57,7 +58,9 @@ final class SimulatedControlClient implements ControlClient {
               return takeover;
             });
     simulator.scheduleAction(timeout.toMillis(), () -> closed |= !result.isDone());
-    return result;
+    return run.logReadMillis == 0
+        ? result
+        : result.thenCompose(takeover -> simulator.completeLater(run.logReadMillis, takeover));
   }
 
   @Override
@@ -143,9 +146,11 @@ final class SimulatedControlClient implements ControlClient {
   }
 
   @Override
-  public CompletableFuture<Map<Integer, Long>> getWorkerStreamLengths(Duration timeout) {
+  public CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout) {
     return recorders.hasMajority(coordinator)
-        ? simulator.completeLater(5, recorders.getWorkerStreamLengths())
+        ? simulator.completeLater(
+            5,
+            new WorkerStreams(recorders.getWorkerStreamLengths(), run.history.transactions.size()))
         : CompletableFuture.failedFuture(new IOException("no majority answers"));
   }
 

@@ -107,7 +107,7 @@ final class SimulatedCoordinator extends SimulatedProcess
       @Override
       public void runTasks(long durationMillis) {
         // Returns late, as on a busy machine, which also saves ticks.
-        sleepUntilRunning(durationMillis + simulator.drawInteger(0, 300));
+        sleepUntilRunning(durationMillis + simulator.drawInteger(0, run.maxTickDelayMillis));
         while (!tasks.isEmpty()) {
           tasks.remove().run();
         }

@@ -99,6 +99,18 @@ final class SimulatedRun {
   /** Whether a task of reads takes a random, unbounded number of a worker's ticks, or one. */
   boolean delaysReads = true;
 
+  /** How late a tick of a coordinator's event loop may end. */
+  int maxTickDelayMillis = 300;
+
+  /** How long one worker process takes to read all keys of a cluster. */
+  int sweepReadMillis;
+
+  /** How long a checker takes to answer a query. */
+  int queryMillis;
+
+  /** How long a successor takes to read its predecessors' log. */
+  int logReadMillis;
+
   /** Whether a checker with gaps is always the first to list keys. */
   boolean delaysGaplessListings;
 

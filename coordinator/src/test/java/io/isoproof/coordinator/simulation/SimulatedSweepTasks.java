@@ -134,22 +134,30 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   }
 
   private TaskResult confirmKeys(WorkerRequest.AppendAndRead confirmation) {
-    List<MicroOperation> reads = new ArrayList<>();
+    List<Integer> lengths = new ArrayList<>();
     for (long key : confirmation.keys()) {
       Invariants.require(
           !IntStream.range(0, SimulatedDatabase.NODE_COUNT)
               .allMatch(index -> worker.database.failsRead.test(index, key)),
           "the sweep confirms a key that no node has read");
+      List<MicroOperation> earlierAppends = List.copyOf(worker.taskAppends);
+      worker.taskAppends.add(worker.generateAppendTo(key));
       SimulatedDatabase.Reply reply =
           worker.runTransaction(
-              List.of(worker.generateAppendTo(key), new MicroOperation.Read(key, null)),
+              List.of(worker.taskAppends.getLast(), new MicroOperation.Read(key, null)),
               SweepKind.CONCLUSIVE);
       if (reply.outcome() != Outcome.OK) {
         return null;
       }
-      reads.add(reply.operations().getLast());
+      // As in the real worker, an earlier attempt is no revealed append.
+      List<Long> values = ((MicroOperation.Read) reply.operations().getLast()).values();
+      lengths.add(
+          (int)
+              values.stream()
+                  .filter(value -> !earlierAppends.contains(new MicroOperation.Append(key, value)))
+                  .count());
     }
-    return TaskResult.of(confirmation.taskId(), listLengths(reads));
+    return TaskResult.of(confirmation.taskId(), lengths);
   }
 
   /** Reads {@code keys}, on that node if the plugin can. Empty if the node does not answer. */
@@ -166,9 +174,5 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     List<MicroOperation> reads =
         keys.stream().<MicroOperation>map(key -> new MicroOperation.Read(key, null)).toList();
     return Optional.of(database.executeTransaction(worker, reads, false));
-  }
-
-  private static List<Integer> listLengths(List<MicroOperation> reads) {
-    return reads.stream().map(read -> ((MicroOperation.Read) read).values().size()).toList();
   }
 }

@@ -7,6 +7,7 @@ import io.isoproof.history.SweepKind;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.Histograms;
+import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -34,6 +35,10 @@ final class SimulatedWorker extends SimulatedProcess {
   final SimulatedDatabase database;
   final KeySpace keySpace;
   final SimulatedRun run;
+
+  /** The appends that the current task has attempted. */
+  final List<MicroOperation> taskAppends = new ArrayList<>();
+
   private final TransactionGenerator generator;
   private final SplittableRandom random;
   private final Consumer<Object> output;
@@ -53,6 +58,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private long processCount;
   private long recordingMillis;
   private long nextStatusMillis;
+  private long taskEndMillis;
   private final long startupEndMillis;
 
   SimulatedWorker(
@@ -99,6 +105,10 @@ final class SimulatedWorker extends SimulatedProcess {
     } else if (request instanceof WorkerRequest.Start
         ? !hasReceivedRequest
         : !request.equals(completedTask)) {
+      if (!request.equals(task)) {
+        taskEndMillis = simulator.getNowMillis() + computeReadMillis(request);
+        taskAppends.clear();
+      }
       task = request;
       stopping = false;
       if (request instanceof WorkerRequest.Start start) {
@@ -107,6 +117,19 @@ final class SimulatedWorker extends SimulatedProcess {
       }
     }
     hasReceivedRequest = true;
+  }
+
+  /** A task has the same share of the older keys as of the recent ones. */
+  private int computeReadMillis(WorkerRequest request) {
+    return request instanceof WorkerRequest.Read read
+        ? read.reads().stream()
+            .mapToInt(
+                part ->
+                    part.keys() instanceof KeySelection.Recent recent
+                        ? run.sweepReadMillis / recent.shareCount()
+                        : 0)
+            .reduce(0, Math::max)
+        : 0;
   }
 
   @Override
@@ -152,6 +175,10 @@ final class SimulatedWorker extends SimulatedProcess {
 
   /** Returns null unless the task is complete. */
   private TaskResult attemptTask() {
+    if (simulator.getNowMillis() < taskEndMillis) {
+      sweptKeyCount++;
+      return null;
+    }
     if (!(task instanceof WorkerRequest.Start)) {
       return new SimulatedSweepTasks(this).attemptTask(task);
     }

@@ -11,6 +11,11 @@ record GetWorkerStreamLengths() implements Request<GetWorkerStreamLengths.Reply>
    *
    * @param active false if the recorder may lack batches that it acknowledged before its restart
    */
-  record Reply(int recorder, List<Long> incarnations, boolean active, Map<Integer, Long> lengths)
+  record Reply(
+      int recorder,
+      List<Long> incarnations,
+      boolean active,
+      Map<Integer, Long> lengths,
+      long invocationTotal)
       implements IncarnationReply {}
 }

@@ -10,6 +10,7 @@ import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.StampClock;
+import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.Quorums;
@@ -90,7 +91,7 @@ public final class NetworkControlClient implements ControlClient {
   }
 
   @Override
-  public CompletableFuture<Map<Integer, Long>> getWorkerStreamLengths(Duration timeout) {
+  public CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout) {
     return startOperation(
         "reading the stream lengths", timeout, () -> requestLengthsFromMajority(timeout));
   }
@@ -115,9 +116,9 @@ public final class NetworkControlClient implements ControlClient {
     return List.of(statuses);
   }
 
-  /** Returns the maximum length of each stream once a majority of active recorders has answered. */
-  private CompletableFuture<Map<Integer, Long>> requestLengthsFromMajority(Duration timeout) {
-    CompletableFuture<Map<Integer, Long>> result = new CompletableFuture<>();
+  /** Returns the maximum of each count once a majority of active recorders has answered. */
+  private CompletableFuture<WorkerStreams> requestLengthsFromMajority(Duration timeout) {
+    CompletableFuture<WorkerStreams> result = new CompletableFuture<>();
     Map<Integer, Long> maxLengths = new ConcurrentHashMap<>();
     Queue<GetWorkerStreamLengths.Reply> replies = new ConcurrentLinkedQueue<>();
     for (RecorderLink link : loop.getLinks()) {
@@ -134,7 +135,11 @@ public final class NetworkControlClient implements ControlClient {
                             .filter(GetWorkerStreamLengths.Reply::active)
                             .count();
                     if (voteCount >= Quorums.getMajoritySize(loop.getLinks().size())) {
-                      result.complete(Map.copyOf(maxLengths));
+                      long total =
+                          replies.stream()
+                              .mapToLong(GetWorkerStreamLengths.Reply::invocationTotal)
+                              .reduce(0, Math::max);
+                      result.complete(new WorkerStreams(Map.copyOf(maxLengths), total));
                     }
                   });
     }

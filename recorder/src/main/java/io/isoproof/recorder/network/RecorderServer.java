@@ -124,7 +124,8 @@ public final class RecorderServer implements AutoCloseable {
                       index,
                       replica.getVector().listIncarnations(),
                       replica.isActive(),
-                      replica.getWorkerStreamLengths());
+                      replica.getWorkerStreamLengths(),
+                      replica.getStatus().invocationTotal());
               case ListRelays query ->
                   new ListRelays.Reply(relays.exchangeAddresses(query.announcedAddress()));
               case GetStoredSamples _ -> storedSamples;

@@ -16,6 +16,7 @@ import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.TestBatches;
+import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -156,11 +157,13 @@ final class RecorderServerTest {
     control.appendRecord("{}", TIMEOUT).get();
     assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
 
-    assertThat(control.getWorkerStreamLengths(TIMEOUT).get()).isEqualTo(Map.of(7, 100L));
+    WorkerStreams streams = control.getWorkerStreams(TIMEOUT).get();
+    assertThat(streams.lengths()).isEqualTo(Map.of(7, 100L));
+    assertThat(streams.invocationTotal()).isEqualTo(100);
 
     servers.remove(0).close();
     servers.remove(1).close();
-    assertFails(control.getWorkerStreamLengths(SHORT_TIMEOUT), Reason.NO_MAJORITY);
+    assertFails(control.getWorkerStreams(SHORT_TIMEOUT), Reason.NO_MAJORITY);
   }
 
   @Test

@@ -1,0 +1,162 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ScheduleOptions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The time from the planned end of the workload to the outcome, with the default timeouts and with
+ * the step durations of a run of 14 million keys (journal/time-to-verdict.md).
+ */
+class TimeToVerdictScenarioTest {
+  private static final int WORKLOAD_MILLIS = 16_000;
+  private static final int PROCESS_COUNT = 4;
+  private static final int SWEEP_MILLIS = 5_000;
+  private static final int QUERY_MILLIS = 1_000;
+  private static final int FINAL_CHECK_MILLIS = 1_000;
+  private static final int LOG_READ_MILLIS = 2_000;
+
+  private static final int TARGET_MILLIS = 15_000;
+  private static final int FAILURE_TARGET_MILLIS = 30_000;
+
+  @Test
+  void runWithoutAFailureMeetsTheTarget() {
+    verifyVerdictTime(List.of(), FailureKind.CRASH, 0, TARGET_MILLIS);
+  }
+
+  /** A simulated checker needs no time to replay the history, unlike a real replacement. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "checker-1",
+        "checker-1 checker-2",
+        "recorder-1",
+        "worker-1",
+        "node-1",
+        "coordinator-1"
+      })
+  void machineFailureAtAnyTimeMeetsTheTarget(String names) {
+    long maxMillis = 0;
+    for (int second = -6; second < 12; second++) {
+      FailureKind kind = second % 2 == 0 ? FailureKind.CRASH : FailureKind.PARTITION;
+      maxMillis =
+          Math.max(
+              maxMillis,
+              verifyVerdictTime(
+                  List.of(names.split(" ")), kind, 1_000 * second, FAILURE_TARGET_MILLIS));
+    }
+    System.out.println("longest time to the verdict without " + names + ": " + maxMillis + " ms");
+  }
+
+  @Test
+  void standbyLeavesACrashedCoordinatorTimeToRestart() {
+    try (SimulatedFleet fleet = createFleet(0)) {
+      SimulatedRun run = startRun(fleet);
+      run.scheduleInPhase(
+          RunPhase.SWEEPING,
+          0,
+          () -> {
+            // The machine refuses connections, and its supervisor is slow to restart the process.
+            SimulatedSupervisor supervisor =
+                fleet.listProcesses(SimulatedSupervisor.class).getFirst();
+            supervisor.hung = true;
+            new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0);
+            fleet.simulator.scheduleAction(8_000, () -> supervisor.hung = false);
+          });
+
+      run.awaitEnd();
+
+      assertThat(fleet.simulator.formatTrace())
+          .contains("coordinator-1: took over")
+          .doesNotContain("coordinator-2: took over");
+    }
+  }
+
+  /**
+   * Fails {@code machineNames} for good, {@code offsetMillis} after the workload's planned end, and
+   * returns the time to the verdict.
+   */
+  private static long verifyVerdictTime(
+      List<String> machineNames, FailureKind kind, int offsetMillis, int targetMillis) {
+    try (SimulatedFleet fleet = createFleet(offsetMillis)) {
+      Simulator simulator = fleet.simulator;
+      SimulatedRun run = startRun(fleet);
+      FailureInjector injector = new FailureInjector(run);
+      machineNames.forEach(
+          name ->
+              injector.scheduleMachineFailure(
+                  WORKLOAD_MILLIS + offsetMillis, name, kind, FailureInjector.PERMANENT));
+      // A coordinator writes these times when it has the results.
+      while (run.millisByVerdictPhase.isEmpty()) {
+        assertThat(run.isActive()).as(simulator::formatTrace).isTrue();
+        simulator.sleepMillis(100);
+      }
+      long verdictMillis =
+          simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) - WORKLOAD_MILLIS;
+      assertThat(run.decidedKinds).as(simulator::formatTrace).containsOnly(RunOutcome.Kind.VALID);
+      assertThat(verdictMillis).as(simulator::formatTrace).isLessThan(targetMillis);
+      return verdictMillis;
+    }
+  }
+
+  private static SimulatedFleet createFleet(long seed) {
+    SimulatedFleet fleet =
+        new SimulatedFleet(new Simulator(seed), SimulatedFleet.Layout.DEDICATED, true);
+    fleet.addMachines("extra-worker-", PROCESS_COUNT - 2, Role.WORKER);
+    fleet.addMachines("checker-", 2, Role.CHECKER);
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = FINAL_CHECK_MILLIS);
+    return fleet;
+  }
+
+  private static SimulatedRun startRun(SimulatedFleet fleet) {
+    SimulatedRun run = new SimulatedRun(fleet, createConfiguration(), DatabaseDefect.NONE);
+    run.recentKeyCount = 6;
+    run.delaysReads = false;
+    run.maxTickDelayMillis = 50;
+    run.sweepReadMillis = PROCESS_COUNT * SWEEP_MILLIS;
+    run.queryMillis = QUERY_MILLIS;
+    run.scheduleInPhase(RunPhase.RUNNING, 0, () -> run.logReadMillis = LOG_READ_MILLIS);
+    return run;
+  }
+
+  private static TestConfiguration createConfiguration() {
+    TestConfiguration base =
+        SimulatedRun.createConfiguration(
+            1, WORKLOAD_MILLIS / 1_000, PROCESS_COUNT, ScheduleOptions.NONE);
+    return new TestConfiguration(
+        base.name(),
+        base.duration(),
+        base.seed(),
+        base.consistencyModels(),
+        base.durability(),
+        base.sweepAllNodes(),
+        base.failFast(),
+        base.database(),
+        base.workload(),
+        base.recording(),
+        base.faults(),
+        new TestConfiguration.Timeouts(
+            /* startup= */ Duration.ofMinutes(3),
+            /* recorderMajority= */ Duration.ofMinutes(3),
+            /* agent= */ Duration.ofSeconds(15),
+            /* heal= */ Duration.ofMinutes(1),
+            /* recovery= */ Duration.ofMinutes(3),
+            /* settle= */ Duration.ofSeconds(2),
+            /* sweep= */ Duration.ofMinutes(4),
+            /* reread= */ Duration.ofSeconds(30),
+            /* check= */ Duration.ofMinutes(11)),
+        base.health(),
+        base.maxLostCount());
+  }
+}
