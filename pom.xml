@@ -25,8 +25,8 @@
     <module>workload</module>
     <module>agent</module>
     <module>run-model</module>
-    <module>coordinator</module>
     <module>report</module>
+    <module>coordinator</module>
     <module>conformance</module>
     <module>databases/reference</module>
     <module>databases/common</module>

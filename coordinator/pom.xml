@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-report</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
       <artifactId>isoproof-run-model</artifactId>
     </dependency>
     <dependency>

@@ -2,12 +2,10 @@ package io.isoproof.cli;
 
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.history.HistoryFormatException;
-import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -162,10 +160,8 @@ final class CheckCommand implements Callable<Integer> {
             directory == null ? null : resolveOutputDirectory(directory, index),
             outputFormat,
             specification.commandLine().getOut());
-    try (HistorySource history = HistoryInput.openHistory(path, jepsenOptions)) {
-      RunLog runLog = RunLog.readFromHistory(history);
-      return check.checkHistory(
-          history, overrides.apply(HistoryCheck.createDefaultOptions(runLog)), runLog);
+    try {
+      return check.checkPath(path, jepsenOptions, overrides);
     } catch (HistoryFormatException | UncheckedIOException exception) {
       throw FileErrors.createBadInput(path, exception);
     } catch (OutOfMemoryError _) {

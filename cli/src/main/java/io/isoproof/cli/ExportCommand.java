@@ -36,7 +36,9 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init")
 final class ExportCommand implements Runnable {
-  @Parameters(paramLabel = "RUN", description = "A run directory, or a Jepsen history to convert.")
+  @Parameters(
+      paramLabel = "RUN",
+      description = "A run directory, one of its cells/NAME, or a Jepsen history to convert.")
   private Path path;
 
   @Option(

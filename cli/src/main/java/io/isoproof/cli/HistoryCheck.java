@@ -1,10 +1,14 @@
 package io.isoproof.cli;
 
 import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.report.CheckReport;
+import io.isoproof.report.MergedReport;
+import io.isoproof.report.Report;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextReport;
 import io.isoproof.report.output.ReportDirectory;
@@ -13,6 +17,8 @@ import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +32,7 @@ record HistoryCheck(
     String historyPath, @Nullable Path outputDirectory, OutputFormat format, PrintWriter output) {
 
   /** Returns the options with which a run is checked, or elle-cli's for any other history. */
-  static CheckOptions createDefaultOptions(RunLog runLog) {
+  private static CheckOptions createDefaultOptions(RunLog runLog) {
     return runLog
         .findRunStart()
         .map(start -> createOptions(start.configuration()))
@@ -38,40 +44,82 @@ record HistoryCheck(
     return CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
   }
 
-  /** Checks {@code history}, publishes the report and returns the exit code. */
-  int checkHistory(HistorySource history, CheckOptions options, RunLog runLog) {
-    CheckReport report =
-        new CheckReport(historyPath, history, Checker.checkTransactions(history, options), runLog);
-    publishReport(report, history);
-    return report.outcome().kind().getExitCode();
-  }
-
-  /** Prints the outcome and writes the output directory. */
-  void publishReport(CheckReport report, HistorySource history) {
-    if (outputDirectory == null) {
-      printReport(report);
-      return;
+  /**
+   * Checks the history or the cells at {@code path}, publishes the report and returns the exit
+   * code.
+   */
+  int checkPath(Path path, JepsenOptions options, UnaryOperator<CheckOptions> overrides) {
+    Optional<DividedRun> run = DividedRun.findRun(path);
+    if (run.isPresent()) {
+      return run.get().checkCells(this, options, overrides);
     }
-    try {
-      CheckReport placedReport = ReportDirectory.avoidUserFiles(report, outputDirectory);
-      printReport(placedReport);
-      ReportDirectory.writeReport(placedReport, history, outputDirectory);
-      if (output.checkError()) {
-        ReportDirectory.ensureError(outputDirectory, Main.OUTPUT_ERROR);
-      }
-    } catch (IOException exception) {
-      BadInputException failure = FileErrors.createBadInput(outputDirectory, exception);
-      OutputDirectories.ensureError(outputDirectory, String.valueOf(failure.getMessage()));
-      throw failure;
+    try (HistorySource history = HistoryInput.openHistory(path, options)) {
+      return checkHistory(history, overrides).getKind().getExitCode();
     }
   }
 
-  private void printReport(CheckReport report) {
+  /**
+   * Checks {@code history} with {@code overrides} of its default options, and publishes the report.
+   */
+  CheckReport checkHistory(HistorySource history, UnaryOperator<CheckOptions> overrides) {
+    RunLog runLog = RunLog.readFromHistory(history);
+    CheckResult result =
+        Checker.checkTransactions(history, overrides.apply(createDefaultOptions(runLog)));
+    return publishReport(new CheckReport(historyPath, history, result, runLog), history);
+  }
+
+  /**
+   * Prints the outcome, writes the output directory, and returns the report with its paths there.
+   */
+  CheckReport publishReport(CheckReport report, HistorySource history) {
+    CheckReport placedReport = avoidUserFiles(report);
+    publishReport(
+        placedReport, directory -> ReportDirectory.writeReport(placedReport, history, directory));
+    return placedReport;
+  }
+
+  void publishReport(MergedReport report) {
+    publishReport(report, directory -> ReportDirectory.writeReport(report, directory));
+  }
+
+  private interface ReportWriter {
+    void writeReport(Path directory) throws IOException;
+  }
+
+  private void publishReport(Report report, ReportWriter writer) {
     if (format == OutputFormat.JSON) {
       ResultsJson.printReport(report, output);
     } else {
       output.print(TextReport.formatReport(report, outputDirectory));
     }
     output.flush();
+    if (outputDirectory == null) {
+      return;
+    }
+    try {
+      writer.writeReport(outputDirectory);
+      if (output.checkError()) {
+        ReportDirectory.ensureError(outputDirectory, Main.OUTPUT_ERROR);
+      }
+    } catch (IOException exception) {
+      throw recordFailure(outputDirectory, exception);
+    }
+  }
+
+  private CheckReport avoidUserFiles(CheckReport report) {
+    if (outputDirectory == null) {
+      return report;
+    }
+    try {
+      return ReportDirectory.avoidUserFiles(report, outputDirectory);
+    } catch (IOException exception) {
+      throw recordFailure(outputDirectory, exception);
+    }
+  }
+
+  private static BadInputException recordFailure(Path directory, IOException exception) {
+    BadInputException failure = FileErrors.createBadInput(directory, exception);
+    OutputDirectories.ensureError(directory, String.valueOf(failure.getMessage()));
+    return failure;
   }
 }

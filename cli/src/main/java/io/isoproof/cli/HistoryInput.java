@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Opens the history that a command-line argument names. */
 final class HistoryInput {
@@ -42,15 +43,23 @@ final class HistoryInput {
 
   private static HistorySource openRun(Path directory, JepsenOptions options) throws IOException {
     if (!RunHistory.isRunDirectory(directory)) {
+      Optional<DividedRun> run = DividedRun.findRun(directory);
+      if (run.isPresent()) {
+        throw run.get().createAmbiguityError();
+      }
       throw new BadInputException(
           directory
               + " is not a run directory: it has no recorded history."
               + " For a Jepsen test, name its history file, such as history.edn.");
     }
+    rejectClockSkew(directory, options);
+    return RunHistory.open(directory);
+  }
+
+  static void rejectClockSkew(Path directory, JepsenOptions options) {
     if (options.clockSkew() != null) {
       throw new BadInputException(
           "--clock-skew applies to Jepsen files only; " + directory + " has measured clock bounds");
     }
-    return RunHistory.open(directory);
   }
 }

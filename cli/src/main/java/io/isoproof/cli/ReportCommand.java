@@ -1,15 +1,16 @@
 package io.isoproof.cli;
 
 import io.isoproof.history.HistoryFormatException;
-import io.isoproof.history.HistorySource;
+import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.html.RunIndex;
-import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -44,7 +45,11 @@ final class ReportCommand implements Callable<Integer> {
     }
     PrintWriter output = specification.commandLine().getOut();
     try {
-      return RunHistory.isRunDirectory(directory) ? writeRunReport(output) : writeIndex(output);
+      Optional<DividedRun> run = DividedRun.findRun(directory);
+      run.ifPresent(DividedRun::requireAnyHistory);
+      return run.isPresent() || RunHistory.isRunDirectory(directory)
+          ? writeRunReport(output)
+          : writeIndex(output);
     } catch (IOException | HistoryFormatException exception) {
       throw FileErrors.createBadInput(directory, exception);
     }
@@ -52,11 +57,8 @@ final class ReportCommand implements Callable<Integer> {
 
   private int writeRunReport(PrintWriter output) {
     OutputDirectories.markUnfinished(directory);
-    try (HistorySource history = HistoryInput.openHistory(directory)) {
-      RunLog runLog = RunLog.readFromHistory(history);
-      return new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, output)
-          .checkHistory(history, HistoryCheck.createDefaultOptions(runLog), runLog);
-    }
+    return new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, output)
+        .checkPath(directory, new JepsenOptions(null, null), UnaryOperator.identity());
   }
 
   private int writeIndex(PrintWriter output) throws IOException {

@@ -29,7 +29,7 @@ final class StatusCommand implements Callable<Integer> {
     RunStatus status = run.queryCoordinator(new StatusRequest.GetRunStatus()).orElse(null);
     if (status == null) {
       RunFiles files = RunFiles.openRun(run.directory);
-      if (!files.isActive()) {
+      if (!files.findWholeRun().isActive()) {
         return RunSelection.printEndedRun(files);
       }
       status = files.readStatus().orElse(RunStatus.createIdle(files.readManifest(), null));

@@ -25,7 +25,7 @@ final class StopCommand implements Callable<Integer> {
 
   private int stopRun() throws IOException, InterruptedException {
     if (run.queryCoordinator(new StatusRequest.StopRun()).isEmpty()) {
-      RunFiles files = RunFiles.openRun(run.directory);
+      RunFiles files = RunFiles.openRun(run.directory).requireWholeRun();
       files.requestStop();
       if (!files.isActive()) {
         System.out.println("The run in " + files.directory() + " is not active.");

@@ -9,12 +9,16 @@ import io.isoproof.proof.explain.Sentence;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.proof.verify.HistoryVerifier;
 import io.isoproof.proof.verify.ProofVerifier;
+import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +45,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "PROOF",
-      description = "A proof file, or a directory that holds proof files or proofs/.")
+      description = "A proof file, or a directory that holds proof files, proofs/ or cells/.")
   private List<Path> paths;
 
   @Option(
@@ -59,17 +63,37 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     List<Path> files = paths.stream().flatMap(path -> listProofFiles(path).stream()).toList();
+    if (historyPath == null) {
+      return verifyFiles(files, null) ? ExitCode.VALID : ExitCode.INVALID;
+    }
     boolean allHold = true;
-    try (HistorySource history =
-        historyPath == null
-            ? null
-            : HistoryInput.openHistory(historyPath, inputOptions.createOptions())) {
-      HistoryVerifier verifier = history == null ? null : new HistoryVerifier(history);
-      for (Path file : files) {
-        allHold &= verifyFile(file, verifier);
+    for (Map.Entry<Path, List<Path>> entry : groupByHistory(files, historyPath).entrySet()) {
+      try (HistorySource history =
+          HistoryInput.openHistory(entry.getKey(), inputOptions.createOptions())) {
+        allHold &= verifyFiles(entry.getValue(), new HistoryVerifier(history));
       }
     }
     return allHold ? ExitCode.VALID : ExitCode.INVALID;
+  }
+
+  /** In a run with cells, a proof belongs to the cell that its path names. */
+  private static Map<Path, List<Path>> groupByHistory(List<Path> files, Path history) {
+    return DividedRun.findRun(history)
+        .<Map<Path, List<Path>>>map(
+            run ->
+                files.stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            run::findCellOfProof, LinkedHashMap::new, Collectors.toList())))
+        .orElse(Map.of(history, files));
+  }
+
+  private boolean verifyFiles(List<Path> files, @Nullable HistoryVerifier historyVerifier) {
+    boolean allHold = true;
+    for (Path file : files) {
+      allHold &= verifyFile(file, historyVerifier);
+    }
+    return allHold;
   }
 
   private boolean verifyFile(Path file, @Nullable HistoryVerifier historyVerifier) {
@@ -105,14 +129,29 @@ final class VerifyCommand implements Callable<Integer> {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
-    Path directory = Files.isDirectory(path.resolve("proofs")) ? path.resolve("proofs") : path;
+    Path proofs = path.resolve("proofs");
+    Path cells = path.resolve(RunFiles.CELLS_DIRECTORY);
+    Path directory = Files.isDirectory(proofs) ? proofs : path;
+    List<Path> files =
+        (Files.isDirectory(cells)
+                ? listEntries(cells).stream().map(cell -> cell.resolve("proofs"))
+                : Stream.of(directory))
+            .filter(Files::isDirectory)
+            .flatMap(parent -> listEntries(parent).stream())
+            .filter(entry -> entry.toString().endsWith(".json"))
+            .toList();
+    if (files.isEmpty()) {
+      throw new BadInputException(
+          Files.isDirectory(cells)
+              ? path + ": no cell has a proof"
+              : directory + ": the directory has no .json file");
+    }
+    return files;
+  }
+
+  private static List<Path> listEntries(Path directory) {
     try (Stream<Path> entries = Files.list(directory)) {
-      List<Path> files =
-          entries.filter(entry -> entry.toString().endsWith(".json")).sorted().toList();
-      if (files.isEmpty()) {
-        throw new BadInputException(directory + ": the directory has no .json file");
-      }
-      return files;
+      return entries.sorted().toList();
     } catch (IOException exception) {
       throw FileErrors.createBadInput(directory, exception);
     }

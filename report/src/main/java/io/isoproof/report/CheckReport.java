@@ -3,18 +3,16 @@ package io.isoproof.report;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.Proof;
-import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
-import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.RunEvidence;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ClusterNames;
-import io.isoproof.run.schedule.Keywords;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +34,8 @@ public record CheckReport(
     CheckOutcome outcome,
     RunLog runLog,
     @Nullable SkewBound skewBound,
-    Set<String> reservedPaths) {
+    Set<String> reservedPaths)
+    implements Report {
   public CheckReport(String historyPath, HistorySource history, CheckResult result, RunLog runLog) {
     this(
         historyPath,
@@ -50,41 +49,48 @@ public record CheckReport(
     return new CheckReport(historyPath, outcome, runLog, skewBound, paths);
   }
 
-  /** Returns the checker's result, with the outcome's verdict and reason. */
+  @Override
+  public RunOutcome.Kind getKind() {
+    return outcome.kind();
+  }
+
+  @Override
   public CheckResult result() {
     return outcome.result();
   }
 
-  /** Returns valid, invalid, unknown, stuck-fault or unhealthy. */
-  public String formatOutcome() {
-    return Keywords.formatKeyword(outcome.kind());
+  @Override
+  public Optional<String> findTestName() {
+    return runLog.findRunStart().map(start -> start.configuration().name());
   }
 
+  @Override
+  public List<FaultRecord> listFaults() {
+    return runLog.getFaults();
+  }
+
+  @Override
   public List<HealthCheck> listHealthChecks() {
     return outcome.run() == null ? List.of() : outcome.run().health();
   }
 
-  /** Returns what a run tested, and its unplanned events, as texts, by their labels. */
+  @Override
+  public UnplannedEvents getUnplannedEvents() {
+    return UnplannedEvents.collectEvents(runLog);
+  }
+
+  @Override
   public Map<String, String> describeRun() {
-    Map<String, String> facts = new LinkedHashMap<>();
     RunEvidence run = outcome.run();
-    if (run != null) {
-      facts.put("Duration", run.duration().formatSummary());
-      facts.put("Workload", WorkloadRate.measureRate(this, run).formatSummary());
-      facts.put("Coverage", run.coverage().formatSummary());
-      facts.put("Final sweep", describeSweep());
-      facts.put(
-          "Health",
-          run.health().isEmpty()
-              ? "not checked"
-              : Formats.joinNames(
-                  run.health().stream()
-                      .map(check -> check.name() + " " + check.status())
-                      .toList()));
-      facts.put("Clock-skew bound", skewBound == null ? "not measured" : skewBound.formatSummary());
-      facts.putAll(UnplannedEvents.describeEvents(runLog));
-    }
-    return facts;
+    return run == null
+        ? Map.of()
+        : new RunFacts(
+                run.duration(),
+                WorkloadRate.measureRate(this, run),
+                run.coverage(),
+                run.health(),
+                skewBound)
+            .describeFacts(describeSweep(), getUnplannedEvents());
   }
 
   private String describeSweep() {
@@ -108,15 +114,15 @@ public record CheckReport(
             : "; did not read " + Formats.abbreviateList(unreadNodes));
   }
 
-  /** Returns a row for each cluster, or none unless the run has several. */
-  public List<ClusterOutcome> listClusters() {
+  @Override
+  public List<ClusterRow> listClusters() {
     return outcome.run() == null
             || runLog
                 .findRunStart()
                 .filter(start -> start.configuration().database().namesClusters())
                 .isEmpty()
         ? List.of()
-        : outcome.run().clusters();
+        : outcome.run().clusters().stream().map(ClusterRow::new).toList();
   }
 
   /**
@@ -127,20 +133,22 @@ public record CheckReport(
     return ProofClusters.listClusterIndexes(runLog, Stream.of(proof));
   }
 
-  /** Returns the explanation of {@code proof} in plain text, after a line with its cluster. */
-  String explainProof(Proof proof) {
-    List<Integer> clusterIndexes = listClusterIndexes(proof);
-    return (clusterIndexes.isEmpty()
-            ? ""
-            : "In " + ClusterNames.describeClusters(clusterIndexes) + ":\n")
-        + ProofExplainer.explainProof(proof).toPlainText();
+  @Override
+  public List<String> listClusterNames(ProofFile file) {
+    return listClusterIndexes(file.proof()).stream().map(ClusterNames::formatName).toList();
   }
 
-  public boolean isRun() {
-    return runLog.findRunStart().isPresent();
+  @Override
+  public List<CellResult> listCells() {
+    return List.of();
   }
 
-  /** Returns the proofs of the anomalies that the checked models forbid. */
+  @Override
+  public JsonDocuments.Content createJson() {
+    return ResultsJson.addProofs(ResultsJson.encodeWithoutProofs(this), this);
+  }
+
+  @Override
   public List<ProofFile> listProofFiles() {
     return ProofFile.assignPaths(ProofFile.DIRECTORY, result().proofs(), reservedPaths);
   }
@@ -153,11 +161,5 @@ public record CheckReport(
 
   public List<ProofFile> listAllProofFiles() {
     return Stream.concat(listProofFiles().stream(), listPermittedProofFiles().stream()).toList();
-  }
-
-  /** Returns the first of the forbidden anomalies that have the fewest transactions. */
-  public Optional<ProofFile> findShortestProof() {
-    return listProofFiles().stream()
-        .min(Comparator.comparingInt(file -> file.proof().transactions().size()));
   }
 }

@@ -1,10 +1,9 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
-import io.isoproof.proof.Proof;
 import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.outcome.RunOutcome;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -40,19 +39,15 @@ public final class JunitXml {
 
   private JunitXml() {}
 
-  public static String formatReport(CheckReport report) {
+  public static String formatReport(Report report) {
     List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report)));
     if (report.isRun()) {
-      testCases.add(createFaultCase(report.runLog().getStuckFaults()));
+      testCases.add(createFaultCase(report.listStuckFaults()));
     }
     report.listHealthChecks().forEach(check -> testCases.add(createHealthCase(check)));
+    report.listCells().forEach(cell -> testCases.add(createCellCase(cell)));
     report.listClusters().forEach(cluster -> testCases.add(createClusterCase(cluster)));
-    String suiteName =
-        report
-            .runLog()
-            .findRunStart()
-            .map(start -> "isoproof." + start.configuration().name())
-            .orElse("isoproof.check");
+    String suiteName = "isoproof." + report.findTestName().orElse("check");
     Map<String, String> properties = new LinkedHashMap<>();
     properties.put("Outcome", report.formatOutcome());
     properties.putAll(report.describeRun());
@@ -87,14 +82,14 @@ public final class JunitXml {
     return Formats.replaceUnprintable(output + "\n");
   }
 
-  private static TestCase createVerdictCase(CheckReport report) {
+  private static TestCase createVerdictCase(Report report) {
     CheckResult result = report.result();
     StringBuilder detail = new StringBuilder();
     result.gaps().forEach(gap -> detail.append(gap.description()).append('\n'));
-    for (List<Proof> proofs : result.proofs().values()) {
-      detail.append(report.explainProof(proofs.getFirst()));
-    }
-    UnplannedEvents.describeEvents(report.runLog())
+    report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
+    report
+        .getUnplannedEvents()
+        .describeEvents()
         .forEach((label, events) -> detail.append("\n").append(label).append(": ").append(events));
     Status status =
         switch (result.verdict()) {
@@ -117,18 +112,28 @@ public final class JunitXml {
     return new TestCase("health: " + check.name(), status, check.detail(), check.detail());
   }
 
-  private static TestCase createClusterCase(ClusterOutcome cluster) {
-    Status status =
-        switch (cluster.decideKind()) {
-          case VALID -> cluster.historyValid() ? Status.PASSED : Status.SKIPPED;
-          case INVALID, UNHEALTHY -> Status.FAILURE;
-          case UNKNOWN, STUCK_FAULT, BAD_INPUT -> Status.ERROR;
-        };
+  private static TestCase createCellCase(CellResult cell) {
+    return new TestCase(
+        "cell " + cell.cell().name(),
+        decideStatus(cell.kind()),
+        cell.reason(),
+        cell.describeClusters());
+  }
+
+  private static TestCase createClusterCase(ClusterRow cluster) {
     return new TestCase(
         "cluster " + cluster.name(),
-        status,
-        cluster.formatReason(),
-        cluster.coverage().formatSummary());
+        cluster.findKind().map(JunitXml::decideStatus).orElse(Status.SKIPPED),
+        cluster.reason(),
+        cluster.formatCoverage());
+  }
+
+  private static Status decideStatus(RunOutcome.Kind kind) {
+    return switch (kind) {
+      case VALID -> Status.PASSED;
+      case INVALID, UNHEALTHY -> Status.FAILURE;
+      case UNKNOWN, STUCK_FAULT, BAD_INPUT -> Status.ERROR;
+    };
   }
 
   private static TestCase createFaultCase(List<FaultRecord> stuckFaults) {

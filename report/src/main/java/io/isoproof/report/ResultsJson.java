@@ -1,5 +1,8 @@
 package io.isoproof.report;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -12,7 +15,9 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
@@ -21,6 +26,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +38,22 @@ import java.util.Map;
 public final class ResultsJson {
   public static final String FILE_NAME = "results.json";
   public static final String PROOF_FILES_FIELD = "proof-files";
-  public static final String ANOMALIES_FIELD = "anomalies";
+  private static final String ANOMALIES_FIELD = "anomalies";
 
-  private static final JsonMapper MAPPER =
+  static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
+
+  /** Reads fields back. The name of a field gives the type of the control records in it. */
+  static final JsonMapper DECODER =
+      MAPPER.rebuild().addMixIn(ControlRecord.class, WithoutTypeName.class).build();
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NONE)
+  private interface WithoutTypeName {}
 
   private static final Map<FaultKind, String> PARAMETER_BY_FAULT_KIND =
       Map.of(
@@ -51,22 +66,40 @@ public final class ResultsJson {
 
   private ResultsJson() {}
 
-  public static String formatReport(CheckReport report) {
+  public static String formatReport(Report report) {
     StringWriter text = new StringWriter();
     printReport(report, text);
     return text.toString();
   }
 
   /** Writes the text of {@link #formatReport} without holding all of it. */
-  public static void printReport(CheckReport report, Writer output) {
+  public static void printReport(Report report, Writer output) {
     try {
-      createContent(report).writeTo(output);
+      report.createJson().writeTo(output);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  public static JsonDocuments.Content createContent(CheckReport report) {
+  /** Returns the fields of {@code file}, except the proofs, which can be many megabytes. */
+  public static ObjectNode readWithoutProofs(Path file) throws IOException {
+    ObjectNode results = MAPPER.createObjectNode();
+    try (JsonParser parser = MAPPER.createParser(file.toFile())) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        if (name.equals(ANOMALIES_FIELD)) {
+          parser.skipChildren();
+        } else {
+          results.set(name, parser.readValueAsTree());
+        }
+      }
+    }
+    return results;
+  }
+
+  /** Returns the fields that every report has. */
+  static ObjectNode encodeCheckResult(Report report) {
     CheckResult result = report.result();
     ObjectNode root = MAPPER.createObjectNode();
     root.set("valid?", encodeVerdict(result.verdict()));
@@ -74,7 +107,7 @@ public final class ResultsJson {
     root.set("not", encodeSortedNames(result.violatedModels().not()));
     root.set("also-not", encodeSortedNames(result.violatedModels().alsoNot()));
     root.put("outcome", report.formatOutcome());
-    root.put("exit-code", report.outcome().kind().getExitCode());
+    root.put("exit-code", report.getKind().getExitCode());
     root.put("reason", result.reason());
     root.put("history", report.historyPath());
     root.set("consistency-models", encodeSortedNames(result.models()));
@@ -85,6 +118,11 @@ public final class ResultsJson {
     root.set("permitted-anomaly-types", encodeSortedNames(result.permittedProofs().keySet()));
     root.set("gaps", MAPPER.valueToTree(result.gaps()));
     root.set("statistics", MAPPER.valueToTree(result.statistics()));
+    return root;
+  }
+
+  static ObjectNode encodeWithoutProofs(CheckReport report) {
+    ObjectNode root = encodeCheckResult(report);
     if (report.outcome().run() != null) {
       root.setAll(MAPPER.<ObjectNode>valueToTree(report.outcome().run()));
       root.set(
@@ -94,19 +132,20 @@ public final class ResultsJson {
     report.runLog().findRunStart().ifPresent(start -> addRun(root, start, report.runLog()));
     ObjectNode digests = root.putObject(PROOF_FILES_FIELD);
     report.listAllProofFiles().forEach(file -> digests.put(file.path(), file.computeDigest()));
+    for (ProofFile file : report.listProofFiles()) {
+      List<String> clusterNames = report.listClusterNames(file);
+      root.path("clusters")
+          .valueStream()
+          .filter(cluster -> clusterNames.contains(cluster.path("name").asText()))
+          .forEach(cluster -> cluster.withArrayProperty("proofs").add(file.path()));
+    }
+    return root;
+  }
+
+  /** Returns the document of {@code root} and the proofs of {@code report}. */
+  static JsonDocuments.Content addProofs(ObjectNode root, Report report) {
     ObjectNode anomalies = root.putObject(ANOMALIES_FIELD);
     for (ProofFile file : report.listProofFiles()) {
-      for (int clusterIndex : report.listClusterIndexes(file.proof())) {
-        int firstIndex =
-            report
-                .runLog()
-                .findRunStart()
-                .orElseThrow()
-                .configuration()
-                .database()
-                .computeRunWideIndex(0);
-        root.withArray("/clusters/" + (clusterIndex - firstIndex) + "/proofs").add(file.path());
-      }
       anomalies
           .withArrayProperty(file.proof().type().toString())
           .add(ProofJson.toJsonTree(file.proof()));
@@ -114,12 +153,16 @@ public final class ResultsJson {
     return JsonDocuments.indentDocument(root);
   }
 
+  static ObjectNode putRunIdentity(ObjectNode root, String runId, TestConfiguration configuration) {
+    return root.putObject("run")
+        .put("id", runId)
+        .put("name", configuration.name())
+        .put("database", configuration.database().plugin())
+        .put("seed", configuration.seed());
+  }
+
   private static void addRun(ObjectNode root, CoordinatorStarted start, RunLog runLog) {
-    root.putObject("run")
-        .put("id", start.runId())
-        .put("name", start.configuration().name())
-        .put("database", start.configuration().database().plugin())
-        .put("seed", start.configuration().seed())
+    putRunIdentity(root, start.runId(), start.configuration())
         .put("start-time-millis", start.timeMillis())
         .put("coordinator-count", runLog.getCoordinatorStarts().size());
     root.putArray("faults")
@@ -173,6 +216,14 @@ public final class ResultsJson {
     return verdict == Verdict.UNKNOWN
         ? TextNode.valueOf("unknown")
         : BooleanNode.valueOf(verdict == Verdict.VALID);
+  }
+
+  /** Returns unknown for a missing {@code value} too. */
+  static Verdict decodeVerdict(JsonNode value) {
+    if (!value.isBoolean()) {
+      return Verdict.UNKNOWN;
+    }
+    return value.booleanValue() ? Verdict.VALID : Verdict.INVALID;
   }
 
   private static ArrayNode encodeSortedNames(Collection<?> values) {

@@ -7,7 +7,6 @@ import io.isoproof.checker.CheckStatistics;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.Gap;
 import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.log.RunLog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +21,12 @@ public final class TextReport {
   private TextReport() {}
 
   /** Returns the text, which names the files in {@code outputDirectory} unless that is null. */
-  public static String formatReport(CheckReport report, @Nullable Path outputDirectory) {
+  public static String formatReport(Report report, @Nullable Path outputDirectory) {
     TextReport text = new TextReport();
     text.addVerdict(report);
     text.addGaps(report.result().gaps());
     if (report.isRun()) {
-      text.addFaults(report.runLog());
+      text.addFaults(report);
       report.describeRun().forEach((label, fact) -> text.lines.add("  " + label + ": " + fact));
       report.listHealthChecks().stream()
           .filter(check -> check.hasFailed() && !report.result().reason().contains(check.detail()))
@@ -40,7 +39,7 @@ public final class TextReport {
     return Formats.replaceUnprintable(String.join("\n", text.lines)) + "\n";
   }
 
-  private void addVerdict(CheckReport report) {
+  private void addVerdict(Report report) {
     CheckResult result = report.result();
     CheckStatistics statistics = result.statistics();
     lines.add(report.historyPath() + ": " + report.formatOutcome());
@@ -69,9 +68,9 @@ public final class TextReport {
     }
   }
 
-  private void addFaults(RunLog runLog) {
-    List<FaultRecord> faults = runLog.getFaults();
-    List<FaultRecord> stuckFaults = runLog.getStuckFaults();
+  private void addFaults(Report report) {
+    List<FaultRecord> faults = report.listFaults();
+    List<FaultRecord> stuckFaults = report.listStuckFaults();
     lines.add(
         "  Faults: %d (%d healed, %d stuck, %d without effect)"
             .formatted(
@@ -82,9 +81,9 @@ public final class TextReport {
     stuckFaults.forEach(fault -> lines.add("  " + Formats.describeStuckFault(fault)));
   }
 
-  private void addAnomaly(CheckReport report, ProofFile file, @Nullable Path outputDirectory) {
+  private void addAnomaly(Report report, ProofFile file, @Nullable Path outputDirectory) {
     lines.add("");
-    lines.add(report.explainProof(file.proof()));
+    lines.add(report.explainProof(file));
     if (outputDirectory != null) {
       lines.add("Verify: " + file.formatVerifyCommand(outputDirectory, report.historyPath()));
     }

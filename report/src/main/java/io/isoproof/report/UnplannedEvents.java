@@ -1,6 +1,8 @@
 package io.isoproof.report;
 
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.ControlRecord.ProcessExited;
+import io.isoproof.run.log.ControlRecord.RecorderReplaced;
 import io.isoproof.run.log.MachineRecord.LostMachine;
 import io.isoproof.run.log.NodeInterval;
 import io.isoproof.run.log.RunLog;
@@ -9,35 +11,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Describes what happened to a run outside its fault schedule. Every output lists it. */
-final class UnplannedEvents {
-  private UnplannedEvents() {}
+/**
+ * What happened to a run outside its fault schedule. Every output lists it. Each component is the
+ * field of results.json with the same name.
+ */
+public record UnplannedEvents(
+    List<LostMachine> lostMachines,
+    List<LostMachine> returnedMachines,
+    List<NodeInterval> interruptions,
+    List<RecorderReplaced> recorderReplacements,
+    List<ProcessExited> processExits) {
+  static UnplannedEvents collectEvents(RunLog log) {
+    return new UnplannedEvents(
+        log.getMachines().getLostMachines(),
+        log.getMachines().listReturnedMachines(),
+        log.getNodeTimeline().listInterruptions(),
+        log.getRecorderReplacements(),
+        log.getProcessExits());
+  }
 
   /** Returns the first few events of each kind that occurred, by a label for the kind. */
-  static Map<String, String> describeEvents(RunLog log) {
+  Map<String, String> describeEvents() {
     Map<String, String> events = new LinkedHashMap<>();
-    addEvents(
-        events,
-        "Lost machines",
-        log.getMachines().getLostMachines().stream().map(UnplannedEvents::describeMachine));
+    addEvents(events, "Lost machines", lostMachines.stream().map(UnplannedEvents::describeMachine));
     addEvents(
         events,
         "Machines that were lost and returned",
-        log.getMachines().listReturnedMachines().stream().map(UnplannedEvents::describeMachine));
+        returnedMachines.stream().map(UnplannedEvents::describeMachine));
     addEvents(
         events,
         "Unplanned interruptions of the database",
-        log.getNodeTimeline().listInterruptions().stream()
-            .map(UnplannedEvents::describeInterruption));
+        interruptions.stream().map(UnplannedEvents::describeInterruption));
     addEvents(
         events,
         "Replacement recorders",
-        log.getRecorderReplacements().stream()
+        recorderReplacements.stream()
             .map(replaced -> replaced.location().name() + " on " + replaced.location().agent()));
     addEvents(
         events,
         "Unplanned process exits",
-        log.getProcessExits().stream().map(exit -> exit.role() + " " + exit.name()));
+        processExits.stream().map(exit -> exit.role() + " " + exit.name()));
     return events;
   }
 

@@ -13,6 +13,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.MachineRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -49,33 +50,45 @@ final class RunFixture {
   private int faultCount;
 
   RunFixture(String testName, int sampleCount) {
-    TestConfiguration configuration =
-        new TestConfiguration(
-            testName,
-            Duration.ofSeconds(sampleCount),
-            7,
-            List.of(MODEL),
-            true,
-            false,
-            false,
-            new TestConfiguration.DatabaseSection(
-                "reference", 3, List.of(), 0, Map.of(), false, List.of(Map.of())),
-            new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
-            new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),
-            ScheduleOptions.NONE,
-            new TestConfiguration.Timeouts(
-                TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, null, TIMEOUT),
-            HealthSection.DEFAULT,
-            null);
-    Placement placement = new Placement(List.of(), List.of());
+    this(
+        "id",
+        createConfiguration(testName, sampleCount, null, null),
+        new Placement(List.of(), List.of()));
+  }
+
+  RunFixture(String runId, TestConfiguration configuration, Placement placement) {
     records.add(
         new ControlRecord.CoordinatorStarted(
-            START_MILLIS, 1, "id", configuration, placement, List.of()));
+            START_MILLIS, 1, runId, configuration, placement, List.of()));
     records.add(new ControlRecord.PhaseStarted(START_MILLIS, RunPhase.RUNNING, null));
-    for (int second = 1; second <= sampleCount; second++) {
+    for (int second = 1; second <= configuration.duration().toSeconds(); second++) {
       records.add(createSample(second));
     }
     endSweep(null);
+  }
+
+  /**
+   * Returns a test with one cluster, which is a cell's unless {@code firstClusterIndex} is null.
+   */
+  static TestConfiguration createConfiguration(
+      String testName, int sampleCount, Integer firstClusterIndex, Integer maxLostCount) {
+    return new TestConfiguration(
+        testName,
+        Duration.ofSeconds(sampleCount),
+        7,
+        List.of(MODEL),
+        true,
+        false,
+        false,
+        new TestConfiguration.DatabaseSection(
+            "reference", 3, List.of(), 0, Map.of(), false, List.of(Map.of()), firstClusterIndex),
+        new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
+        new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),
+        ScheduleOptions.NONE,
+        new TestConfiguration.Timeouts(
+            TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, null, TIMEOUT),
+        HealthSection.DEFAULT,
+        maxLostCount);
   }
 
   RunFixture() {
@@ -118,6 +131,19 @@ final class RunFixture {
   RunFixture addProcessExit(String reason) {
     records.add(
         new ControlRecord.ProcessExited(toMillis(5), TargetRole.DATABASE, "n3", "a1", reason));
+    return this;
+  }
+
+  RunFixture loseMachine(Placement.Location node) {
+    records.add(
+        new MachineRecord.MachinesLost(
+            toMillis(30),
+            List.of(
+                new MachineRecord.LostMachine(
+                    node.agent(),
+                    node.host(),
+                    List.of(node.name()),
+                    List.of(TargetRole.DATABASE)))));
     return this;
   }
 

@@ -7,6 +7,7 @@ import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.state.CellProgress;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
@@ -58,6 +59,9 @@ public final class MetricsEndpoint implements AutoCloseable {
           "state",
           state,
           status.faults().stream().filter(fault -> fault.state() == state).count());
+    }
+    for (CellProgress cell : status.cells()) {
+      gauges.addSample("cell_reachable", "cell", cell.name(), cell.reachable() ? 1 : 0);
     }
     if (status.checkerLag() != null) {
       gauges.addSample("checker_lag_seconds", status.checkerLag().millis() / 1e3);

@@ -12,6 +12,10 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
   record Band(String kind, String label, double start, @Nullable Double end) {}
 
   public String formatLabel() {
+    return formatLabel(record);
+  }
+
+  public static String formatLabel(FaultRecord record) {
     return Limits.truncateText(
         "#" + record.id() + " " + record.specification().formatDescription());
   }
@@ -33,6 +37,10 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
   }
 
   public String formatDetail() {
+    return formatDetail(record);
+  }
+
+  public static String formatDetail(FaultRecord record) {
     return Limits.truncateText(requireNonNullElse(record.detail(), ""));
   }
 

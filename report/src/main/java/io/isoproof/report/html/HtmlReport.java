@@ -2,6 +2,7 @@ package io.isoproof.report.html;
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.report.CheckReport;
+import io.isoproof.report.MergedReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,11 @@ public final class HtmlReport {
   public static final String FILE_NAME = "report.html";
 
   private HtmlReport() {}
+
+  /** Returns the page of a run with cells, which links to the cells' own pages. */
+  public static String formatReport(MergedReport report) {
+    return Templates.renderTemplate("mergedReport.jte", report);
+  }
 
   /** Returns the page for a file in {@code directory}. */
   public static String formatReport(CheckReport report, HistorySource history, Path directory) {

@@ -1,10 +1,8 @@
 package io.isoproof.report.output;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.JunitXml;
 import io.isoproof.report.ProofFile;
@@ -24,7 +22,6 @@ import java.util.stream.Stream;
  * lists, if they are unchanged. Every other file in the proof directories is the user's.
  */
 record EarlierReport(Path directory, JsonNode results) {
-  private static final JsonMapper MAPPER = new JsonMapper();
 
   static EarlierReport readReport(Path directory) throws IOException {
     return new EarlierReport(directory, readDocument(directory.resolve(ResultsJson.FILE_NAME)));
@@ -91,25 +88,11 @@ record EarlierReport(Path directory, JsonNode results) {
   /** Returns a missing node unless {@code file} is a JSON file. It omits the embedded proofs. */
   private static JsonNode readDocument(Path file) throws IOException {
     try {
-      return Files.isRegularFile(file) ? readWithoutProofs(file) : MAPPER.missingNode();
+      return Files.isRegularFile(file)
+          ? ResultsJson.readWithoutProofs(file)
+          : MissingNode.getInstance();
     } catch (JsonProcessingException _) {
-      return MAPPER.missingNode();
+      return MissingNode.getInstance();
     }
-  }
-
-  private static JsonNode readWithoutProofs(Path file) throws IOException {
-    ObjectNode results = MAPPER.createObjectNode();
-    try (JsonParser parser = MAPPER.createParser(file.toFile())) {
-      parser.nextToken();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        if (name.equals(ResultsJson.ANOMALIES_FIELD)) {
-          parser.skipChildren();
-        } else {
-          results.set(name, parser.readValueAsTree());
-        }
-      }
-    }
-    return results;
   }
 }

@@ -5,7 +5,9 @@ import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.JunitXml;
+import io.isoproof.report.MergedReport;
 import io.isoproof.report.ProofFile;
+import io.isoproof.report.Report;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextFiles;
 import io.isoproof.report.html.HtmlReport;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Writes a report in every format to an output directory, replacing an earlier report there. */
 public final class ReportDirectory {
@@ -57,12 +60,27 @@ public final class ReportDirectory {
   public static void writeReport(CheckReport report, HistorySource history, Path directory)
       throws IOException {
     Files.createDirectories(directory.resolve(ProofFile.DIRECTORY));
+    writeFiles(
+        report,
+        () -> HtmlReport.formatReport(report, history, directory),
+        report.listAllProofFiles(),
+        directory);
+  }
+
+  /** Writes the files of the whole run, which link to those in the cells' subdirectories. */
+  public static void writeReport(MergedReport report, Path directory) throws IOException {
+    Files.createDirectories(directory);
+    writeFiles(report, () -> HtmlReport.formatReport(report), List.of(), directory);
+  }
+
+  private static void writeFiles(
+      Report report, Supplier<String> page, List<ProofFile> proofFiles, Path directory)
+      throws IOException {
     EarlierReport.readReport(directory).deleteFiles();
-    CompletableFuture<String> html =
-        CompletableFuture.supplyAsync(() -> HtmlReport.formatReport(report, history, directory));
+    CompletableFuture<String> html = CompletableFuture.supplyAsync(page);
     CompletableFuture<JsonDocuments.Content> json =
-        CompletableFuture.supplyAsync(() -> ResultsJson.createContent(report));
-    writeProofs(report.listAllProofFiles(), directory);
+        CompletableFuture.supplyAsync(report::createJson);
+    writeProofs(proofFiles, directory);
     TextFiles.replaceFile(directory.resolve(HtmlReport.FILE_NAME), html.join());
     TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
     TextFiles.replaceFile(directory.resolve(ResultsJson.FILE_NAME), json.join());

@@ -106,7 +106,7 @@ public record Coverage(
   }
 
   /** Returns the sums of the counts, and the longer outage. */
-  Coverage addCoverage(Coverage other) {
+  public Coverage addCoverage(Coverage other) {
     SortedMap<String, Long> countByKind = new TreeMap<>(effectiveFaultCountByKind);
     other.effectiveFaultCountByKind.forEach(
         (kind, count) -> countByKind.merge(kind, count, Long::sum));

@@ -19,7 +19,7 @@ record Finding(RunOutcome.Kind kind, String text) {
 
   /** Returns the lowest nonzero exit code's outcome, or valid without {@code findings}. */
   static RunOutcome.Kind decideKind(List<Finding> findings) {
-    return findings.stream().min(PRECEDENCE).map(Finding::kind).orElse(RunOutcome.Kind.VALID);
+    return RunOutcome.Kind.selectDecisive(findings.stream().map(Finding::kind));
   }
 
   /** Returns the texts, those of the deciding findings first. */

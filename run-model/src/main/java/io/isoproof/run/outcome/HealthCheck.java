@@ -71,7 +71,7 @@ public record HealthCheck(String name, Status status, String detail) {
   }
 
   /** Quotes the first few of {@code findings}, and counts the others. */
-  static String joinFindings(List<String> findings) {
+  public static String joinFindings(List<String> findings) {
     int omittedCount = findings.size() - MAX_QUOTED_FINDING_COUNT;
     return findings.stream()
         .limit(MAX_QUOTED_FINDING_COUNT)

@@ -12,15 +12,25 @@ import java.util.Optional;
 final class NodeLoss {
   private NodeLoss() {}
 
+  /** Returns the count that {@code fleet.max-lost} limits. */
+  static long countLostMachines(RunLog log) {
+    return listLostNodes(log).stream().map(Location::host).distinct().count();
+  }
+
+  private static List<Location> listLostNodes(RunLog log) {
+    ExemptNodes exemptNodes = log.getExemptNodes();
+    return log.findRunStart().orElseThrow().placement().nodes().stream()
+        .filter(node -> exemptNodes.isLost(node.name()))
+        .toList();
+  }
+
   /** Returns why the run cannot pass without the nodes that it has lost, if it cannot. */
   static Optional<String> findExcessLoss(RunLog log) {
     CoordinatorStarted start = log.findRunStart().orElseThrow();
     NodeTimeline timeline = log.getNodeTimeline();
     List<Location> nodes = start.placement().nodes();
-    ExemptNodes exemptNodes = log.getExemptNodes();
-    List<Location> lostNodes =
-        nodes.stream().filter(node -> exemptNodes.isLost(node.name())).toList();
-    long lostCount = lostNodes.stream().map(Location::host).distinct().count();
+    List<Location> lostNodes = listLostNodes(log);
+    long lostCount = countLostMachines(log);
     long maxLostCount =
         start.configuration().resolveMaxLostCount(start.placement().countNodeMachines());
     if (lostCount > maxLostCount) {

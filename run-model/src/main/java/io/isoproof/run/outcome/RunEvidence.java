@@ -13,11 +13,13 @@ import java.util.Optional;
  * What a run's log shows, apart from its transactions.
  *
  * @param coverage the total over {@code clusters}
+ * @param lostNodeMachineCount the count that {@code fleet.max-lost} limits
  */
 public record RunEvidence(
     RunDuration duration,
     Coverage coverage,
     List<HealthCheck> health,
+    long lostNodeMachineCount,
     List<ClusterOutcome> clusters) {
   private static final int MAX_DESCRIBED_CLUSTER_COUNT = 3;
 
@@ -34,6 +36,7 @@ public record RunEvidence(
         duration,
         coverage,
         HealthChecks.evaluateChecks(configuration.health(), log, _ -> true, coverage),
+        NodeLoss.countLostMachines(log),
         clusters);
   }
 

@@ -1,7 +1,11 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.schedule.Keywords;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How a run ended.
@@ -10,6 +14,8 @@ import java.util.List;
  * @param completeRecorders the recorders known to hold the whole sealed history
  */
 public record RunOutcome(Kind kind, String summary, List<String> completeRecorders) {
+  private static final String UNKNOWN_PREFIX = "Verdict: unknown. ";
+
   /** The outcomes that have an exit code of their own. */
   public enum Kind {
     VALID(0),
@@ -28,6 +34,21 @@ public record RunOutcome(Kind kind, String summary, List<String> completeRecorde
     public int getExitCode() {
       return exitCode;
     }
+
+    /** Returns the one of {@code kinds} with the lowest nonzero exit code, or else valid. */
+    public static Kind selectDecisive(Stream<Kind> kinds) {
+      return kinds
+          .filter(kind -> kind != VALID)
+          .min(Comparator.comparingInt(Kind::getExitCode))
+          .orElse(VALID);
+    }
+
+    /** Returns the kind that reports call {@code keyword}, such as {@code stuck-fault}. */
+    public static Optional<Kind> findByKeyword(String keyword) {
+      return Stream.of(values())
+          .filter(kind -> Keywords.formatKeyword(kind).equals(keyword))
+          .findFirst();
+    }
   }
 
   public RunOutcome(Kind kind, String summary) {
@@ -44,6 +65,11 @@ public record RunOutcome(Kind kind, String summary, List<String> completeRecorde
   }
 
   public static RunOutcome createUnknown(String reason) {
-    return new RunOutcome(Kind.UNKNOWN, "Verdict: unknown. " + reason);
+    return new RunOutcome(Kind.UNKNOWN, UNKNOWN_PREFIX + reason);
+  }
+
+  /** Returns the summary as one line, without the prefix of {@link #createUnknown}. */
+  public String formatReason() {
+    return summary.replace(UNKNOWN_PREFIX, "").strip().replaceAll("\\s+", " ");
   }
 }

@@ -15,14 +15,18 @@ public final class ClusterNames {
 
   /** Returns a phrase such as {@code clusters c1, c7}. */
   public static String describeClusters(Collection<Integer> clusterIndexes) {
-    int omittedCount = clusterIndexes.size() - MAX_LISTED_COUNT;
-    return clusterIndexes.stream()
+    return describeNames(clusterIndexes.stream().map(ClusterNames::formatName).toList());
+  }
+
+  /** As {@link #describeClusters}, for results of {@link #formatName}. */
+  public static String describeNames(Collection<String> names) {
+    int omittedCount = names.size() - MAX_LISTED_COUNT;
+    return names.stream()
         .limit(MAX_LISTED_COUNT)
-        .map(ClusterNames::formatName)
         .collect(
             Collectors.joining(
                 ", ",
-                clusterIndexes.size() == 1 ? "cluster " : "clusters ",
+                names.size() == 1 ? "cluster " : "clusters ",
                 omittedCount > 0 ? " and " + omittedCount + " more" : ""));
   }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunFiles(Path directory) {
   public static final Path DEFAULT_PARENT = Path.of("runs");
+  public static final String CELLS_DIRECTORY = "cells";
   private static final String MANIFEST_FILE = "run.json";
   private static final String RESULTS_FILE = "results.json";
   private static final String STATUS_FILE = "status.json";
@@ -143,7 +144,34 @@ public record RunFiles(Path directory) {
 
   /** Returns the run directory of one of this run's cells. */
   public RunFiles resolveCell(Cell cell) {
-    return new RunFiles(directory.resolve("cells", cell.name()));
+    return new RunFiles(directory.resolve(formatCellPath(cell.name())));
+  }
+
+  /** Returns the path of a cell's directory from the directory of its run. */
+  public static String formatCellPath(String cellName) {
+    return CELLS_DIRECTORY + "/" + cellName;
+  }
+
+  /** Returns the run that has this directory as a cell's, or else this run. */
+  public RunFiles findWholeRun() throws IOException {
+    RunFiles parent = new RunFiles(directory.resolve("../.."));
+    return directory.resolve("..").normalize().endsWith(CELLS_DIRECTORY)
+            && parent.hasManifest()
+            && parent.readManifest().listCells().stream()
+                .map(parent::resolveCell)
+                .anyMatch(this::equals)
+        ? parent
+        : this;
+  }
+
+  /** Rejects the directory of a cell, for a command that acts on a whole run. */
+  public RunFiles requireWholeRun() throws IOException {
+    RunFiles run = findWholeRun();
+    if (!run.equals(this)) {
+      throw new ConfigurationException(
+          directory + " is a cell. Name the directory of its run, " + run.directory + ".");
+    }
+    return this;
   }
 
   public Path resolveScheduleFile() {

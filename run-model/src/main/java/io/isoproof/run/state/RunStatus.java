@@ -7,9 +7,12 @@ import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults the faults that are intended, applied or stuck
  * @param anomalyTypes the types that the live checker has proven so far
  * @param outcome null until the run has finished
+ * @param cells the state of each cell. The other components are then their totals
  */
 public record RunStatus(
     String runId,
@@ -32,8 +36,42 @@ public record RunStatus(
     @Nullable CheckerLag checkerLag,
     List<FaultRecord> faults,
     List<String> anomalyTypes,
-    @Nullable RunOutcome outcome) {
+    @Nullable RunOutcome outcome,
+    List<CellProgress> cells) {
   private static final int MAX_LISTED_FAULT_COUNT = 3;
+
+  public RunStatus {
+    // Absent from the status files of earlier releases.
+    cells = Objects.requireNonNullElse(cells, List.of());
+  }
+
+  /** Creates the status of a run without cells. */
+  public RunStatus(
+      String runId,
+      RunPhase phase,
+      int epoch,
+      long elapsedMillis,
+      long durationMillis,
+      int agentCount,
+      @Nullable MetricsSample sample,
+      @Nullable CheckerLag checkerLag,
+      List<FaultRecord> faults,
+      List<String> anomalyTypes,
+      @Nullable RunOutcome outcome) {
+    this(
+        runId,
+        phase,
+        epoch,
+        elapsedMillis,
+        durationMillis,
+        agentCount,
+        sample,
+        checkerLag,
+        faults,
+        anomalyTypes,
+        outcome,
+        List.of());
+  }
 
   /** Returns the status of a run that is starting or, with an {@code outcome}, has finished. */
   public static RunStatus createIdle(RunManifest manifest, @Nullable RunOutcome outcome) {
@@ -51,11 +89,12 @@ public record RunStatus(
         outcome);
   }
 
-  /** Returns the progress line, followed by a line for each recorder and each role. */
+  /** Returns the progress line, followed by a line for each cell, recorder and role. */
   public String formatDetails() {
     StringBuilder text =
         new StringBuilder(
             "%s: epoch %d, %d agents\n%s\n".formatted(runId, epoch, agentCount, formatProgress()));
+    cells.forEach(cell -> text.append("%-12s %s\n".formatted(cell.name(), cell.description())));
     if (sample != null) {
       for (MetricsSample.RecorderHealth recorder : sample.recorders()) {
         String agent = recorder.replacementAgent();
@@ -122,6 +161,14 @@ public record RunStatus(
         line.add("%d of %d recorders active".formatted(activeCount, sample.recorders().size()));
       }
     }
+    cells.stream()
+        .filter(cell -> cell.phase() == RunPhase.FINISHED || !cell.reachable())
+        .collect(
+            Collectors.groupingBy(
+                CellProgress::description,
+                LinkedHashMap::new,
+                Collectors.mapping(CellProgress::name, Collectors.joining(","))))
+        .forEach((description, names) -> line.add(names + " " + description));
     if (checkerLag != null) {
       line.add(checkerLag.formatLag());
     }

@@ -1,0 +1,179 @@
+package io.isoproof.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.isoproof.proof.InvalidProofException;
+import io.isoproof.proof.json.ProofJson;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Cell;
+import io.isoproof.run.schedule.ClusterNames;
+import io.isoproof.run.schedule.Keywords;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The result of one cell of a run.
+ *
+ * @param results the cell's results.json without {@code anomalies}, or a missing node if the cell
+ *     has no result. Then {@code kind} is not a verdict of valid
+ * @param shortestProofs the shortest proof of each forbidden type, with its path in the cell
+ */
+public record CellResult(
+    Cell cell,
+    RunOutcome.Kind kind,
+    String reason,
+    JsonNode results,
+    List<ProofFile> shortestProofs) {
+  /** Returns the result of a new check of the cell's history. */
+  public static CellResult createFromReport(Cell cell, CheckReport report) {
+    if (report
+        .runLog()
+        .findRunStart()
+        .filter(start -> start.runId().equals(cell.runId()))
+        .isEmpty()) {
+      return createMissing(
+          cell, report.historyPath() + " does not have the log of run " + cell.runId() + ".");
+    }
+    return new CellResult(
+        cell,
+        report.getKind(),
+        report.result().reason(),
+        ResultsJson.encodeWithoutProofs(report),
+        report.listShortestProofs());
+  }
+
+  /** Returns the result of a cell that has none, because of {@code reason}. */
+  public static CellResult createMissing(Cell cell, String reason) {
+    return createMissing(cell, RunOutcome.Kind.UNKNOWN, reason);
+  }
+
+  private static CellResult createMissing(Cell cell, RunOutcome.Kind kind, String reason) {
+    return new CellResult(cell, kind, reason, MissingNode.getInstance(), List.of());
+  }
+
+  /**
+   * Reads the result that the cell's coordinator left in the cell's subdirectory of {@code run}.
+   */
+  public static CellResult readResult(Cell cell, RunFiles run) {
+    RunFiles files = run.resolveCell(cell);
+    try {
+      Optional<RunStatus> status = files.readStatus();
+      RunOutcome outcome =
+          status
+              .map(RunStatus::outcome)
+              .orElseGet(() -> RunOutcome.createUnknown("It did not finish."));
+      List<String> anomalyTypes = status.map(RunStatus::anomalyTypes).orElse(List.of());
+      return readResult(
+          cell,
+          run,
+          outcome.kind(),
+          outcome.formatReason()
+              + (anomalyTypes.isEmpty()
+                  ? ""
+                  : " Its checker had found " + Formats.joinNames(anomalyTypes) + "."));
+    } catch (IOException exception) {
+      return readResult(
+          cell, run, RunOutcome.Kind.UNKNOWN, "Its status is unreadable: " + exception + ".");
+    }
+  }
+
+  /**
+   * Returns the stored results, unless {@code kind} takes precedence over theirs. So no pass
+   * outlives a later failure, and no proof is discarded.
+   *
+   * @param reason why the cell has {@code kind}
+   */
+  public static CellResult readResult(
+      Cell cell, RunFiles run, RunOutcome.Kind kind, String reason) {
+    Path directory = run.resolveCell(cell).directory();
+    JsonNode results;
+    try {
+      results = ResultsJson.readWithoutProofs(directory.resolve(ResultsJson.FILE_NAME));
+    } catch (IOException _) {
+      results = MissingNode.getInstance();
+    }
+    RunOutcome.Kind storedKind =
+        RunOutcome.Kind.findByKeyword(results.path("outcome").asText()).orElse(null);
+    if (storedKind != null
+        && results.at("/run/id").asText().equals(cell.runId())
+        && kind != RunOutcome.Kind.BAD_INPUT
+        && RunOutcome.Kind.selectDecisive(Stream.of(kind, storedKind)) == storedKind) {
+      return new CellResult(
+          cell,
+          storedKind,
+          results.path("reason").asText(),
+          results,
+          readShortestProofs(results, directory));
+    }
+    return switch (kind) {
+      case INVALID, UNKNOWN, BAD_INPUT -> createMissing(cell, kind, reason);
+      case VALID, STUCK_FAULT, UNHEALTHY ->
+          createMissing(
+              cell,
+              "It ended as %s, but %s is missing or damaged."
+                  .formatted(
+                      Keywords.formatKeyword(kind), directory.resolve(ResultsJson.FILE_NAME)));
+    };
+  }
+
+  private static List<ProofFile> readShortestProofs(JsonNode results, Path directory) {
+    List<ProofFile> files = new ArrayList<>();
+    for (JsonNode type : results.path("anomaly-types")) {
+      String pattern = Pattern.quote(ProofFile.DIRECTORY + "/" + type.asText()) + "-\\d+\\.json";
+      results
+          .path(ResultsJson.PROOF_FILES_FIELD)
+          .propertyStream()
+          .map(Map.Entry::getKey)
+          .filter(path -> path.matches(pattern))
+          .flatMap(path -> readProof(directory, path).stream())
+          .findFirst()
+          .ifPresent(files::add);
+    }
+    return files;
+  }
+
+  /** A proof that is damaged in the copy does not change the cell's outcome. */
+  private static Optional<ProofFile> readProof(Path directory, String path) {
+    try {
+      return Optional.of(new ProofFile(path, ProofJson.readProof(directory.resolve(path))));
+    } catch (IOException | InvalidProofException _) {
+      return Optional.empty();
+    }
+  }
+
+  public boolean hasResults() {
+    return !results.isMissingNode();
+  }
+
+  public String formatOutcome() {
+    return Keywords.formatKeyword(kind);
+  }
+
+  /** Returns the path from the run's directory of the cell's file {@code path}. */
+  public String resolvePath(String path) {
+    return RunFiles.formatCellPath(cell.name()) + "/" + path;
+  }
+
+  List<String> listClusterNames() {
+    return IntStream.range(0, cell.clusterCount())
+        .mapToObj(index -> ClusterNames.formatName(cell.firstClusterIndex() + index))
+        .toList();
+  }
+
+  /** Returns a phrase such as {@code clusters c11 to c20}. */
+  public String describeClusters() {
+    List<String> names = listClusterNames();
+    return names.size() < 3
+        ? ClusterNames.describeNames(names)
+        : "clusters " + names.getFirst() + " to " + names.getLast();
+  }
+}

@@ -1,0 +1,96 @@
+package io.isoproof.report;
+
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a run with cells.
+ *
+ * @param reason whole sentences, the first of which is the cause
+ */
+record MergedOutcome(Kind kind, String reason) {
+  private static final int MAX_DESCRIBED_CELL_COUNT = 3;
+
+  /**
+   * Returns the outcome with the lowest nonzero exit code. A cell that refused the test has no
+   * result, so that is bad input only if no cell has one.
+   *
+   * @param lostMachineCount the lost node machines of all cells
+   * @param maxLostCount the test's {@code fleet.max-lost}. Its default holds in each cell
+   */
+  static MergedOutcome decideOutcome(
+      List<CellResult> cells, long lostMachineCount, @Nullable Integer maxLostCount) {
+    List<MergedOutcome> findings = new ArrayList<>();
+    if (maxLostCount != null && lostMachineCount > maxLostCount) {
+      findings.add(
+          new MergedOutcome(
+              Kind.UNKNOWN,
+              "%d node machines are lost in all cells together, and fleet.max-lost is %d."
+                  .formatted(lostMachineCount, maxLostCount)));
+    }
+    List<CellResult> missingCells = cells.stream().filter(cell -> !cell.hasResults()).toList();
+    describeCells(missingCells, "has no result", "have no result").forEach(findings::add);
+    describeCells(
+            cells.stream().filter(cell -> cell.hasResults() && cell.kind() != Kind.VALID).toList(),
+            "does not pass",
+            "do not pass")
+        .forEach(findings::add);
+    if (findings.isEmpty()) {
+      return new MergedOutcome(Kind.VALID, "All %d cells pass.".formatted(cells.size()));
+    }
+    Kind kind = Kind.selectDecisive(findings.stream().map(MergedOutcome::kind));
+    if (kind == Kind.UNKNOWN && missingCells.size() == cells.size()) {
+      for (CellResult cell : cells) {
+        if (cell.kind() == Kind.BAD_INPUT) {
+          return new MergedOutcome(Kind.BAD_INPUT, cell.cell().name() + ": " + cell.reason());
+        }
+      }
+    }
+    findings.sort(Comparator.comparingInt(finding -> finding.kind.getExitCode()));
+    return new MergedOutcome(
+        kind, String.join(" ", findings.stream().map(MergedOutcome::reason).toList()));
+  }
+
+  /** Returns the reasons of the first few of {@code cells}, and names all the others. */
+  private static Stream<MergedOutcome> describeCells(
+      List<CellResult> cells, String singularPredicate, String pluralPredicate) {
+    List<CellResult> sorted =
+        cells.stream()
+            .sorted(Comparator.comparingInt(cell -> decideKind(cell).getExitCode()))
+            .toList();
+    Stream<MergedOutcome> described =
+        sorted.stream().limit(MAX_DESCRIBED_CELL_COUNT).map(MergedOutcome::describeCell);
+    List<CellResult> others = sorted.stream().skip(MAX_DESCRIBED_CELL_COUNT).toList();
+    if (others.isEmpty()) {
+      return described;
+    }
+    String names = Formats.joinNames(others.stream().map(cell -> cell.cell().name()).toList());
+    String predicate = others.size() == 1 ? singularPredicate : pluralPredicate;
+    return Stream.concat(
+        described,
+        Stream.of(
+            new MergedOutcome(decideKind(others.getFirst()), names + " also " + predicate + ".")));
+  }
+
+  private static MergedOutcome describeCell(CellResult cell) {
+    String name = cell.cell().name();
+    return new MergedOutcome(
+        decideKind(cell),
+        cell.hasResults()
+            ? name + ": " + cell.reason()
+            : "%s (%s, on %s) has no result. %s"
+                .formatted(
+                    name,
+                    cell.describeClusters(),
+                    Formats.abbreviateList(cell.cell().agents()),
+                    cell.reason()));
+  }
+
+  private static Kind decideKind(CellResult cell) {
+    return cell.hasResults() || cell.kind() == Kind.INVALID ? cell.kind() : Kind.UNKNOWN;
+  }
+}

@@ -1,0 +1,94 @@
+package io.isoproof.report;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.proof.json.JsonDocuments;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ClusterNames;
+import io.isoproof.run.schedule.Keywords;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** What the output formats state about one history, or about all the cells of a run. */
+public interface Report {
+  /** Returns the run directory or file, as the user can pass it to a command. */
+  String historyPath();
+
+  RunOutcome.Kind getKind();
+
+  /** Returns the checker's result, with the outcome's verdict and reason. */
+  CheckResult result();
+
+  /** Returns empty for a history that no run recorded. */
+  Optional<String> findTestName();
+
+  List<FaultRecord> listFaults();
+
+  List<HealthCheck> listHealthChecks();
+
+  /** Returns what a run tested, and its unplanned events, as texts, by their labels. */
+  Map<String, String> describeRun();
+
+  UnplannedEvents getUnplannedEvents();
+
+  /** Returns a row for each cluster, or none unless the run has several. */
+  List<ClusterRow> listClusters();
+
+  /** Returns the result of each cell, or none for a single history. */
+  List<CellResult> listCells();
+
+  /** Returns proofs of the anomalies that the checked models forbid, each type's shortest first. */
+  List<ProofFile> listProofFiles();
+
+  /** Returns the names of the clusters of the proof, or none unless the run has several. */
+  List<String> listClusterNames(ProofFile file);
+
+  /** Returns the content of results.json. */
+  JsonDocuments.Content createJson();
+
+  /** Returns valid, invalid, unknown, stuck-fault or unhealthy. */
+  default String formatOutcome() {
+    return Keywords.formatKeyword(getKind());
+  }
+
+  default boolean isRun() {
+    return findTestName().isPresent();
+  }
+
+  default List<FaultRecord> listStuckFaults() {
+    return listFaults().stream().filter(fault -> fault.state() == FaultState.STUCK).toList();
+  }
+
+  /** Returns the first of the forbidden anomalies that have the fewest transactions. */
+  default Optional<ProofFile> findShortestProof() {
+    return listProofFiles().stream()
+        .min(Comparator.comparingInt(file -> file.proof().transactions().size()));
+  }
+
+  /** Returns the shortest proof of each forbidden type. */
+  default List<ProofFile> listShortestProofs() {
+    return List.copyOf(
+        listProofFiles().stream()
+            .collect(
+                Collectors.toMap(
+                    file -> file.proof().type(),
+                    file -> file,
+                    (first, _) -> first,
+                    LinkedHashMap::new))
+            .values());
+  }
+
+  /** Returns the explanation of the proof in plain text, after a line with its cluster. */
+  default String explainProof(ProofFile file) {
+    List<String> clusters = listClusterNames(file);
+    return (clusters.isEmpty() ? "" : "In " + ClusterNames.describeNames(clusters) + ":\n")
+        + ProofExplainer.explainProof(file.proof()).toPlainText();
+  }
+}
