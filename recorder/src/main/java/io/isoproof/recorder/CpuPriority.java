@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class CpuPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(CpuPriority.class);
-  private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+
+  public static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
 
   /** A tenth of the default scheduling weight. */
   static final int BACKGROUND_NICE_VALUE = 10;

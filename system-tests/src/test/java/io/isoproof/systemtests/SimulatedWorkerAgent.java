@@ -148,6 +148,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               LATENCIES,
               null,
               false,
+              true,
               0,
               0,
               0);

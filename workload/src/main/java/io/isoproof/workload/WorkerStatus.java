@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param recordedCount this stream's transactions whose completion a majority has acknowledged
  * @param lastError the latest error of the plugin since the previous line
  * @param recordingStalled whether a batch has awaited a majority since before the previous line
+ * @param majorityReplied whether a majority of recorders has replied since the last line that said
+ *     so. A stalled process is then slow, and not cut off
  * @param appendOkCount the part of {@code okCount} that has an append
  * @param clockMillis the process's monotonic clock
  * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
@@ -30,6 +32,7 @@ public record WorkerStatus(
     String recordingLatencies,
     @Nullable String lastError,
     boolean recordingStalled,
+    boolean majorityReplied,
     long appendOkCount,
     long clockMillis,
     long workloadMillis) {

@@ -31,6 +31,7 @@ class ActivityTrackerTest {
             "",
             null,
             stalled,
+            !stalled,
             appendOkCount,
             second * 1000L,
             0);

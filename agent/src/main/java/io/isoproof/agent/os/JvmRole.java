@@ -1,6 +1,5 @@
 package io.isoproof.agent.os;
 
-import io.isoproof.recorder.RecorderConfiguration;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,18 +33,12 @@ public enum JvmRole {
   /** Returns the defaults that depend on this machine. The role's file can override them. */
   private List<String> listProcessorCountOptions() {
     return switch (this) {
-      // Each compaction allocates about 100 MB (journal/recorder-latency.md).
-      case RECORDER ->
-          List.of(
-              "-XX:SoftMaxHeapSize="
-                  + 192 * (1 + RecorderConfiguration.COMPACTION_PARALLELISM)
-                  + "m");
       // Waking an idle carrier thread costs more than a transaction (journal/worker-threads.md).
       case WORKER ->
           List.of(
               "-Djdk.virtualThreadScheduler.parallelism="
                   + Math.min(4, Runtime.getRuntime().availableProcessors()));
-      case AGENT, COMMAND, COORDINATOR, LIVE_CHECKER, SUPERVISOR -> List.of();
+      case AGENT, COMMAND, COORDINATOR, LIVE_CHECKER, RECORDER, SUPERVISOR -> List.of();
     };
   }
 }

@@ -201,7 +201,7 @@ public final class WorkerSlot {
               || newStatus.countTransactions() - newStatus.okCount()
                   > status.countTransactions() - status.okCount();
     }
-    if (status == null || !newStatus.recordingStalled()) {
+    if (status == null || !newStatus.recordingStalled() || newStatus.majorityReplied()) {
       resetRecordingStall();
     }
     if (targetRate > 0) {
@@ -265,7 +265,7 @@ public final class WorkerSlot {
     recordingMillis = context.getClockMillis();
   }
 
-  /** Returns for how long the process has reported that no batch is acknowledged. */
+  /** Returns for how long the process has reported that a batch waits and no majority replies. */
   long getRecordingStallMillis() {
     return isResponsive() ? statusMillis - recordingMillis : 0;
   }

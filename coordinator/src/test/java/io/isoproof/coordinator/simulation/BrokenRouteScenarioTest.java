@@ -87,6 +87,27 @@ class BrokenRouteScenarioTest {
     assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.VALID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stalledWorkerIsRestartedOnlyIfTheRecordersDoNotReply(boolean recordersReply) {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        5_000,
+        () -> {
+          SimulatedWorker worker = fleet.listProcesses(SimulatedWorker.class).getFirst();
+          worker.throttled = recordersReply;
+          worker.machine.workersCutOff = !recordersReply;
+          simulator.scheduleAction(8_000, () -> worker.throttled = false);
+        });
+
+    run.awaitEnd();
+
+    assertThat(simulator.formatTrace().contains("are cut off from the recorders"))
+        .as(simulator::formatTrace)
+        .isEqualTo(!recordersReply);
+    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.VALID);
+  }
+
   @Test
   void coordinatorThatIsCutOffDeclaresNoMachineLost() {
     run.scheduleInPhase(

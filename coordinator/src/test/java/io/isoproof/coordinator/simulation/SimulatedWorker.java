@@ -39,6 +39,9 @@ final class SimulatedWorker extends SimulatedProcess {
   /** The appends that the current task has attempted. */
   final List<MicroOperation> taskAppends = new ArrayList<>();
 
+  /** The recorders reply, but acknowledge no batch. */
+  boolean throttled;
+
   private final TransactionGenerator generator;
   private final SplittableRandom random;
   private final Consumer<Object> output;
@@ -141,7 +144,7 @@ final class SimulatedWorker extends SimulatedProcess {
       exitProcess(1);
       return;
     }
-    if (task == null || run.recorders.acceptsBatches(this)) {
+    if (task == null || (!throttled && run.recorders.acceptsBatches(this))) {
       recordingMillis = simulator.getNowMillis();
       if (task != null) {
         run.recorders.addBatch();
@@ -257,6 +260,7 @@ final class SimulatedWorker extends SimulatedProcess {
             NO_LATENCIES,
             null,
             stalled,
+            /* majorityReplied= */ throttled || !stalled,
             workloadOkCount,
             simulator.getNowMillis(),
             activityTracker == null

@@ -32,6 +32,7 @@ class WorkloadMetricsTest {
             histogram,
             null,
             false,
+            true,
             okCount,
             nowMillis,
             0),

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class RecorderServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecorderServer.class);
   private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration ONE_CORE_BATCH_INTERVAL = Duration.ofNanos(1_100_000);
+  private static final Duration ONE_CORE_COMMIT_INTERVAL = Duration.ofMillis(4);
 
   private final FileDisk disk;
   private final ProtocolLoop loop;
@@ -101,7 +105,7 @@ public final class RecorderServer implements AutoCloseable {
     Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
     RecorderLocation location = group.parsePlacement().getLocation(index);
     Replica replica = new Replica(index, location.epoch(), loop.getLinks(), store, environment);
-    loop.start(replica);
+    loop.start(CpuPriority.HAS_ONE_CORE ? limitMessageRate(replica) : replica);
     loop.execute(store::resumeCompaction);
     loop.scheduleRepeatedly(StateMachine.TICK_INTERVAL, store::measureSpace);
     loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFile);
@@ -131,6 +135,16 @@ public final class RecorderServer implements AutoCloseable {
               case GetStoredSamples _ -> storedSamples;
               default -> throw new IllegalArgumentException("unsupported request " + request);
             });
+  }
+
+  /**
+   * Messages and syncs cost far more than bytes, and on one core they displace compaction. With
+   * more cores a limit would only add latency (journal/recorder-overload.md).
+   */
+  private static StateMachine limitMessageRate(Replica replica) {
+    replica.setBatchInterval(ONE_CORE_BATCH_INTERVAL);
+    return new CommitThrottle(
+        replica, ONE_CORE_COMMIT_INTERVAL, System::nanoTime, LockSupport::parkNanos);
   }
 
   private static Thread createBackgroundThread(Runnable body) {

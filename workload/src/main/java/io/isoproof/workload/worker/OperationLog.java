@@ -18,6 +18,7 @@ import io.isoproof.workload.WorkerActivity;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -54,6 +55,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private final ClockSampler clockSampler = new ClockSampler(encoder);
   private final Request request = new Request();
   private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
+  private final BitSet repliedRecorders = new BitSet();
   private final StreamWriter writer;
 
   /** Each element adds one event to the open batch. */
@@ -112,6 +114,15 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     long previousSequence = lastPolledSequence;
     lastPolledSequence = sentBatches.isEmpty() ? -1 : sentBatches.getFirst().sequence();
     return previousSequence >= 0 && previousSequence == lastPolledSequence;
+  }
+
+  /** Returns whether {@code majoritySize} recorders have replied since this last returned true. */
+  synchronized boolean pollMajorityReply(int majoritySize) {
+    boolean majorityReplied = repliedRecorders.cardinality() >= majoritySize;
+    if (majorityReplied) {
+      repliedRecorders.clear();
+    }
+    return majorityReplied;
   }
 
   WriterStatistics takeStatistics() {
@@ -207,6 +218,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   @Override
   public synchronized void onRoundTrip(RoundTrip trip) {
+    repliedRecorders.set(trip.recorderIndex());
     if (trip.recorderIndex() >= sampledRecorderCount) {
       return;
     }

@@ -42,6 +42,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final TaskQueue tasks = new TaskQueue();
   private final Consumer<WorkerStatus> statusListener;
   private final WorkerContext context;
+  private final int majoritySize;
   private @Nullable ActivityTracker activityTracker;
 
   /** Starts the process's threads. It is idle until the first request. */
@@ -51,6 +52,7 @@ public final class WorkerProcess implements AutoCloseable {
       BiFunction<StampClock, StreamWriter.Listener, StreamWriter> writerFactory,
       Consumer<WorkerStatus> statusListener) {
     this.statusListener = statusListener;
+    majoritySize = Quorums.getMajoritySize(configuration.recorders().addresses().size());
     WorkerParameters parameters = configuration.parameters();
     StampClock clock = new StampClock(parameters.clockFault());
     Duration flushInterval =
@@ -103,11 +105,10 @@ public final class WorkerProcess implements AutoCloseable {
    * A large run samples the clocks of the first majority only. Every majority overlaps it, so a
    * process that records always has a sampled clock.
    */
-  private static int countSampledRecorders(WorkerConfiguration configuration) {
-    int recorderCount = configuration.recorders().addresses().size();
+  private int countSampledRecorders(WorkerConfiguration configuration) {
     return configuration.createRelayPlan().usesRelays()
-        ? Quorums.getMajoritySize(recorderCount)
-        : recorderCount;
+        ? majoritySize
+        : configuration.recorders().addresses().size();
   }
 
   private void runTasks() {
@@ -215,6 +216,7 @@ public final class WorkerProcess implements AutoCloseable {
             Histograms.encodeHistogram(context.log.takeStatistics().latencyMicros()),
             metrics.takeLastError(),
             context.log.pollStall(),
+            context.log.pollMajorityReply(majoritySize),
             metrics.getAppendOkCount(),
             clockMillis,
             activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis));
