@@ -131,6 +131,10 @@ final class SimulatedHistory {
             null));
   }
 
+  int countDigests() {
+    return digestRecords.size();
+  }
+
   /** Gives the last transaction the lists that {@code digest} denotes. */
   void addDigest(Map<Integer, Long> batchCounts, ListDigest digest) {
     String json = new DigestRecord(transactions.getLast().id(), batchCounts, digest).encodeJson();

@@ -60,9 +60,41 @@ class TimeToVerdictScenarioTest {
   }
 
   @Test
+  void sweepWaitsForTheDigestsOfAnOverloadedChecker() {
+    try (SimulatedFleet fleet = createFleet(0)) {
+      SimulatedRun run = startRun(fleet, DatabaseDefect.NONE);
+      run.queryMillis = 40_000;
+
+      run.awaitEnd();
+
+      assertThat(run.decidedKinds).containsOnly(RunOutcome.Kind.VALID);
+      assertThat(run.history.countDigests()).isPositive();
+    }
+  }
+
+  /** A checker needs long to list the keys of a database that has lost all of them. */
+  @ParameterizedTest
+  @ValueSource(ints = {QUERY_MILLIS, 20_000, 40_000})
+  void listingOfLostWritesRunsDuringTheRereadTimeout(int queryMillis) {
+    try (SimulatedFleet fleet = createFleet(0)) {
+      SimulatedRun run = startRun(fleet, DatabaseDefect.LOST_WRITE);
+      run.queryMillis = queryMillis;
+
+      run.awaitEnd();
+
+      assertThat(run.decidedKinds).containsOnly(RunOutcome.Kind.INVALID);
+      long minMillis =
+          Math.max(queryMillis, run.configuration.timeouts().resolveReread().toMillis());
+      assertThat(run.millisByVerdictPhase.get("rereads"))
+          .as(fleet.simulator::formatTrace)
+          .isBetween(minMillis, minMillis + 5_000);
+    }
+  }
+
+  @Test
   void standbyLeavesACrashedCoordinatorTimeToRestart() {
     try (SimulatedFleet fleet = createFleet(0)) {
-      SimulatedRun run = startRun(fleet);
+      SimulatedRun run = startRun(fleet, DatabaseDefect.NONE);
       run.scheduleInPhase(
           RunPhase.SWEEPING,
           0,
@@ -91,7 +123,7 @@ class TimeToVerdictScenarioTest {
       List<String> machineNames, FailureKind kind, int offsetMillis, int targetMillis) {
     try (SimulatedFleet fleet = createFleet(offsetMillis)) {
       Simulator simulator = fleet.simulator;
-      SimulatedRun run = startRun(fleet);
+      SimulatedRun run = startRun(fleet, DatabaseDefect.NONE);
       FailureInjector injector = new FailureInjector(run);
       machineNames.forEach(
           name ->
@@ -119,8 +151,8 @@ class TimeToVerdictScenarioTest {
     return fleet;
   }
 
-  private static SimulatedRun startRun(SimulatedFleet fleet) {
-    SimulatedRun run = new SimulatedRun(fleet, createConfiguration(), DatabaseDefect.NONE);
+  private static SimulatedRun startRun(SimulatedFleet fleet, DatabaseDefect defect) {
+    SimulatedRun run = new SimulatedRun(fleet, createConfiguration(), defect);
     run.recentKeyCount = 6;
     run.delaysReads = false;
     run.maxTickDelayMillis = 50;
