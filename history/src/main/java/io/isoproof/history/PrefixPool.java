@@ -6,9 +6,9 @@ import java.util.Arrays;
 
 /**
  * Collects the lists that a block's reads returned, and stores a list once for all reads of a key
- * that are prefixes of it. The thread that owns the enclosing builder owns the instance.
+ * that are prefixes of it. One thread owns an instance.
  */
-final class PrefixPool {
+public final class PrefixPool {
   private static final int NONE = -1;
 
   /** Bounds the work for a read when a broken database returns many incompatible lists. */
@@ -23,16 +23,19 @@ final class PrefixPool {
   private int arenaSize;
   private int elementCount;
 
-  int getElementCount() {
+  public int getElementCount() {
     return elementCount;
   }
 
-  void addKey() {
-    newestListByKey.add(NONE);
+  /** Makes the key indexes below {@code keyCount} valid. */
+  public void setKeyCount(int keyCount) {
+    while (newestListByKey.size() < keyCount) {
+      newestListByKey.add(NONE);
+    }
   }
 
   /** Returns the index of a list that begins with {@code values[offset, offset + length)}. */
-  int addRead(int keyIndex, long[] values, int offset, int length) {
+  public int addRead(int keyIndex, long[] values, int offset, int length) {
     int list = findCompatibleList(keyIndex, values, offset, length);
     if (list == NONE) {
       list = offsets.size();
@@ -53,26 +56,36 @@ final class PrefixPool {
     return list;
   }
 
-  /** Fills the element pool of {@code target} and replaces its reads' list indexes by offsets. */
-  void writeElements(TransactionBlock target) {
-    target.setElementCount(elementCount);
+  /** Stores the lists one after another in {@code target}. No read may be added afterwards. */
+  public void copyElements(long[] target) {
     int poolOffset = 0;
     for (int list = 0; list < offsets.size(); list++) {
       int arenaOffset = offsets.set(list, poolOffset);
-      System.arraycopy(arena, arenaOffset, target.getElements(), poolOffset, lengths.getInt(list));
+      System.arraycopy(arena, arenaOffset, target, poolOffset, lengths.getInt(list));
       poolOffset += lengths.getInt(list);
     }
+  }
+
+  /** Returns the offset at which {@link #copyElements} stored a list. */
+  public int getOffset(int list) {
+    return offsets.getInt(list);
+  }
+
+  /** Fills the element pool of {@code target} and replaces its reads' list indexes by offsets. */
+  void writeElements(TransactionBlock target) {
+    target.setElementCount(elementCount);
+    copyElements(target.getElements());
     long[] arguments = target.getArguments();
     for (int operation = 0; operation < target.getOperationCount(); operation++) {
       if (target.getKinds()[operation] == TransactionBlock.READ) {
         int list = TransactionBlock.getReadOffset(arguments[operation]);
         int length = TransactionBlock.getReadLength(arguments[operation]);
-        arguments[operation] = TransactionBlock.packRead(offsets.getInt(list), length);
+        arguments[operation] = TransactionBlock.packRead(getOffset(list), length);
       }
     }
   }
 
-  void clear() {
+  public void clear() {
     newestListByKey.clear();
     olderLists.clear();
     offsets.clear();

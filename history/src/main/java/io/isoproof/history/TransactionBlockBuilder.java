@@ -121,7 +121,7 @@ public final class TransactionBlockBuilder {
     }
     block.setKeyCount(keyCount + 1);
     block.getKeys()[keyCount] = key;
-    prefixPool.addKey();
+    prefixPool.setKeyCount(keyCount + 1);
     return keyCount;
   }
 

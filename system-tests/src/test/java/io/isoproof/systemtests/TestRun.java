@@ -309,7 +309,7 @@ public final class TestRun implements AutoCloseable {
   private record InvocationCollector(int stream, Set<String> invokedIds, Set<String> cancelledIds)
       implements BatchVisitor {
     @Override
-    public void visitInvocation(long invocation, Request request, int start, int end) {
+    public void visitInvocation(long invocation, Request request) {
       invokedIds.add(stream + ":" + invocation);
     }
 

@@ -1,7 +1,6 @@
 package io.isoproof.history.batch;
 
 import io.isoproof.history.codec.ByteReader;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -25,45 +24,44 @@ public record Batch(int stream, long sequence, byte[] payload) {
 
   /** Returns the number of invocations, from the payload's header. */
   public int getInvocationCount() {
-    ByteReader reader = new ByteReader(payload, 0, payload.length);
-    BatchDecoder.readHeader(reader);
-    return reader.readCount("invocation count");
+    return BatchFormat.readInvocationCount(openAtInvocations());
   }
 
   /** Returns the number that follows the last invocation's, or 0 if the batch has none. */
   public long getInvocationEnd() {
-    ByteReader reader = new ByteReader(payload, 0, payload.length);
-    BatchDecoder.readHeader(reader);
-    int invocationCount = reader.readCount("invocation count");
-    return invocationCount == 0 ? 0 : BatchDecoder.readInvocationNumber(reader) + invocationCount;
+    ByteReader reader = openAtInvocations();
+    int invocationCount = BatchFormat.readInvocationCount(reader);
+    return invocationCount == 0 ? 0 : BatchFormat.readInvocationNumber(reader) + invocationCount;
   }
 
   /**
-   * Returns how much this batch counts toward the size at which a log is closed. Sweep reads share
-   * no prefixes, so they count with the size that they have in a decoded block.
+   * Returns how much this batch counts toward the size at which a log is closed. That follows the
+   * size of a decoded block, and not how well the values pack.
    */
   public long getWeight() {
-    int sweepBytes = BatchDecoder.readHeader(new ByteReader(payload, 0, payload.length));
-    return payload.length + (long) Long.BYTES * sweepBytes;
+    return payload.length + BatchFormat.readAddedWeight(openAtWeight());
   }
 
   /** Checks the checksum and the structure. */
   public void validate() {
-    new BatchDecoder().decodeBatch(this, new BatchVisitor() {});
+    new BatchDecoder().decodeColumns(this);
   }
 
   /** Returns the JSON control records, in order. */
   public List<String> readControlRecords() {
-    List<String> records = new ArrayList<>();
-    BatchVisitor visitor =
-        new BatchVisitor() {
-          @Override
-          public void visitControlRecord(String json) {
-            records.add(json);
-          }
-        };
-    new BatchDecoder().decodeBatch(this, visitor);
-    return records;
+    return new BatchDecoder().decodeColumns(this).controlRecords;
+  }
+
+  private ByteReader openAtWeight() {
+    ByteReader reader = new ByteReader(payload, 0, payload.length);
+    BatchFormat.readVersion(reader);
+    return reader;
+  }
+
+  private ByteReader openAtInvocations() {
+    ByteReader reader = openAtWeight();
+    BatchFormat.readAddedWeight(reader);
+    return reader;
   }
 
   @Override

@@ -4,14 +4,12 @@ import io.isoproof.history.ClockSample;
 
 /**
  * Receives the events of a batch, in the order of these methods. A {@link Request} is valid only
- * during the call; its encoding without results is {@code payload[requestStart, requestEnd)}.
+ * during the call.
  */
 public interface BatchVisitor {
-  default void visitInvocation(
-      long invocation, Request request, int requestStart, int requestEnd) {}
+  default void visitInvocation(long invocation, Request request) {}
 
-  default void visitCompletion(
-      Completion completion, Request request, int requestStart, int requestEnd) {}
+  default void visitCompletion(Completion completion, Request request) {}
 
   default void visitCancellation(long invocation) {}
 

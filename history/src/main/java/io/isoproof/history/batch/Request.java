@@ -4,7 +4,6 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
-import io.isoproof.history.TransactionBlockBuilder;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -92,21 +91,6 @@ public final class Request {
     }
   }
 
-  /** Adds the micro-operations to the current row of {@code builder}. */
-  public void addOperationsTo(TransactionBlockBuilder builder) {
-    for (int index = 0; index < operationCount; index++) {
-      long argument = arguments[index];
-      if (appendFlags[index]) {
-        builder.addAppend(keys[index], argument);
-      } else if (argument == NO_RESULT) {
-        builder.addReadWithoutResult(keys[index]);
-      } else {
-        int offset = TransactionBlock.getReadOffset(argument);
-        builder.addRead(keys[index], elements, offset, TransactionBlock.getReadLength(argument));
-      }
-    }
-  }
-
   /** Returns an immutable copy of the micro-operations. */
   public List<MicroOperation> toMicroOperations() {
     MicroOperation[] operations = new MicroOperation[operationCount];
@@ -143,19 +127,38 @@ public final class Request {
     }
   }
 
-  void writeResults(ByteWriter writer) {
+  int getOperationCount() {
+    return operationCount;
+  }
+
+  boolean isAppend(int index) {
+    return appendFlags[index];
+  }
+
+  long getKey(int index) {
+    return keys[index];
+  }
+
+  /** Returns the value of the append at {@code index}. */
+  long getValue(int index) {
+    return arguments[index];
+  }
+
+  /** Adds the reads' results to the columns of {@link CompletionColumns}. */
+  void addResultsTo(LongArrayList resultCodes, LongArrayList resultElements) {
     for (int index = 0; index < operationCount; index++) {
       if (!appendFlags[index]) {
-        int offset = TransactionBlock.getReadOffset(arguments[index]);
         int length = TransactionBlock.getReadLength(arguments[index]);
-        writer.writeUnsigned(length + 1L);
-        for (int element = 0; element < length; element++) {
-          writer.writeSigned(elements[offset + element]);
+        resultCodes.add(length + 1L);
+        if (length > 0) {
+          int offset = TransactionBlock.getReadOffset(arguments[index]);
+          resultElements.addElements(resultElements.size(), elements, offset, length);
         }
       }
     }
   }
 
+  /** Reads the results in a payload of version 1. */
   void readResults(ByteReader reader) {
     for (int index = 0; index < operationCount; index++) {
       if (appendFlags[index]) {

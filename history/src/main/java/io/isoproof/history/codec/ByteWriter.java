@@ -74,9 +74,16 @@ public final class ByteWriter {
     return result;
   }
 
-  private void reserveBytes(int count) {
+  /** Returns the backing array, with room for {@code count} bytes from {@link #getSize} on. */
+  byte[] reserveBytes(int count) {
     if (count > bytes.length - size) {
       bytes = ByteArrays.grow(bytes, Math.addExact(size, count));
     }
+    return bytes;
+  }
+
+  /** Adds {@code count} bytes that the caller has stored in the array of {@link #reserveBytes}. */
+  void skipBytes(int count) {
+    size += count;
   }
 }

@@ -1,6 +1,7 @@
 package io.isoproof.history.codec;
 
 import com.github.luben.zstd.Zstd;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -20,14 +21,29 @@ public final class ColumnWriter {
 
   private final ByteWriter output = new ByteWriter();
   private final int compressionLevel;
+  private byte[] plane = ByteArrays.EMPTY_ARRAY;
+  private byte[] compressed = ByteArrays.EMPTY_ARRAY;
+  private int maxCount;
 
   public ColumnWriter(int compressionLevel) {
     this.compressionLevel = compressionLevel;
   }
 
+  /** Discards everything written. */
+  public void clear() {
+    output.clear();
+    maxCount = 0;
+  }
+
+  /** Returns the highest count or blob length written, which a reader's limit must allow. */
+  public int getMaxCount() {
+    return maxCount;
+  }
+
   /** Writes a count, for {@link ColumnReader#readCount}. Columns do not store their own. */
   public void writeCount(int count) {
     output.writeUnsigned(count);
+    maxCount = Math.max(maxCount, count);
   }
 
   public void writeColumn(LongArrayList values) {
@@ -35,22 +51,21 @@ public final class ColumnWriter {
   }
 
   public void writeColumn(long[] values, int count) {
-    int[] countsByWidth = new int[Long.BYTES + 1];
-    for (int index = 0; index < count; index++) {
-      countsByWidth[getWidth(values[index])]++;
-    }
-    int width = Long.BYTES;
+    int width = getWidth(combineBits(values, count));
     int exceptionCount = 0;
-    while (width > 0 && exceptionCount + countsByWidth[width] <= count / EXCEPTION_RATIO) {
-      exceptionCount += countsByWidth[width--];
+    while (width > 0) {
+      int widerCount = countWiderValues(values, count, width - 1);
+      if (widerCount > count / EXCEPTION_RATIO) {
+        break;
+      }
+      exceptionCount = widerCount;
+      width--;
     }
     output.writeByte(width);
-    byte[] plane = new byte[count];
+    plane = ByteArrays.grow(plane, count, 0);
     for (int shift = 0; shift < width * Byte.SIZE; shift += Byte.SIZE) {
-      for (int index = 0; index < count; index++) {
-        plane[index] = (byte) (values[index] >>> shift);
-      }
-      writePlane(plane);
+      extractPlane(values, count, shift, plane);
+      writePlane(plane, count);
     }
     writeExceptions(values, width, exceptionCount);
   }
@@ -58,7 +73,7 @@ public final class ColumnWriter {
   /** Writes the contents of {@code bytes} with their length. */
   public void writeBlob(ByteWriter bytes) {
     writeCount(bytes.getSize());
-    writePlane(bytes.toByteArray());
+    writePlane(bytes.toByteArray(), bytes.getSize());
   }
 
   /** Returns everything written, followed by its checksum. */
@@ -77,13 +92,44 @@ public final class ColumnWriter {
     }
   }
 
-  private void writePlane(byte[] plane) {
-    byte[] compressed =
-        compressionLevel == NO_COMPRESSION ? plane : Zstd.compress(plane, compressionLevel);
-    boolean isSmaller = compressed.length < plane.length - plane.length / MIN_GAIN_RATIO;
-    byte[] stored = isSmaller ? compressed : plane;
-    output.writeUnsigned(stored.length);
-    output.writeBytes(stored);
+  private void writePlane(byte[] bytes, int length) {
+    int compressedLength = compressionLevel == NO_COMPRESSION ? length : compress(bytes, length);
+    boolean isSmaller = compressedLength < length - length / MIN_GAIN_RATIO;
+    int storedLength = isSmaller ? compressedLength : length;
+    output.writeUnsigned(storedLength);
+    output.writeBytes(isSmaller ? compressed : bytes, 0, storedLength);
+  }
+
+  /** Fills {@link #compressed}, and returns the number of bytes in it. */
+  private int compress(byte[] bytes, int length) {
+    compressed = ByteArrays.grow(compressed, Math.toIntExact(Zstd.compressBound(length)), 0);
+    return (int)
+        Zstd.compressByteArray(
+            compressed, 0, compressed.length, bytes, 0, length, compressionLevel);
+  }
+
+  private static long combineBits(long[] values, int count) {
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= values[index];
+    }
+    return bits;
+  }
+
+  /** Counts the values wider than {@code width} bytes, up to one above the exception limit. */
+  private static int countWiderValues(long[] values, int count, int width) {
+    int shift = width * Byte.SIZE;
+    int widerCount = 0;
+    for (int index = 0; index < count && widerCount <= count / EXCEPTION_RATIO; index++) {
+      widerCount += values[index] >>> shift == 0 ? 0 : 1;
+    }
+    return widerCount;
+  }
+
+  private static void extractPlane(long[] values, int count, int shift, byte[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = (byte) (values[index] >>> shift);
+    }
   }
 
   private static int getWidth(long value) {

@@ -1,150 +1,180 @@
 package io.isoproof.history.segment;
 
-import io.isoproof.history.Timing;
+import io.isoproof.history.PrefixPool;
 import io.isoproof.history.TransactionBlock;
-import io.isoproof.history.TransactionBlockBuilder;
-import io.isoproof.history.batch.Completion;
-import io.isoproof.history.batch.Request;
+import io.isoproof.history.batch.CompletionColumns;
+import io.isoproof.history.batch.RequestColumns;
 import io.isoproof.history.codec.ColumnWriter;
 import io.isoproof.history.codec.Deltas;
 import io.isoproof.history.codec.ZigZag;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 
 /** Writes the section that {@link RowDecoder} reads. The segment encoder's thread owns it. */
 final class RowEncoder {
-  private final List<StreamRange> ranges;
-  private final TransactionBlockBuilder builder = new TransactionBlockBuilder();
   private final LongArrayList batchStreams = new LongArrayList();
   private final LongArrayList batchRowCounts = new LongArrayList();
-  private final IntArrayList rowStreams = new IntArrayList();
 
-  RowEncoder(List<StreamRange> ranges) {
-    this.ranges = ranges;
+  // By row.
+  private final LongArrayList headers = new LongArrayList();
+  private final LongArrayList processIndexes = new LongArrayList();
+  private final LongArrayList endDeltas = new LongArrayList();
+  private final LongArrayList durations = new LongArrayList();
+
+  // By micro-operation, and by append.
+  private final LongArrayList keyIndexes = new LongArrayList();
+  private final LongArrayList kinds = new LongArrayList();
+  private final LongArrayList values = new LongArrayList();
+
+  // By read with a result.
+  private final IntArrayList readOperations = new IntArrayList();
+  private final IntArrayList readLists = new IntArrayList();
+  private final LongArrayList lengths = new LongArrayList();
+
+  private final Dictionary keys = new Dictionary();
+  private final PrefixPool pool = new PrefixPool();
+  private final LongArrayList elements = new LongArrayList();
+  private final LongArrayList newOffsets = new LongArrayList();
+  private final IntArrayList offsetsByKey = new IntArrayList();
+  private int[] batchReads = IntArrays.EMPTY_ARRAY;
+
+  // By stream index.
+  private List<Dictionary> processes = List.of();
+  private long[] previousEnds = new long[0];
+
+  /** Numbers values in the order of their first appearance. */
+  private static final class Dictionary {
+    final LongArrayList values = new LongArrayList();
+    final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap(16, 0.5f);
+
+    Dictionary() {
+      indexes.defaultReturnValue(-1);
+    }
+
+    void addIndexes(LongArrayList source, LongArrayList target) {
+      for (int position = 0; position < source.size(); position++) {
+        int index = indexes.putIfAbsent(source.getLong(position), values.size());
+        if (index < 0) {
+          index = values.size();
+          values.add(source.getLong(position));
+        }
+        target.add(index);
+      }
+    }
+  }
+
+  void startSegment(int streamCount) {
+    Stream.of(batchStreams, batchRowCounts, headers, processIndexes, endDeltas, durations)
+        .forEach(LongArrayList::clear);
+    Stream.of(keyIndexes, kinds, values, lengths, keys.values).forEach(LongArrayList::clear);
+    readOperations.clear();
+    readLists.clear();
+    keys.indexes.clear();
+    pool.clear();
+    processes = Stream.generate(Dictionary::new).limit(streamCount).toList();
+    previousEnds = new long[streamCount];
   }
 
   int getRowCount() {
-    return rowStreams.size();
+    return headers.size();
   }
 
-  void addRow(Completion completion, Request request) {
-    Timing timing = completion.timing();
-    builder.beginTransaction(
-        completion.outcome(),
-        completion.process(),
-        request.getSweepKind(),
-        timing.startStamp(),
-        timing.endStamp());
-    request.addOperationsTo(builder);
-  }
-
-  /** Assigns the rows added since the last call to one batch of a stream. */
-  void finishBatch(int streamIndex) {
+  void addBatch(int streamIndex, CompletionColumns completions) {
     batchStreams.add(streamIndex);
-    batchRowCounts.add(builder.getRowCount() - rowStreams.size());
-    while (rowStreams.size() < builder.getRowCount()) {
-      rowStreams.add(streamIndex);
-    }
+    batchRowCounts.add(completions.getRowCount());
+    addHeadersAndStamps(streamIndex, completions);
+    processes.get(streamIndex).addIndexes(completions.processes, processIndexes);
+    RequestColumns requests = completions.requests;
+    int firstOperation = kinds.size();
+    kinds.addAll(requests.kinds);
+    values.addAll(requests.values);
+    keys.addIndexes(requests.keys, keyIndexes);
+    pool.setKeyCount(keys.values.size());
+    addReads(firstOperation, completions);
   }
 
   void writeSection(ColumnWriter columns) {
-    TransactionBlock block = builder.build();
-    columns.writeCount(block.getOperationCount());
-    columns.writeCount(block.getKeyCount());
-    columns.writeCount(block.getElementCount());
+    elements.size(pool.getElementCount());
+    pool.copyElements(elements.elements());
+    findNewOffsets();
+    columns.writeCount(kinds.size());
+    columns.writeCount(keys.values.size());
+    columns.writeCount(elements.size());
     columns.writeCount(batchStreams.size());
-    columns.writeColumn(batchStreams);
-    columns.writeColumn(batchRowCounts);
-    writeHeaders(columns, block);
-    writeProcesses(columns, block);
-    writeStamps(columns, block);
-    writeOperations(columns, block);
-    columns.writeColumn(block.getKeys(), block.getKeyCount());
-    columns.writeColumn(block.getElements(), block.getElementCount());
-  }
-
-  private static void writeHeaders(ColumnWriter columns, TransactionBlock block) {
-    long[] headers = new long[block.getRowCount()];
-    int[] offsets = block.getOperationOffsets();
-    for (int row = 0; row < headers.length; row++) {
-      long sweepKind = block.getSweepKinds()[row];
-      headers[row] =
-          (long) (offsets[row + 1] - offsets[row]) << RowFormat.OPERATION_COUNT_SHIFT
-              | (sweepKind == 0
-                  ? 0
-                  : RowFormat.SWEEP_FLAG | (sweepKind - 1) << RowFormat.SWEEP_KIND_SHIFT)
-              | block.getOutcomes()[row];
-    }
-    columns.writeColumn(headers, headers.length);
-  }
-
-  private void writeProcesses(ColumnWriter columns, TransactionBlock block) {
-    List<Long2IntLinkedOpenHashMap> dictionaries =
-        ranges.stream().map(_ -> new Long2IntLinkedOpenHashMap()).toList();
-    long[] indexes = new long[block.getRowCount()];
-    for (int row = 0; row < indexes.length; row++) {
-      Long2IntLinkedOpenHashMap dictionary = dictionaries.get(rowStreams.getInt(row));
-      long process = block.getProcesses()[row];
-      indexes[row] = dictionary.getOrDefault(process, dictionary.size());
-      if (indexes[row] == dictionary.size()) {
-        dictionary.put(process, dictionary.size());
-      }
-    }
-    LongArrayList processes = new LongArrayList();
-    dictionaries.forEach(dictionary -> processes.addAll(dictionary.keySet()));
-    Offsets.writeSizes(columns, dictionaries.stream().mapToInt(Map::size));
-    columns.writeColumn(processes);
-    columns.writeColumn(indexes, indexes.length);
-  }
-
-  private void writeStamps(ColumnWriter columns, TransactionBlock block) {
-    long[] previousEnds = new long[ranges.size()];
-    long[] endDeltas = new long[block.getRowCount()];
-    long[] durations = new long[block.getRowCount()];
-    for (int row = 0; row < endDeltas.length; row++) {
-      long endStamp = block.getLatestEnds()[row];
-      endDeltas[row] = ZigZag.encode(endStamp - previousEnds[rowStreams.getInt(row)]);
-      durations[row] = endStamp - block.getEarliestStarts()[row];
-      previousEnds[rowStreams.getInt(row)] = endStamp;
-    }
-    columns.writeColumn(endDeltas, endDeltas.length);
-    columns.writeColumn(durations, durations.length);
-  }
-
-  private static void writeOperations(ColumnWriter columns, TransactionBlock block) {
-    int operationCount = block.getOperationCount();
-    long[] kinds = new long[operationCount];
-    long[] keyIndexes = new long[operationCount];
-    LongArrayList values = new LongArrayList(operationCount);
-    LongArrayList lengths = new LongArrayList(operationCount);
-    LongArrayList newOffsets = new LongArrayList();
-    int[] offsetsByKey = new int[block.getKeyCount()];
-    for (int operation = 0; operation < operationCount; operation++) {
-      int keyIndex = block.getKeyIndexes()[operation];
-      long argument = block.getArguments()[operation];
-      keyIndexes[operation] = keyIndex;
-      kinds[operation] = block.getKinds()[operation];
-      if (kinds[operation] == TransactionBlock.APPEND) {
-        values.add(argument);
-      } else if (kinds[operation] == TransactionBlock.READ) {
-        lengths.add(TransactionBlock.getReadLength(argument));
-        int offset = TransactionBlock.getReadOffset(argument);
-        if (offset != offsetsByKey[keyIndex]) {
-          kinds[operation] = RowFormat.READ_AT_NEW_OFFSET;
-          offsetsByKey[keyIndex] = offset;
-          newOffsets.add(offset);
-        }
-      }
-    }
-    columns.writeColumn(keyIndexes, operationCount);
-    columns.writeColumn(kinds, operationCount);
-    Deltas.encodeInPlace(newOffsets.elements(), newOffsets.size());
+    List.of(batchStreams, batchRowCounts, headers).forEach(columns::writeColumn);
+    LongArrayList allProcesses = new LongArrayList();
+    processes.forEach(dictionary -> allProcesses.addAll(dictionary.values));
+    Offsets.writeSizes(
+        columns, processes.stream().mapToInt(dictionary -> dictionary.values.size()));
+    List.of(allProcesses, processIndexes, endDeltas, durations, keyIndexes, kinds)
+        .forEach(columns::writeColumn);
     for (LongArrayList column : List.of(values, lengths, newOffsets)) {
       columns.writeCount(column.size());
       columns.writeColumn(column);
     }
+    columns.writeColumn(keys.values);
+    columns.writeColumn(elements);
+  }
+
+  private void addHeadersAndStamps(int streamIndex, CompletionColumns completions) {
+    long previousEnd = previousEnds[streamIndex];
+    for (int row = 0; row < completions.getRowCount(); row++) {
+      long sweepKind = completions.requests.getSweepKindCode(row);
+      headers.add(
+          (long) completions.requests.getOperationCount(row) << RowFormat.OPERATION_COUNT_SHIFT
+              | (sweepKind == 0
+                  ? 0
+                  : RowFormat.SWEEP_FLAG | (sweepKind - 1) << RowFormat.SWEEP_KIND_SHIFT)
+              | completions.outcomes.getLong(row));
+      long endStamp = completions.endStamps.getLong(row);
+      endDeltas.add(ZigZag.encode(endStamp - previousEnd));
+      previousEnd = endStamp;
+    }
+    previousEnds[streamIndex] = previousEnd;
+    durations.addAll(completions.durations);
+  }
+
+  private void addReads(int firstOperation, CompletionColumns completions) {
+    int readCount = completions.resultCodes.size();
+    batchReads = IntArrays.grow(batchReads, readCount, 0);
+    // Kinds are unpredictable, so the reads are selected without a branch.
+    for (int operation = firstOperation, read = 0; read < readCount; operation++) {
+      batchReads[read] = operation;
+      read += (int) kinds.getLong(operation);
+    }
+    int offset = 0;
+    for (int read = 0; read < readCount; read++) {
+      int operation = batchReads[read];
+      int length = (int) completions.resultCodes.getLong(read) - 1;
+      if (length < 0) {
+        kinds.set(operation, TransactionBlock.READ_WITHOUT_RESULT);
+      } else {
+        int keyIndex = (int) keyIndexes.getLong(operation);
+        readOperations.add(operation);
+        readLists.add(pool.addRead(keyIndex, completions.elements.elements(), offset, length));
+        lengths.add(length);
+        offset += length;
+      }
+    }
+  }
+
+  /** Marks each read whose pool offset differs from that of its key's previous read. */
+  private void findNewOffsets() {
+    newOffsets.clear();
+    offsetsByKey.clear();
+    offsetsByKey.size(keys.values.size());
+    for (int read = 0; read < readOperations.size(); read++) {
+      int operation = readOperations.getInt(read);
+      int offset = pool.getOffset(readLists.getInt(read));
+      if (offsetsByKey.set((int) keyIndexes.getLong(operation), offset) != offset) {
+        kinds.set(operation, RowFormat.READ_AT_NEW_OFFSET);
+        newOffsets.add(offset);
+      }
+    }
+    Deltas.encodeInPlace(newOffsets.elements(), newOffsets.size());
   }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * sections.
  *
  * @param rowCount the number of completions
- * @param payloadBytes the total length of the batches' payloads, which bounds every other count
+ * @param payloadBytes a bound on every other count: at least the sum of the payloads' lengths and
+ *     unpacked sizes
  * @param ranges the batches held, ordered by stream. A stream's position here is its stream index
  * @param pairingBalances by stream index, the sum of {@link Pairing#hashInvocation} over the
  *     invocations minus that over the completions and cancellations

@@ -10,7 +10,7 @@ import java.util.List;
  * {@link io.isoproof.history.HistoryFormatException} on malformed input.
  */
 public final class Segments {
-  /** The limit on the total length of the payloads in one segment. */
+  /** The limit on {@link SegmentSummary#payloadBytes}. */
   public static final int MAX_PAYLOAD_BYTES = 128 << 20;
 
   /** The zstd level of recorded segments; journal/segment-format.md compares the levels. */
@@ -25,7 +25,7 @@ public final class Segments {
 
   /** Like {@link #encode(List)}, at a zstd level, or without compression for level 0. */
   public static byte[] encode(List<Batch> batches, int compressionLevel) {
-    return new SegmentEncoder(batches).encodeSegment(compressionLevel);
+    return new SegmentEncoder(compressionLevel).encodeSegment(batches);
   }
 
   /** Returns the batches that were encoded, in their original order. */

@@ -1,7 +1,7 @@
 package io.isoproof.history.segment;
 
-import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.batch.CompletionColumns;
 import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.codec.ColumnWriter;
 import io.isoproof.history.codec.Deltas;
@@ -32,10 +32,16 @@ public final class WallTimes {
     }
   }
 
-  void addRow(Timing timing) {
-    long duration = timing.endStamp() - timing.startStamp();
-    startDifferences.add(timing.wallStartMicros() - timing.startStamp());
-    latencyDifferences.add(ZigZag.encode(timing.latencyMicros() - duration));
+  void startSegment() {
+    startDifferences.clear();
+    latencyDifferences.clear();
+  }
+
+  void addBatch(CompletionColumns completions) {
+    startDifferences.addAll(completions.wallStartDifferences);
+    for (int row = 0; row < completions.getRowCount(); row++) {
+      latencyDifferences.add(ZigZag.encode(completions.latencyDifferences.getLong(row)));
+    }
   }
 
   void writeSection(ColumnWriter columns) {

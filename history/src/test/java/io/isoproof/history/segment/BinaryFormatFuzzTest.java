@@ -15,7 +15,10 @@ import io.isoproof.history.simulation.SimulatedRun;
 import io.isoproof.history.storage.ImportMetadata;
 import io.isoproof.history.storage.LogFormat;
 import io.isoproof.history.storage.Seal;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +34,13 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BinaryFormatFuzzTest {
   private static final List<Batch> BATCHES = SimulatedRun.createShortRun(1).getBatches();
+  private static final Path VERSION_1_LOG =
+      Path.of("src/test/resources/version-1/recorders/recorder-0/0000000001.log");
 
-  static Stream<byte[]> getBatchSeeds() {
+  static Stream<byte[]> getBatchSeeds() throws IOException {
+    List<Batch> version1Batches = LogFormat.scanLog(Files.readAllBytes(VERSION_1_LOG)).batches();
     return addMutations(
-        getSeedRanges()
+        Stream.concat(getSeedRanges(), Stream.of(version1Batches.stream().limit(25).toList()))
             .flatMap(List::stream)
             .map(
                 batch -> Arrays.copyOf(batch.payload(), batch.payload().length - Checksums.BYTES)));

@@ -7,15 +7,19 @@ import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.BatchDecoder;
 import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.batch.BatchVisitor;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.simulation.SimulatedRun;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -35,6 +39,77 @@ class SegmentsTest {
       int from = random.nextInt(batches.size());
       assertRoundTrip(batches.subList(from, random.nextInt(from, batches.size()) + 1));
     }
+  }
+
+  @Test
+  void aReusedEncoderWritesWhatANewOneWritesEvenAfterAFailure() {
+    List<Batch> batches = SimulatedRun.createShortRun(2).getBatches();
+    SplittableRandom random = new SplittableRandom(2);
+    SegmentEncoder reused = new SegmentEncoder(Segments.DEFAULT_COMPRESSION_LEVEL);
+    for (int attempt = 0; attempt < 30; attempt++) {
+      int from = random.nextInt(batches.size());
+      List<Batch> range = batches.subList(from, random.nextInt(from, batches.size()) + 1);
+      assertThat(reused.encodeSegment(range)).isEqualTo(Segments.encode(range));
+      if (random.nextBoolean()) {
+        List<Batch> malformed = new ArrayList<>(range);
+        malformed.add(new Batch(Integer.MAX_VALUE, 0, new byte[8]));
+        assertThatThrownBy(() -> reused.encodeSegment(malformed))
+            .isInstanceOf(HistoryFormatException.class);
+      }
+    }
+  }
+
+  @Test
+  void aBatchDecodesToItsEvents() {
+    request.addAppend(-3, Long.MAX_VALUE);
+    IntStream.of(4, 5, 6).forEach(request::addRead);
+    request.setResult(1, new long[] {Long.MIN_VALUE, 2}, 0, 2);
+    request.setResult(3, new long[0], 0, 0);
+    List<Completion> completions =
+        List.of(
+            new Completion(9, Outcome.FAIL, -1, new Timing(0, 5, 4, 3, 2), "n1", "é", null),
+            new Completion(2, Outcome.OK, 70, new Timing(0, -9, 8, 0, 0), null, "n1", ""));
+    completions.forEach(completion -> encoder.addCompletion(completion, request));
+    List<RecordedTransaction> decoded = new ArrayList<>();
+    BatchVisitor collector =
+        new BatchVisitor() {
+          @Override
+          public void visitCompletion(Completion completion, Request decodedRequest) {
+            decoded.add(completion.toTransaction(decodedRequest));
+          }
+        };
+
+    new BatchDecoder().decodeBatch(new Batch(0, 0, encoder.finishBatch()), collector);
+
+    assertIterableEquals(
+        completions.stream().map(completion -> completion.toTransaction(request)).toList(),
+        decoded);
+  }
+
+  @Test
+  void openInvocationsThatPackToAFewBitsRoundTrip() {
+    IntStream.range(0, 100).forEach(_ -> request.addAppend(Long.MIN_VALUE, Long.MIN_VALUE));
+    IntStream.range(0, 100).forEach(_ -> encoder.addInvocation(request));
+
+    assertRoundTrip(List.of(new Batch(0, 0, encoder.finishBatch())));
+  }
+
+  @Test
+  void completionsPairAcrossSkippedInvocationNumbers() {
+    List<Batch> batches = new ArrayList<>();
+    for (long invocation : new long[] {3, 5, 6}) {
+      encoder.setNextInvocation(invocation);
+      encoder.addInvocation(request);
+      batches.add(new Batch(0, batches.size(), encoder.finishBatch()));
+    }
+    IntStream.of(1, 4, 5, 5).forEach(this::addCompletion);
+    batches.add(new Batch(0, batches.size(), encoder.finishBatch()));
+
+    Pairing pairing = Segment.ofArray(Segments.encode(batches)).readPairing();
+
+    assertThat(pairing.getOpenInvocations(0)).containsExactly(3L, 6L);
+    assertThat(pairing.getClosedInvocations(0).toLongArray()).containsExactly(1, 4, 5);
+    assertRoundTrip(batches);
   }
 
   @Test
@@ -60,10 +135,20 @@ class SegmentsTest {
 
   @Test
   void aCompletionThatDiffersFromItsInvocationRoundTrips() {
-    request.addAppend(1, 1);
-    long invocation = encoder.addInvocation(request);
-    request.addAppend(1, 2);
-    addCompletion(invocation);
+    List<Runnable> differentOperations =
+        List.of(
+            () -> {},
+            () -> request.addAppend(1, 2),
+            () -> request.addAppend(2, 1),
+            () -> request.addRead(1));
+    for (Runnable addOperation : differentOperations) {
+      request.reset(SweepKind.NONE);
+      request.addAppend(1, 1);
+      long invocation = encoder.addInvocation(request);
+      request.reset(SweepKind.NONE);
+      addOperation.run();
+      addCompletion(invocation);
+    }
 
     assertRoundTrip(List.of(new Batch(0, 0, encoder.finishBatch())));
   }
@@ -75,7 +160,9 @@ class SegmentsTest {
     IntStream.range(0, 1_000).forEach(_ -> addCompletion(encoder.addInvocation(request)));
     Batch batch = new Batch(0, 0, encoder.finishBatch());
 
-    assertThat(batch.payload().length / Segments.encode(List.of(batch)).length)
+    byte[] segment = Segments.encode(List.of(batch));
+
+    assertThat(Segment.ofArray(segment).getSummary().payloadBytes() / segment.length)
         .isBetween(1_000, 1_024);
     assertRoundTrip(List.of(batch));
   }

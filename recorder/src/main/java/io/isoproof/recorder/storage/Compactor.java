@@ -2,11 +2,14 @@ package io.isoproof.recorder.storage;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.SegmentEncoder;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.replica.CompactionBacklog;
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,10 @@ final class Compactor {
   private final int parallelism;
   private final Queue<DataFile> queuedLogs = new ArrayDeque<>();
   private final Queue<Runnable> idleActions = new ArrayDeque<>();
+
+  /** Soft references, because an encoder keeps the buffers of the largest log that it has seen. */
+  private final Queue<SoftReference<SegmentEncoder>> idleEncoders = new ArrayDeque<>();
+
   private int runningCount;
 
   Compactor(Disk disk, FileCatalog catalog, int parallelism) {
@@ -50,11 +57,12 @@ final class Compactor {
     while (runningCount < parallelism && !queuedLogs.isEmpty()) {
       DataFile log = queuedLogs.remove();
       runningCount++;
+      SegmentEncoder encoder = takeEncoder();
       catalog.readInBackground(
           log,
           () -> {
-            DataFile replacement = compactLog(log);
-            return () -> finishCompaction(replacement);
+            DataFile replacement = compactLog(log, encoder);
+            return () -> finishCompaction(replacement, encoder);
           });
     }
     while (runningCount == 0 && !idleActions.isEmpty()) {
@@ -62,12 +70,18 @@ final class Compactor {
     }
   }
 
+  private SegmentEncoder takeEncoder() {
+    return Optional.ofNullable(idleEncoders.poll())
+        .map(SoftReference::get)
+        .orElseGet(() -> new SegmentEncoder(Segments.DEFAULT_COMPRESSION_LEVEL));
+  }
+
   /** Runs in the background. Returns {@code log} itself if it has to remain. */
-  private DataFile compactLog(DataFile log) {
+  private DataFile compactLog(DataFile log, SegmentEncoder encoder) {
     List<Batch> batches = log.readBatches(disk);
     byte[] segment;
     try {
-      segment = Segments.encode(batches);
+      segment = encoder.encodeSegment(batches);
     } catch (HistoryFormatException e) {
       LOGGER.warn("Keeping {}, which has a malformed batch: {}", log.getName(), e.getMessage());
       return log;
@@ -80,7 +94,8 @@ final class Compactor {
     return log.toSegment(segment.length);
   }
 
-  private void finishCompaction(DataFile replacement) {
+  private void finishCompaction(DataFile replacement, SegmentEncoder encoder) {
+    idleEncoders.add(new SoftReference<>(encoder));
     catalog.put(replacement);
     runningCount--;
     startQueuedWork();

@@ -53,13 +53,12 @@ final class FakeStreamWriter implements StreamWriter, BatchVisitor {
   }
 
   @Override
-  public void visitInvocation(long invocation, Request request, int requestStart, int requestEnd) {
+  public void visitInvocation(long invocation, Request request) {
     invocationCount.incrementAndGet();
   }
 
   @Override
-  public void visitCompletion(
-      Completion completion, Request request, int requestStart, int requestEnd) {
+  public void visitCompletion(Completion completion, Request request) {
     completions.add(completion);
     transactions.add(completion.toTransaction(request));
     endedInvocations.add(completion.invocation());
