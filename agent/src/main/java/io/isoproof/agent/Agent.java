@@ -4,9 +4,11 @@ import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;
+import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.CellAssignment;
 import io.isoproof.agent.protocol.CoordinatorRequest.Register;
 import io.isoproof.agent.service.AgentService;
 import io.isoproof.transport.Addresses;
@@ -47,15 +49,21 @@ public final class Agent implements AutoCloseable {
   private final FileChannel lock;
   private final Transport transport;
   private final AgentService service;
+  private final CellMembership membership;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
           4, Thread.ofPlatform().daemon().name("agent-timer").factory());
   private volatile boolean closed;
 
-  private Agent(FileChannel lock, Transport transport, AgentService service) {
+  private Agent(
+      AgentConfiguration configuration,
+      FileChannel lock,
+      Transport transport,
+      AgentService service) {
     this.lock = lock;
     this.transport = transport;
     this.service = service;
+    membership = new CellMembership(configuration, service, this::maintainConnection);
   }
 
   /**
@@ -104,6 +112,7 @@ public final class Agent implements AutoCloseable {
     Transport transport = openTransport(configuration);
     Agent agent =
         new Agent(
+            configuration,
             AgentCleanup.lockAgent(configuration),
             transport,
             new AgentService(
@@ -113,9 +122,10 @@ public final class Agent implements AutoCloseable {
                     Duration.ofSeconds(configuration.abandonTimeoutSeconds())),
                 new LinuxHost(machine)));
     agent.service.recoverRun();
+    agent.membership.recoverCell();
     agent.service.listPeriodicTasks().forEach(agent::scheduleTask);
     for (String address : configuration.coordinators()) {
-      Thread.startVirtualThread(() -> agent.maintainConnection(address));
+      Thread.startVirtualThread(() -> agent.maintainConnection(address, null));
     }
     return agent;
   }
@@ -152,13 +162,16 @@ public final class Agent implements AutoCloseable {
     var _ = timers.scheduleWithFixedDelay(guardedTask, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void maintainConnection(String address) {
+  /**
+   * Dials {@code address}, which is that of {@code cell} or a configured one, until interrupted.
+   */
+  private void maintainConnection(String address, @Nullable CellAssignment cell) {
     String lastError = "";
     long retryMillis = MIN_RETRY_MILLIS;
     try {
       while (!closed) {
         try {
-          serveConnection(address);
+          serveConnection(address, cell);
           lastError = "";
           retryMillis = MIN_RETRY_MILLIS;
         } catch (IOException | ExecutionException | RuntimeException e) {
@@ -176,20 +189,31 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  private void serveConnection(String address)
+  private void serveConnection(String address, @Nullable CellAssignment cell)
       throws IOException, ExecutionException, InterruptedException {
     ConnectionHandler handler =
         new ConnectionHandler() {
           @Override
           public @Nullable Object onRequest(Connection connection, Request<?> request)
               throws IOException {
-            return service.handleRequest(new ConnectionLink(connection), (AgentRequest<?>) request);
+            if (request instanceof AgentRequest.CellRequest<?> cellRequest) {
+              return membership.handleRequest(cellRequest);
+            }
+            Object reply =
+                service.handleRequest(new ConnectionLink(connection), (AgentRequest<?>) request);
+            if (cell == null && request instanceof AgentRequest.OpenRun open) {
+              membership.leaveOtherCell(open.run().runId());
+            }
+            return reply;
           }
         };
     try (Connection connection =
         transport.connect(Addresses.parse(address), AgentProtocols.AGENT, handler).get()) {
+      AgentDescription description = service.describeAgent(new ConnectionLink(connection));
       connection.call(
-          new Register(service.describeAgent(new ConnectionLink(connection))),
+          cell == null
+              ? new Register(description)
+              : new Register(description.restrictRoles(cell.roles()), cell.runId()),
           REGISTRATION_TIMEOUT);
       LOGGER.info("Connected to coordinator {}", address);
       connection.awaitClose();
@@ -201,6 +225,11 @@ public final class Agent implements AutoCloseable {
   public void close() {
     closed = true;
     timers.shutdown();
+    try {
+      membership.close();
+    } catch (IOException e) {
+      LOGGER.error("Cannot stop the cell's coordinator: {}", e.toString());
+    }
     service
         .close()
         .orTimeout(FINAL_REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

@@ -3,7 +3,9 @@ package io.isoproof.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.Heartbeat;
+import io.isoproof.agent.protocol.CoordinatorLaunch;
 import io.isoproof.coordinator.host.MachineHost;
+import io.isoproof.coordinator.launch.CellSupervisor;
 import io.isoproof.coordinator.launch.SupervisorProcess;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.transport.Json;
@@ -31,12 +33,22 @@ final class CoordinatorCommand implements Callable<Integer> {
       description = "Runs the coordinator itself. Without it, runs the coordinator's supervisor.")
   @Nullable String listenAddress;
 
+  @Option(
+      names = "--cell",
+      description = "Runs the supervisor of a cell's coordinator, for an agent.")
+  boolean supervisesCell;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunFiles files = new RunFiles(directory);
     String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
     if (line == null) {
       throw new BadInputException("expected the plugin's local options on standard input");
+    }
+    if (supervisesCell) {
+      new CellSupervisor(files, Json.MAPPER.readValue(line, CoordinatorLaunch.class))
+          .superviseCell();
+      return 0;
     }
     Map<String, String> localOptions = Json.MAPPER.readerForMapOf(String.class).readValue(line);
     if (listenAddress == null) {

@@ -32,7 +32,7 @@ final class FetchCommand implements Callable<Integer> {
     if (files.readManifest().usesFleet()) {
       files.requireInactive();
       try (FleetMaintenance fleet = new FleetMaintenance(files)) {
-        fleet.fetchHistory(allCopies);
+        fleet.fetchHistory(files, allCopies);
       }
     }
     System.out.println("The history is in " + files.directory());

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Cell;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import java.io.IOException;
@@ -66,7 +67,7 @@ final class HealCommand implements Callable<Integer> {
                   && Files.isDirectory(directory.resolve("agents"));
           return isAgentDirectory
               ? reportProblems(cleanUpMachine(requireNonNull(directory), Map.of()))
-              : healRun(RunFiles.openStartedRun(directory));
+              : healRun(RunFiles.openStartedRun(directory).requireWholeRun());
         });
   }
 
@@ -122,6 +123,12 @@ final class HealCommand implements Callable<Integer> {
   }
 
   private static boolean lacksSealedHistory(RunFiles files) throws IOException {
+    for (Cell cell : files.readManifest().listCells()) {
+      RunFiles cellFiles = files.resolveCell(cell);
+      if (!cellFiles.hasManifest() || lacksSealedHistory(cellFiles)) {
+        return true;
+      }
+    }
     return files.readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
   }
 

@@ -54,6 +54,26 @@ public record AgentDescription(
     return RECORDER_PORT_COUNT + nodeCount * portsPerNode;
   }
 
+  /** Returns this description with only those of its roles that are in {@code allowedRoles}. */
+  public AgentDescription restrictRoles(List<Role> allowedRoles) {
+    return new AgentDescription(
+        name,
+        version,
+        host,
+        firstPort,
+        nodeNamespaces,
+        roles.stream().filter(allowedRoles::contains).toList(),
+        coreCount,
+        memoryBytes,
+        freeDiskBytes,
+        freeScratchBytes,
+        missingCapabilities,
+        directory,
+        activeRun,
+        epoch,
+        availability);
+  }
+
   public boolean hasDiskSpace(long historyBytes, long scratchBytes) {
     return new DiskSpace(freeDiskBytes, freeScratchBytes).canHold(historyBytes, scratchBytes);
   }

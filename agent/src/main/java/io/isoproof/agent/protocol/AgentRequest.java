@@ -11,6 +11,7 @@ import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A coordinator's request to an agent. Every request is idempotent. {@link OpenRun} binds the
@@ -50,6 +51,47 @@ public sealed interface AgentRequest<R> extends Request<R> {
   record ReadFile(String runId, String path, long offset) implements AgentRequest<byte[]> {
     public static final int MAX_LENGTH = 4 << 20;
   }
+
+  /** Has no effect. */
+  record Ping() implements AgentRequest<Void> {}
+
+  /** A request of the root of a run with cells. It needs no {@link OpenRun}. */
+  sealed interface CellRequest<R> extends AgentRequest<R> {}
+
+  /**
+   * Makes the agent store {@code cell} and dial its coordinators, until it leaves that cell, joins
+   * another or opens another run. Fails if another run is using the agent.
+   */
+  record JoinCell(CellAssignment cell) implements CellRequest<Void> {}
+
+  /**
+   * Starts or resumes the coordinator of the agent's cell, unless it is running.
+   *
+   * @param manifest the run to start. The agent replaces its paths with its own
+   * @param secrets the options of scope SECRET, which are never stored
+   * @param finishRequested whether the workload is to end at once, as for {@code isoproof heal}
+   */
+  record StartCoordinator(
+      String runId, JsonNode manifest, Map<String, String> secrets, boolean finishRequested)
+      implements CellRequest<Void> {
+    @Override
+    public String toString() {
+      return "StartCoordinator[runId=" + runId + "]";
+    }
+  }
+
+  /** Returns what is new since the sender's last {@link CoordinatorState} of that run. */
+  record GetCoordinatorState(String runId, long logOffset, int manifestHashCode)
+      implements CellRequest<CoordinatorState> {}
+
+  /**
+   * Kills the cell's coordinator, and acts as {@link EndRun} without keeping nodes or deleting
+   * data.
+   */
+  record EndCellRun(String runId) implements CellRequest<List<FaultStatus>> {}
+
+  /** Kills the cell's coordinator, and stops dialing the cell. */
+  record LeaveCell(String runId) implements CellRequest<Void> {}
 
   /** A request that needs an open run. */
   sealed interface RunRequest<R> extends AgentRequest<R> {}

@@ -4,11 +4,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.transport.Request;
 import io.isoproof.workload.WorkerStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An agent's request to a coordinator. An agent has at most one in flight on a connection. */
 public sealed interface CoordinatorRequest extends Request<Void> {
-  /** The first request on each connection. */
-  record Register(AgentDescription description) implements CoordinatorRequest {}
+  /**
+   * The first request on each connection.
+   *
+   * @param cellRunId at the address of the agent's cell, that cell's run. A coordinator of another
+   *     run, which may use the address later, refuses the agent
+   */
+  record Register(AgentDescription description, @Nullable String cellRunId)
+      implements CoordinatorRequest {
+    public Register(AgentDescription description) {
+      this(description, null);
+    }
+  }
 
   /**
    * Sent to the connection that last opened the run: at the interval that it set, and at once when

@@ -7,11 +7,13 @@ import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentRequest.OpenRun;
 import io.isoproof.agent.protocol.AgentStatus;
+import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -99,13 +101,17 @@ public final class AgentService {
     try {
       return switch (request) {
         case AgentRequest.Describe _ -> describeAgent(link);
+        case AgentRequest.Ping _ -> null;
+        case AgentRequest.CellRequest<?> _ ->
+            throw new IllegalArgumentException(
+                request + " is served by the agent's CellMembership");
         case OpenRun openRun -> openRun(link, openRun);
         case AgentRequest.ListFiles list -> {
-          checkFileAccess(link, list.runId());
+          checkFileAccess(link, list.runId(), list.path());
           yield host.listFiles(list);
         }
         case AgentRequest.ReadFile read -> {
-          checkFileAccess(link, read.runId());
+          checkFileAccess(link, read.runId(), read.path());
           yield host.readFile(read);
         }
         case AgentRequest.RunRequest<?> runRequest -> serveRunRequest(link, runRequest);
@@ -141,7 +147,8 @@ public final class AgentService {
     ActiveRun run = findActiveRun().orElse(null);
     if (run == null || !run.getAssignment().runId().equals(request.run().runId())) {
       if (run != null) {
-        preemptRun(run);
+        rejectOtherRun(request.run().runId());
+        run.endRun(ActiveRun.STOP_ALL);
       }
       run = startRun(request.run());
       latestRun = run;
@@ -153,16 +160,30 @@ public final class AgentService {
   }
 
   /**
-   * Ends a run whose end this agent has missed, or whose coordinators are dead. Keeps its files.
+   * Fails if a run other than {@code runId} is active, and has a coordinator or may get one back.
    */
-  private void preemptRun(ActiveRun run) throws RequestFailedException {
-    if (run.getAvailability() != Availability.AVAILABLE) {
+  public void rejectOtherRun(String runId) throws RequestFailedException {
+    ActiveRun run = findActiveRun().orElse(null);
+    if (run != null
+        && !run.getAssignment().runId().equals(runId)
+        && run.getAvailability() != Availability.AVAILABLE) {
       throw new RequestFailedException(
           Reason.BUSY,
           "Agent %s is serving run %s. End that run with 'isoproof stop' or 'isoproof heal'"
               .formatted(settings.name(), run.getAssignment().runId()));
     }
-    run.endRun(ActiveRun.STOP_ALL);
+  }
+
+  /** Heals and stops what is left of run {@code runId}, and returns the statuses of its faults. */
+  public synchronized List<FaultStatus> stopRun(String runId) throws IOException {
+    Optional<ActiveRun> run =
+        findActiveRun().filter(active -> active.getAssignment().runId().equals(runId));
+    if (run.isPresent()) {
+      return run.get().endRun(ActiveRun.STOP_ALL);
+    }
+    return host.listStoredRuns().stream().anyMatch(stored -> stored.runId().equals(runId))
+        ? cleanUpRun(host, runId)
+        : List.of();
   }
 
   private ActiveRun startRun(RunAssignment assignment) throws IOException {
@@ -175,8 +196,14 @@ public final class AgentService {
     return new ActiveRun(host, host.createRun(assignment), true);
   }
 
-  /** Allows the connection's own run, or any run while the agent and the connection have none. */
-  private void checkFileAccess(CoordinatorLink link, String runId) throws IOException {
+  /**
+   * Allows the connection's own run, or any run while the agent and the connection have none. A
+   * root opens no run, and may always read the files of a cell's coordinator.
+   */
+  private void checkFileAccess(CoordinatorLink link, String runId, String path) throws IOException {
+    if (Path.of(path).normalize().startsWith(CoordinatorState.DIRECTORY)) {
+      return;
+    }
     Binding binding = bindings.get(link);
     ActiveRun active = findActiveRun().orElse(null);
     boolean ownRun = binding != null && binding.run().getAssignment().runId().equals(runId);

@@ -8,6 +8,7 @@ import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.run.log.FaultRecord;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,21 +211,31 @@ public final class Fleet {
     loop.runUntil(
         () -> replies.values().stream().allMatch(Future::isDone), AgentSession.REQUEST_TIMEOUT);
     List<String> problems = new ArrayList<>();
-    replies.forEach(
-        (agent, reply) -> {
-          if (reply.state() != Future.State.SUCCESS) {
-            problems.add(
-                "agent %s did not confirm the end of the run: %s"
-                    .formatted(
-                        agent.getName(),
-                        reply.isDone()
-                            ? EventLoop.describeError(reply.exceptionNow())
-                            : "no reply"));
-          } else {
-            problems.addAll(describeStuckFaults(agent.getName(), reply.resultNow()));
-          }
-        });
+    replies.forEach((agent, reply) -> problems.addAll(describeEndReply(agent.getName(), reply)));
     return problems;
+  }
+
+  /** Returns a message for each fault that may remain after a request to end the run. */
+  public static List<String> describeEndReply(
+      String agent, CompletableFuture<List<FaultStatus>> reply) {
+    return reply.state() == Future.State.SUCCESS
+        ? describeStuckFaults(agent, reply.resultNow())
+        : List.of(
+            "agent %s did not confirm the end of the run: %s"
+                .formatted(
+                    agent,
+                    reply.isDone() ? EventLoop.describeError(reply.exceptionNow()) : "no reply"));
+  }
+
+  public static String describeMissingAgent(String agent, List<FaultRecord> openFaults) {
+    String undoCommands =
+        openFaults.stream()
+            .filter(fault -> fault.agents().contains(agent))
+            .flatMap(fault -> Stream.ofNullable(fault.undoCommand()))
+            .distinct()
+            .collect(Collectors.joining("\n"));
+    return "agent %s did not answer. It heals its faults when it starts again.%s"
+        .formatted(agent, undoCommands.isEmpty() ? "" : " Or undo them with: " + undoCommands);
   }
 
   public static List<String> describeStuckFaults(String machine, List<FaultStatus> faults) {

@@ -5,6 +5,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
+import io.isoproof.api.PluginOption;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
@@ -34,6 +35,10 @@ final class PluginDatabaseAccess implements DatabaseAccess {
     Map<String, String> options = new HashMap<>(testOptions);
 
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
+    // A cell's coordinator gets the secrets from its supervisor, together with the local options.
+    plugin.getOptions().stream()
+        .filter(option -> option.scope() == PluginOption.Scope.SECRET)
+        .forEach(option -> options.computeIfAbsent(option.name(), settings.pluginOptions()::get));
     assignment = run.createAssignment(options);
     // Local options are added only now, so that they are not part of the assignment.
     options.putAll(settings.pluginOptions());

@@ -80,8 +80,27 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
         files.requestStop();
         yield status;
       }
+      case StatusRequest.StopCell(String runId, boolean byUser) -> {
+        requireRun(runId);
+        if (byUser) {
+          files.requestStop();
+        } else {
+          files.requestFinish();
+        }
+        yield status;
+      }
+      case CoordinatorRequest.Register register when register.cellRunId() != null -> {
+        requireRun(register.cellRunId());
+        yield fleet.onRequest(connection, request);
+      }
       default -> fleet.onRequest(connection, request);
     };
+  }
+
+  private void requireRun(String runId) throws IOException {
+    if (!runId.equals(status.runId())) {
+      throw new IOException("This address serves run " + status.runId() + ", not " + runId);
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.launch;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.coordinator.cell.CellRelease;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.host.FleetEndpoint;
@@ -61,6 +62,9 @@ public final class FleetMaintenance implements AutoCloseable {
   /** Runs {@link AgentRelease}, unless another coordinator is active. */
   public List<String> releaseAgents() throws IOException, InterruptedException {
     rejectActiveCoordinator();
+    if (!manifest.listCells().isEmpty()) {
+      return new CellRelease(loop, fleet, files).releaseAgents();
+    }
     return new AgentRelease(loop, fleet, manifest)
         .releaseAgents(
             files.readStatus().map(RunStatus::faults).orElse(List.of()),
@@ -81,14 +85,19 @@ public final class FleetMaintenance implements AutoCloseable {
     }
   }
 
-  /** Copies the files of as many recorders as a whole history needs, or of all. */
-  public void fetchHistory(boolean allCopies) throws IOException {
+  /**
+   * Copies the files of as many recorders as a whole history needs, or of all.
+   *
+   * @param run this run, or one of its cells
+   */
+  public void fetchHistory(RunFiles run, boolean allCopies) throws IOException {
+    RunManifest runManifest = run.readManifest();
     List<String> completeRecorders =
         allCopies
             ? List.of()
-            : files.readOutcome().map(RunOutcome::completeRecorders).orElse(List.of());
-    Placement placement = manifest.placement();
-    new HistoryFetch(loop, fleet, manifest.runId(), files.directory(), messageSink)
+            : run.readOutcome().map(RunOutcome::completeRecorders).orElse(List.of());
+    Placement placement = runManifest.placement();
+    new HistoryFetch(loop, fleet, runManifest.runId(), run.directory(), messageSink)
         .fetchHistory(
             placement == null ? List.of() : placement.recorders(),
             completeRecorders,

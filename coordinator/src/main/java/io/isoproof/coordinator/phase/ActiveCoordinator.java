@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.phase;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.cell.RootCoordinator;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -51,6 +52,7 @@ final class ActiveCoordinator {
   private final CoordinatorHost.Server server;
   private final Throttle progressThrottle;
   private @Nullable RunPhases phases;
+  private @Nullable RootCoordinator root;
   private boolean outcomeShared;
   private boolean outcomePublished;
 
@@ -76,6 +78,7 @@ final class ActiveCoordinator {
 
     try (server) {
       if (wasStandby
+          && manifest.listCells().isEmpty()
           && !loop.runUntil(
               this::isRunOpenOnAgents, manifest.configuration().timeouts().startup())) {
         publishStatus(
@@ -98,6 +101,9 @@ final class ActiveCoordinator {
         placement == null
             ? new RunPlanner(loop, fleet, host, manifest, messageSink).planRun(host.getPortCount())
             : new RunDescription(manifest.runId(), manifest.configuration(), placement);
+    if (!run.placement().cells().isEmpty()) {
+      return executeCells(run);
+    }
     DatabaseAccess database = host.openDatabase(run);
     if (placement == null) {
       host.writeManifest(manifest.withRun(run));
@@ -131,6 +137,15 @@ final class ActiveCoordinator {
               manifest.usesFleet());
       return outcome;
     }
+  }
+
+  private RunOutcome executeCells(RunDescription run) throws IOException {
+    host.writeManifest(manifest.withRun(run));
+    server.publishDescription(run);
+    root = new RootCoordinator(loop, fleet, host);
+    RunOutcome outcome = root.finishRun();
+    shareOutcome(outcome);
+    return outcome;
   }
 
   private RunOutcome runOnAgents(RunContext context, ControlClient client) {
@@ -230,6 +245,9 @@ final class ActiveCoordinator {
   }
 
   private RunStatus createStatus(@Nullable RunOutcome outcome) {
+    if (root != null) {
+      return root.createStatus(outcome);
+    }
     return phases == null ? RunStatus.createIdle(manifest, outcome) : phases.createStatus(outcome);
   }
 
@@ -243,7 +261,10 @@ final class ActiveCoordinator {
       server.publishStatus(status);
     }
     host.printStatus(status);
-    if (status.checkerLag() != null && progressThrottle.tryAcquire()) {
+    // The root shows a cell's messages, and one progress line for all cells.
+    if (status.checkerLag() != null
+        && !manifest.configuration().database().belongsToCell()
+        && progressThrottle.tryAcquire()) {
       messageSink.accept(status.formatProgress());
     }
   }

@@ -13,7 +13,6 @@ import io.isoproof.run.state.RunManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The last step of {@code isoproof heal} on a fleet. Owned by the event loop. */
@@ -53,23 +52,12 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
     Stream.concat(
             requiredAgents.stream().filter(agent -> !isConnected(agent)),
             serving.stream().filter(agent -> !agent.isReady()).map(AgentSession::getName))
-        .forEach(agent -> problems.add(describeMissingAgent(agent, openFaults)));
+        .forEach(agent -> problems.add(Fleet.describeMissingAgent(agent, openFaults)));
     problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
     return problems;
   }
 
   private boolean isConnected(String agent) {
     return fleet.findConnectedAgent(agent).isPresent();
-  }
-
-  private static String describeMissingAgent(String agent, List<FaultRecord> openFaults) {
-    String undoCommands =
-        openFaults.stream()
-            .filter(fault -> fault.agents().contains(agent))
-            .flatMap(fault -> Stream.ofNullable(fault.undoCommand()))
-            .distinct()
-            .collect(Collectors.joining("\n"));
-    return "agent %s did not answer. It heals its faults when it starts again.%s"
-        .formatted(agent, undoCommands.isEmpty() ? "" : " Or undo them with: " + undoCommands);
   }
 }

@@ -4,6 +4,8 @@ import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.cell.CellFormation;
+import io.isoproof.coordinator.cell.CellPlanner;
 import io.isoproof.coordinator.fault.FaultSupport;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
@@ -29,6 +31,9 @@ record RunPlanner(
     RunManifest manifest,
     Consumer<String> messageSink) {
 
+  /** With this many of its agents, a run with cells need not wait for the rest. */
+  private static final double MIN_JOINED_FRACTION = 0.9;
+
   RunDescription planRun(int portsPerNode) {
     for (String name : manifest.localSettings().ignoredOptionNames()) {
       messageSink.accept(
@@ -45,6 +50,11 @@ record RunPlanner(
                 messageSink.accept(
                     "warning: agent %s has version %s, and this coordinator has %s"
                         .formatted(agent.name(), agent.version(), Machine.VERSION)));
+    CellPlanner cellPlanner = new CellPlanner(manifest, agents, portsPerNode);
+    int cellCount = cellPlanner.countCells();
+    if (cellCount > 1) {
+      return new CellFormation(loop, fleet, messageSink).formCells(cellPlanner, cellCount);
+    }
     Placement placement =
         new PlacementPlanner(
                 manifest.configuration(),
@@ -71,11 +81,17 @@ record RunPlanner(
       messageSink.accept(
           "waiting for %d agents on %s".formatted(expectedCount, manifest.listenAddress()));
     }
+    long deadlineMillis = loop.getClockMillis() + timeout.toMillis();
+    boolean hasCells = CellPlanner.estimateCellCount(manifest, expectedCount) > 1;
+    double requiredCount = (hasCells ? MIN_JOINED_FRACTION : 1) * expectedCount;
     loop.runUntil(
         () ->
-            fleet.listConnectedAgents().size() >= expectedCount
+            fleet.listConnectedAgents().size() >= requiredCount
                 || (section != null && host.isStopRequested()),
         timeout);
+    if (hasCells && !host.isStopRequested()) {
+      awaitLastAgents(expectedCount, deadlineMillis);
+    }
     List<AgentDescription> agents =
         fleet.listConnectedAgents().stream().map(AgentSession::getDescription).toList();
     if (agents.isEmpty()) {
@@ -86,6 +102,19 @@ record RunPlanner(
       messageSink.accept("%d of %d agents joined".formatted(agents.size(), expectedCount));
     }
     return agents;
+  }
+
+  /** A large fleet always lacks a machine, so this ends when none has joined for a while. */
+  private void awaitLastAgents(int expectedCount, long deadlineMillis) {
+    long timeoutMillis = manifest.configuration().timeouts().agent().toMillis();
+    for (boolean progresses = true;
+        progresses && fleet.listConnectedAgents().size() < expectedCount; ) {
+      int count = fleet.listConnectedAgents().size();
+      progresses =
+          loop.runUntil(
+              () -> fleet.listConnectedAgents().size() > count,
+              Duration.ofMillis(Math.min(timeoutMillis, deadlineMillis - loop.getClockMillis())));
+    }
   }
 
   /**

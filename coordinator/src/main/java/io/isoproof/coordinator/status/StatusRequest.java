@@ -14,4 +14,11 @@ public sealed interface StatusRequest<R> extends Request<R> {
 
   /** Ends the workload. The run then heals, sweeps, seals and checks. */
   record StopRun() implements StatusRequest<RunStatus> {}
+
+  /**
+   * The root's request to end the workload of the cell with {@code runId}.
+   *
+   * @param byUser false if the run's processes died, so that the cell is judged on its whole plan
+   */
+  record StopCell(String runId, boolean byUser) implements StatusRequest<RunStatus> {}
 }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheckerSupervisor {
   private static final String NAME = TestConfiguration.CHECKER_NAME;
-  private static final List<String> RESULT_PATHS =
+  public static final List<String> RESULT_PATHS =
       List.of("results.json", "report.html", "junit.xml", "proofs", "permitted-proofs");
 
   /** After this many failed transfers of its files, another checker must deliver. */

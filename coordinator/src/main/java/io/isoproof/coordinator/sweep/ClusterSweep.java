@@ -12,7 +12,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
-import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
@@ -121,7 +120,8 @@ public final class ClusterSweep {
     TestConfiguration configuration = context.getConfiguration();
     timeouts = configuration.timeouts();
     this.clusterIndex = clusterIndex;
-    name = context.countClusters() == 1 ? "the database" : ClusterNames.formatName(clusterIndex);
+    var database = context.getConfiguration().database();
+    name = database.namesClusters() ? database.formatClusterName(clusterIndex) : "the database";
     marker =
         new KeySelection.Marker(KeySpace.computeMarkerKey(clusterIndex, context.run().runId()));
     abortMillis = 2L * configuration.workload().options().timeoutMillis();

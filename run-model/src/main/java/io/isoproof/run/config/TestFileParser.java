@@ -79,7 +79,7 @@ public final class TestFileParser {
           "reread",
           "check");
   static final List<String> FLEET_KEYS =
-      List.of("coordinators", "credentials", "agents", "join-timeout", "max-lost");
+      List.of("coordinators", "credentials", "agents", "join-timeout", "max-lost", "cells");
   private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
   private static final int DEFAULT_WORKER_COUNT = 32;
   private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
@@ -119,7 +119,10 @@ public final class TestFileParser {
         new DatabaseParser(root.getMapping("database", DatabaseParser.KEYS), baseDirectory);
     YamlMapping fleetSection = root.getMapping("fleet", FLEET_KEYS);
     FleetSection fleet =
-        fleetSection.entries().isEmpty() ? null : parseFleet(fleetSection, baseDirectory);
+        fleetSection.entries().isEmpty()
+            ? null
+            : parseFleet(
+                fleetSection, baseDirectory, databaseParser.parseSection().countClusters());
     String defaultName = absoluteFile.getFileName().toString().replaceFirst("\\.ya?ml$", "");
     Map<String, String> localOptions = databaseParser.parseLocalOptions();
     List<String> ignoredOptionNames =
@@ -329,12 +332,21 @@ public final class TestFileParser {
         section.getDuration("check", runDuration.plusMinutes(10)));
   }
 
-  private static FleetSection parseFleet(YamlMapping section, Path baseDirectory) {
+  private static FleetSection parseFleet(
+      YamlMapping section, Path baseDirectory, int clusterCount) {
     List<String> coordinators =
         section.getList("coordinators").stream().map(TestFileParser::parseAddress).toList();
     if (coordinators.isEmpty()) {
       throw section.createError(
           "coordinators", "list the host:port that agents connect to under 'coordinators'.");
+    }
+    int agentCount = section.requireValue("agents").asInteger(1, 100_000);
+    int cellCount = section.getInteger("cells", 1, 100_000, 0);
+    if (cellCount > Math.min(agentCount, clusterCount)) {
+      throw section.createError(
+          "cells",
+          "each cell needs an agent and a cluster, but fleet.agents is %d and database.clusters is %d."
+              .formatted(agentCount, clusterCount));
     }
     return new FleetSection(
         coordinators,
@@ -342,8 +354,9 @@ public final class TestFileParser {
             .findValue("credentials")
             .map(value -> resolveExistingPath(value, baseDirectory).toString())
             .orElse(null),
-        section.requireValue("agents").asInteger(1, 100_000),
-        section.getDuration("join-timeout", Duration.ofMinutes(1)));
+        agentCount,
+        section.getDuration("join-timeout", Duration.ofMinutes(1)),
+        cellCount);
   }
 
   /** Checks the {@code host:port} form without resolving the host. */

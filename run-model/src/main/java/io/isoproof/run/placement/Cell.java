@@ -9,6 +9,7 @@ import java.util.List;
  * @param firstClusterIndex the run-wide index of the first of its consecutive clusters
  * @param coordinators the cell's coordinator, then its standby
  * @param agents the names of all of the cell's agents
+ * @param missingAgentCount the agents that did not join the run, if the cell lacks their roles
  */
 public record Cell(
     String name,
@@ -16,7 +17,18 @@ public record Cell(
     int firstClusterIndex,
     int clusterCount,
     List<Placement.Location> coordinators,
-    List<String> agents) {
+    List<String> agents,
+    int missingAgentCount) {
+  public Cell(
+      String name,
+      String runId,
+      int firstClusterIndex,
+      int clusterCount,
+      List<Placement.Location> coordinators,
+      List<String> agents) {
+    this(name, runId, firstClusterIndex, clusterCount, coordinators, agents, 0);
+  }
+
   public List<String> listCoordinatorAddresses() {
     return coordinators.stream().map(Placement.Location::formatAddress).toList();
   }

@@ -1,0 +1,165 @@
+package io.isoproof.coordinator.cell;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Cell;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.ClusterNames;
+import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator of a run with cells. It launches them, passes on a stop, and collects their
+ * results. All its steps are idempotent, so a successor repeats them without fencing. Owned by the
+ * event loop.
+ */
+public final class RootCoordinator {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int PROBED_AGENT_COUNT = 3;
+
+  private final EventLoop loop;
+  private final Fleet fleet;
+  private final CoordinatorHost host;
+  private final RunManifest manifest;
+  private final List<CellFollower> cells = new ArrayList<>();
+  private int pollCount;
+  private int lastAnsweredPoll;
+  private long lastAnswerMillis;
+
+  /** The manifest of {@code host} has the cells. */
+  public RootCoordinator(EventLoop loop, Fleet fleet, CoordinatorHost host) throws IOException {
+    this.loop = loop;
+    this.fleet = fleet;
+    this.host = host;
+    manifest = host.getManifest();
+    LocalSettings.FleetSection section = requireNonNull(manifest.localSettings().fleet());
+    for (Cell cell : manifest.listCells()) {
+      cells.add(new CellFollower(loop, fleet, host, cell, section.joinTimeout()));
+    }
+    lastAnswerMillis = loop.getClockMillis();
+  }
+
+  static Map<String, String> readSecrets(RunManifest manifest) {
+    Map<String, String> secrets = new HashMap<>();
+    manifest
+        .localSettings()
+        .secrets()
+        .forEach((name, source) -> secrets.put(name, source.readSecret()));
+    return secrets;
+  }
+
+  /** Returns when every cell has a result or has lost its coordinators. */
+  public RunOutcome finishRun() {
+    manifest.listCells().forEach(this::printCell);
+    do {
+      probeFleet();
+      cells.forEach(CellFollower::pollProgress);
+      forwardStop();
+    } while (!loop.runUntil(
+        () -> isCutOff() || cells.stream().allMatch(cell -> cell.isFinished() || cell.isMissing()),
+        POLL_INTERVAL));
+    loop.runUntil(
+        () -> {
+          cells.forEach(CellFollower::collectRemains);
+          return cells.stream().allMatch(CellFollower::isFinished);
+        },
+        EventLoop.NO_TIMEOUT);
+    RunOutcome outcome = CellSummary.mergeOutcomes(new RunFiles(host.getRunDirectory()));
+    dissolveCells();
+    return outcome;
+  }
+
+  private void printCell(Cell cell) {
+    host.printMessage(
+        "%s has clusters %s to %s and %d agents, with its coordinators on %s"
+            .formatted(
+                cell.name(),
+                ClusterNames.formatName(cell.firstClusterIndex()),
+                ClusterNames.formatName(cell.firstClusterIndex() + cell.clusterCount() - 1),
+                cell.agents().size(),
+                cell.coordinators().stream()
+                    .map(Placement.Location::agent)
+                    .collect(Collectors.joining(" and "))));
+  }
+
+  /** A cell's silence counts only while other agents answer, because the root may be cut off. */
+  private void probeFleet() {
+    pollCount++;
+    var agents = fleet.listConnectedAgents();
+    for (int index = 0; index < Math.min(PROBED_AGENT_COUNT, agents.size()); index++) {
+      loop.handleCompletion(
+          agents
+              .get((pollCount * PROBED_AGENT_COUNT + index) % agents.size())
+              .sendRequest(new AgentRequest.Ping()),
+          _ -> {
+            lastAnswerMillis = loop.getClockMillis();
+            if (pollCount > lastAnsweredPoll) {
+              lastAnsweredPoll = pollCount;
+              cells.forEach(cell -> cell.addObservedTime(POLL_INTERVAL.toMillis()));
+            }
+          },
+          _ -> {});
+    }
+  }
+
+  private boolean isCutOff() {
+    return loop.getClockMillis() - lastAnswerMillis
+        > manifest.configuration().timeouts().recorderMajority().toMillis();
+  }
+
+  private void forwardStop() {
+    boolean failsFast =
+        manifest.configuration().failFast()
+            && cells.stream().anyMatch(cell -> !cell.getStatus().anomalyTypes().isEmpty());
+    if (host.isStopRequested() || failsFast) {
+      cells.forEach(cell -> cell.requestStop(!host.isFinishRequested()));
+    }
+  }
+
+  /** The agents of an unsealed cell stay in it, so that {@code isoproof heal} can resume it. */
+  private void dissolveCells() {
+    List<CompletableFuture<Void>> replies =
+        cells.stream()
+            .filter(cell -> !requireNonNull(cell.getStatus().outcome()).lacksSealedHistory())
+            .map(CellFollower::getCell)
+            .flatMap(
+                cell ->
+                    cell.agents().stream()
+                        .flatMap(name -> fleet.findConnectedAgent(name).stream())
+                        .map(agent -> agent.sendRequest(new AgentRequest.LeaveCell(cell.runId()))))
+            .toList();
+    loop.runUntil(() -> replies.stream().allMatch(Future::isDone), LEAVE_TIMEOUT);
+  }
+
+  public RunStatus createStatus(@Nullable RunOutcome outcome) {
+    Map<String, RunStatus> statusByCell = new LinkedHashMap<>();
+    cells.forEach(cell -> statusByCell.put(cell.getCell().name(), cell.getStatus()));
+    return CellSummary.mergeStatuses(
+        manifest,
+        statusByCell,
+        cells.stream()
+            .filter(CellFollower::isMissing)
+            .map(cell -> cell.getCell().name())
+            .collect(Collectors.toSet()),
+        outcome);
+  }
+}
