@@ -38,11 +38,10 @@ final class FollowCommand implements Callable<Integer> {
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     TestConfiguration configuration =
         Json.MAPPER.readValue(input.readLine(), TestConfiguration.class);
-    CheckOptions defaults = HistoryCheck.createOptions(configuration);
-    // An agent and other roles share the machine, so the limit is below a standalone check's.
+    // The heap may have half of the machine's memory, but an agent and other roles need some too.
     CheckOptions options =
-        defaults
-            .withMemoryLimitBytes(defaults.memoryLimitBytes() * 2 / 3)
+        HistoryCheck.createOptions(configuration)
+            .withMemoryLimitBytes(Runtime.getRuntime().maxMemory() * 7 / 10)
             .withScratchDirectory(scratchDirectory);
     RunFollower follower =
         new RunFollower(

@@ -1,11 +1,15 @@
 package io.isoproof.benchmarks.check;
 
+import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.Checker;
 import io.isoproof.coordinator.supervisor.CheckerMessage.CheckFinished;
+import io.isoproof.coordinator.supervisor.CheckerMessage.DigestsListed;
 import io.isoproof.coordinator.supervisor.CheckerMessage.FinishCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
+import io.isoproof.coordinator.supervisor.CheckerMessage.ListDigests;
 import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
+import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.ResultsJson;
@@ -17,11 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +43,8 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     footer = {
       "%nExample:",
-      "  bin/benchmark live --transactions 360m --workload-seconds 120 --sweep-seconds 30"
+      "  bin/benchmark live --transactions 360m --plant lost-update --workload-seconds 120",
+      "  ISOPROOF_JAVA_OPTIONS=-XX:MaxRAM=4g bin/benchmark live --run runs/nightly"
     })
 @SuppressWarnings("NullAway.Init")
 public final class LiveBenchmark implements Callable<Integer> {
@@ -54,6 +58,12 @@ public final class LiveBenchmark implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Keep histories here, and reuse those that exist.")
   private @Nullable Path cacheDirectory;
+
+  @Option(
+      names = "--run",
+      paramLabel = "DIR",
+      description = "Replay this recorded run instead of a generated history.")
+  private @Nullable Path recordedRun;
 
   @Option(names = "--workload-seconds", description = "The time in which the workload is replayed.")
   private int workloadSeconds = 10;
@@ -76,25 +86,41 @@ public final class LiveBenchmark implements Callable<Integer> {
     try (HistoryDirectory directory =
         new HistoryDirectory(
             historyArguments.toGeneratorOptions(), Scenario.STANDARD.toString(), cacheDirectory)) {
-      Path run = directory.prepareHistory(HistoryFormat.RUN, List.of());
-      TestConfiguration configuration = new TestFileParser().parseTestFile(null).configuration();
+      Path run =
+          recordedRun == null
+              ? directory.prepareHistory(HistoryFormat.RUN, List.of())
+              : recordedRun;
+      TestConfiguration configuration = findConfiguration(run);
       String replayName = "replay-" + ProcessHandle.current().pid();
-      Set<String> results = new HashSet<>();
       for (int repeat = 0; repeat < repeatCount; repeat++) {
         for (List<String> launcher : Trial.listLaunchCommands(launchers)) {
-          results.add(followReplay(launcher, configuration, run, directory.clearPath(replayName)));
+          Path replayDirectory = directory.clearPath(replayName);
+          followReplay(launcher, configuration, run, replayDirectory);
+          compareWithColdCheck(configuration, replayDirectory);
         }
       }
-      results.add(checkCold(configuration, run, directory.clearPath(replayName).toString()));
-      if (results.size() > 1) {
-        throw new IllegalStateException("wrong answer: the live and the cold result differ");
-      }
+      directory.clearPath(replayName);
     }
     return 0;
   }
 
-  /** Prints the measurements, and returns the contents of results.json. */
-  private String followReplay(
+  private TestConfiguration findConfiguration(Path run) {
+    if (recordedRun != null) {
+      try (RunHistory history = RunHistory.open(run)) {
+        return RunLog.readFromHistory(history).findRunStart().orElseThrow().configuration();
+      }
+    }
+    GeneratorOptions options = historyArguments.toGeneratorOptions();
+    TestFileParser parser = new TestFileParser();
+    Map.of(
+            "workers", options.workerCount(),
+            "live-keys", options.workload().liveKeyCount(),
+            "appends-per-key", options.workload().appendsPerKey())
+        .forEach((key, value) -> parser.addOverride(key, "workload." + key, value.toString()));
+    return parser.parseTestFile(null).configuration();
+  }
+
+  private void followReplay(
       List<String> launcher, TestConfiguration configuration, Path run, Path replayDirectory)
       throws IOException, InterruptedException {
     try (ReplayRecorder recorder = new ReplayRecorder();
@@ -104,50 +130,85 @@ public final class LiveBenchmark implements Callable<Integer> {
                 Files.createDirectories(replayDirectory),
                 recorder.getGroup(),
                 configuration)) {
-      RunReplay replay = new RunReplay(run, recorder::addSegment);
-      ListIncompleteKeys listRequest =
-          new ListIncompleteKeys(1, replay.readBatchCounts(), Map.of(0, 0L));
+      RunReplay replay = new RunReplay(run, replayDirectory, recorder::addSegment);
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
       follower.awaitIdleness();
-      Duration workloadCpuTime = follower.getCpuTime();
+      long transactionCount = replay.getTransactionCount();
+      Stopwatch stopwatch = new Stopwatch(follower);
+      ListDigests digestRequest =
+          new ListDigests(1, replay.getBatchCounts(), transactionCount, transactionCount);
+      ExpectedDigests digests = follower.sendRequest(digestRequest, DigestsListed.class).digests();
+      String digestTime = stopwatch.takeInterval();
+      if (recordedRun == null) {
+        replay.digestSweep(Objects.requireNonNull(digests));
+      }
       replay.replaySweep(Duration.ofSeconds(sweepSeconds));
-      long sweepEndNanos = System.nanoTime();
-      IncompleteKeys _ = follower.sendRequest(listRequest, IncompleteKeys.class);
-      long sealNanos = System.nanoTime();
+      String sweepTime = stopwatch.takeInterval();
+      follower.sendRequest(
+          new ListIncompleteKeys(2, replay.getBatchCounts(), Map.of(0, 0L)), IncompleteKeys.class);
+      String listTime = stopwatch.takeInterval();
       CheckFinished result =
           follower.sendRequest(
-              new FinishCheck(listRequest.batchCounts(), List.of()), CheckFinished.class);
+              new FinishCheck(replay.getBatchCounts(), List.of()), CheckFinished.class);
       double cpuSeconds = follower.getCpuTime().toMillis() / 1e3;
       command
           .commandLine()
           .getOut()
           .printf(
               Locale.ROOT,
-              "live: %s %.2f s after the sweep (%.2f s before the seal); %.0f s CPU (%.1f s from the sweep on), or %.3f cores at %,d transactions a second; %.1f GB of disk traffic%n",
+              "live: %s; digests %s; sweep %s; incomplete keys %s; verdict %s; in all %.0f s CPU, or %.3f cores at %,d transactions a second, and %.1f GB of disk traffic%n",
               result.kind(),
-              (System.nanoTime() - sweepEndNanos) / 1e9,
-              (sealNanos - sweepEndNanos) / 1e9,
+              digestTime,
+              sweepTime,
+              listTime,
+              stopwatch.takeInterval(),
               cpuSeconds,
-              cpuSeconds - workloadCpuTime.toMillis() / 1e3,
-              cpuSeconds
-                  * NIGHTLY_TRANSACTIONS_PER_SECOND
-                  / (double) historyArguments.getTransactionCount(),
+              cpuSeconds * NIGHTLY_TRANSACTIONS_PER_SECOND / (double) transactionCount,
               NIGHTLY_TRANSACTIONS_PER_SECOND,
               follower.readDiskBytes() / 1e9);
     }
-    return Files.readString(replayDirectory.resolve(ResultsJson.FILE_NAME));
   }
 
-  private static String checkCold(TestConfiguration configuration, Path run, String shownPath) {
+  private static void compareWithColdCheck(TestConfiguration configuration, Path run)
+      throws IOException {
     CheckOptions options =
         CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
     try (RunHistory history = RunHistory.open(run)) {
-      return ResultsJson.formatReport(
+      CheckReport report =
           new CheckReport(
-              shownPath,
+              run.toString(),
               history,
               Checker.checkTransactions(history, options),
-              RunLog.readFromHistory(history)));
+              RunLog.readFromHistory(history));
+      if (!ResultsJson.formatReport(report)
+          .equals(Files.readString(run.resolve(ResultsJson.FILE_NAME)))) {
+        throw new IllegalStateException("wrong answer: the live and the cold result differ");
+      }
+    }
+  }
+
+  /** Measures the consecutive phases of a live checker. */
+  private static final class Stopwatch {
+    private final FollowerProcess follower;
+    private long startNanos = System.nanoTime();
+    private Duration startCpuTime;
+
+    Stopwatch(FollowerProcess follower) {
+      this.follower = follower;
+      startCpuTime = follower.getCpuTime();
+    }
+
+    /** Returns the wall and CPU time since the last call. */
+    String takeInterval() {
+      long previousNanos = startNanos;
+      Duration previousCpuTime = startCpuTime;
+      startNanos = System.nanoTime();
+      startCpuTime = follower.getCpuTime();
+      return String.format(
+          Locale.ROOT,
+          "%.2f s (%.2f s CPU)",
+          (startNanos - previousNanos) / 1e9,
+          startCpuTime.minus(previousCpuTime).toMillis() / 1e3);
     }
   }
 }

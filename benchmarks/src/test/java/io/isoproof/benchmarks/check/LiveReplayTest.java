@@ -9,6 +9,8 @@ import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.LiveCheck;
+import io.isoproof.history.digest.DigestRead;
+import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.run.HistoryChunk;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.run.StreamedHistory;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,17 +39,21 @@ class LiveReplayTest {
     HistoryGenerator.generateRun(expected.options(), run);
 
     try (StreamedHistory history = new StreamedHistory(replayDirectory);
-        LiveCheck check = new LiveCheck(history, options);
-        RunHistory coldHistory = RunHistory.open(run)) {
+        LiveCheck check = new LiveCheck(history, options)) {
       RunReplay replay =
           new RunReplay(
               run,
+              replayDirectory,
               file ->
                   history.addChunks(
                       List.of(
                           new HistoryChunk(
                               Segments.readRanges(file), List.of(), Files.readAllBytes(file)))));
       replay.replayWorkload(Duration.ZERO);
+      history.publishUnsettledBlocks();
+      replay.digestSweep(
+          new ExpectedDigests(
+              replay.getBatchCounts(), check.computeDigests(LongStream.empty()).orElseThrow()));
       replay.replaySweep(Duration.ZERO);
       history.publishUnsettledBlocks();
       assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);
@@ -57,11 +64,14 @@ class LiveReplayTest {
               .orElseThrow()
               .get(0)
               .listKeys();
-      history.finishHistory(replay.readBatchCounts());
+      history.finishHistory(replay.getBatchCounts());
 
       CheckResult result = check.awaitResult();
 
-      assertThat(result).isEqualTo(Checker.check(coldHistory, options));
+      try (RunHistory coldHistory = RunHistory.open(replayDirectory)) {
+        assertThat(DigestRead.hasDigests(coldHistory)).isTrue();
+        assertThat(result).isEqualTo(Checker.check(coldHistory, options));
+      }
       assertThat(expected.findMismatches(listProofs(result))).isEmpty();
       assertThat(!incompleteKeys.isEmpty())
           .isEqualTo(result.proofs().containsKey(AnomalyType.LOST_WRITE));
