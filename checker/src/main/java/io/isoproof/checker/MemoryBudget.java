@@ -40,6 +40,11 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
   /** The key index gets most of this much of their share. It suffices for 14 million keys. */
   private static final long INDEX_PRIORITY_BYTES = 384L << 20;
 
+  /** A night needs about 10 MiB for each 100,000 indeterminate transactions. */
+  private static final long MAX_WORK_LIST_BYTES = 128L << 20;
+
+  private static final int WORK_LIST_DIVISOR = 20;
+
   /** In the standard workload. */
   private static final int INDEX_BYTES_PER_TRANSACTION = 1;
 
@@ -65,6 +70,8 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     long offHeapBytes = Math.max(0, limitBytes - getHeapBytes() - (isHardLimit ? jvmBytes : 0));
     long mappedBytes = Math.min(offHeapBytes / 3, MAX_MAPPED_BYTES);
     long stateBytes = offHeapBytes - (isHardLimit ? mappedBytes : 0);
+    long workListBytes = Math.min(stateBytes / WORK_LIST_DIVISOR, MAX_WORK_LIST_BYTES);
+    stateBytes -= workListBytes;
     long bulkBytes = Math.max(stateBytes / 5, (stateBytes - SUMMARY_PRIORITY_BYTES) / 2);
     long keyBytes = stateBytes - bulkBytes;
     long indexBytes = Math.max(keyBytes / 2, Math.min(keyBytes * 3 / 4, INDEX_PRIORITY_BYTES));
@@ -88,6 +95,7 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     return new Storage(
         new MemoryPool(indexBytes, scratchDirectory, listeners.apply(summaryRetention)),
         new MemoryPool(summaryBytes, scratchDirectory, listeners.apply(summaryRetention)),
+        new MemoryPool(workListBytes, scratchDirectory, listeners.apply(summaryRetention)),
         new MemoryPool(bulkBytes, scratchDirectory, listeners.apply(Retention.UNLOAD_FIRST)),
         limiter,
         readAhead);

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A live checker, with which the benchmark talks as a coordinator does. One thread owns it. */
 final class FollowerProcess implements AutoCloseable {
-  private static final Duration IDLE_PERIOD = Duration.ofSeconds(2);
-  private static final Duration MAX_IDLE_CPU_TIME = Duration.ofMillis(400);
-
   private final Process process;
 
   FollowerProcess(
@@ -46,15 +43,6 @@ final class FollowerProcess implements AutoCloseable {
       }
     }
     throw new IOException("the live checker exited before it answered " + request);
-  }
-
-  /** Waits until the checker has caught up, as its use of CPU shows. */
-  void awaitIdleness() throws InterruptedException {
-    Duration previousCpuTime;
-    do {
-      previousCpuTime = getCpuTime();
-      Thread.sleep(IDLE_PERIOD);
-    } while (getCpuTime().minus(previousCpuTime).compareTo(MAX_IDLE_CPU_TIME) > 0);
   }
 
   /** Returns the bytes that the checker has read from and written to disks. */

@@ -132,7 +132,9 @@ public final class LiveBenchmark implements Callable<Integer> {
                 configuration)) {
       RunReplay replay = new RunReplay(run, replayDirectory, recorder::addSegment);
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
-      follower.awaitIdleness();
+      // The answer shows that the checker has caught up.
+      follower.sendRequest(
+          new ListIncompleteKeys(0, replay.getBatchCounts(), Map.of()), IncompleteKeys.class);
       long transactionCount = replay.getTransactionCount();
       Stopwatch stopwatch = new Stopwatch(follower);
       ListDigests digestRequest =

@@ -20,11 +20,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Serves segment files to one live checker, as a group of one recorder would. It listens on
@@ -35,10 +37,11 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
 
   private final Transport transport = new Transport(1, null);
   private final RecorderGroup group;
-  private final Queue<SegmentFile> unreadFiles = new ArrayDeque<>();
-  private final Map<Integer, Long> lengths = new HashMap<>();
 
-  private record SegmentFile(Path path, List<StreamRange> ranges) {}
+  /** For each stream, its files by their first sequence number. */
+  private final Map<Integer, NavigableMap<Long, Path>> filesByStream = new HashMap<>();
+
+  private final Map<Integer, Long> lengths = new HashMap<>();
 
   ReplayRecorder() throws IOException {
     Listener listener =
@@ -55,9 +58,10 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
   }
 
   synchronized void addSegment(Path path) throws IOException {
-    SegmentFile file = new SegmentFile(path, Segments.readRanges(path));
-    file.ranges().forEach(range -> lengths.put(range.stream(), range.to()));
-    unreadFiles.add(file);
+    for (StreamRange range : Segments.readRanges(path)) {
+      lengths.put(range.stream(), range.to());
+      filesByStream.computeIfAbsent(range.stream(), _ -> new TreeMap<>()).put(range.from(), path);
+    }
   }
 
   @Override
@@ -81,15 +85,15 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
   }
 
   private byte[] readSegment(StreamCounts firstSequences) {
-    while (unreadFiles.element().ranges().stream()
-        .noneMatch(
-            range ->
-                firstSequences.containsStream(range.stream())
-                    && range.contains(firstSequences.getCount(range.stream())))) {
-      unreadFiles.remove();
-    }
+    Path file =
+        filesByStream.entrySet().stream()
+            .filter(entry -> firstSequences.containsStream(entry.getKey()))
+            .map(entry -> entry.getValue().get(firstSequences.getCount(entry.getKey())))
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
     try {
-      return Files.readAllBytes(unreadFiles.element().path());
+      return Files.readAllBytes(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

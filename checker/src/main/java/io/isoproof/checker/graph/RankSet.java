@@ -3,6 +3,7 @@ package io.isoproof.checker.graph;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A sparse bit set of ranks. Any thread may add or test ranks; a test sees the additions of earlier
@@ -17,6 +18,7 @@ public final class RankSet {
 
   private static final long[] EMPTY_CHUNK = new long[CHUNK_WORDS];
 
+  private final LongAdder rankCount = new LongAdder();
   private long[][] chunks = new long[0][];
 
   public void add(long rank) {
@@ -24,7 +26,8 @@ public final class RankSet {
     if (chunks[index] == EMPTY_CHUNK) {
       CHUNK.compareAndSet(chunks, index, EMPTY_CHUNK, new long[CHUNK_WORDS]);
     }
-    long _ = (long) WORD.getAndBitwiseOr(chunks[index], getWordIndex(rank), 1L << rank);
+    long oldWord = (long) WORD.getAndBitwiseOr(chunks[index], getWordIndex(rank), 1L << rank);
+    rankCount.add(~oldWord >>> rank & 1);
   }
 
   public boolean contains(long rank) {
@@ -51,15 +54,11 @@ public final class RankSet {
   }
 
   public long countRanks() {
-    return Arrays.stream(chunks)
-        .filter(chunk -> chunk != EMPTY_CHUNK)
-        .flatMapToLong(Arrays::stream)
-        .map(Long::bitCount)
-        .sum();
+    return rankCount.sum();
   }
 
-  void ensureCapacity(long rankCount) {
-    int chunkCount = (int) (rankCount >>> CHUNK_SHIFT) + 1;
+  void ensureCapacity(long endRank) {
+    int chunkCount = (int) (endRank >>> CHUNK_SHIFT) + 1;
     if (chunkCount > chunks.length) {
       int oldCount = chunks.length;
       chunks = Arrays.copyOf(chunks, chunkCount);

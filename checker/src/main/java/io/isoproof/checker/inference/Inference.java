@@ -188,15 +188,15 @@ public final class Inference {
   }
 
   /**
-   * Completes the ww edges among the transactions that committed even if reads are dirty. It visits
-   * every key of a finished history twice.
+   * Completes the ww edges among the transactions that committed even if reads are dirty. A regular
+   * key of a finished history has them already.
    *
    * @return a sample of the keys for which {@link KeyView#findConflict} has a result
    */
   public List<Finding> linkCommittedWriters() {
     markSweptWriters();
     FindingSampler conflicts = new FindingSampler();
-    keys.visitAllKeys(
+    keys.visitIrregularKeys(
         (worker, state) -> {
           CommittedWriteOrder order = new CommittedWriteOrder(state, graph);
           Optional<CommittedWriteOrder.Conflict> conflict = order.findConflict();
@@ -213,7 +213,7 @@ public final class Inference {
     if (markedCount < getAnalyzedCount()
         && hasSweepBegun()
         && graph.getObservedRanks().countRanks() > 0) {
-      keys.visitAllKeys(
+      keys.visitIrregularKeys(
           (_, state) -> CommittedWriteOrder.markSweptWriters(state, graph.getSweptRanks()));
       markedCount = getAnalyzedCount();
     }

@@ -20,6 +20,7 @@ import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.digest.ListSum;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -48,7 +49,10 @@ final class KeyPartition {
             context.settings().getPartitionBudgetBytes(),
             context.settings().maxIdleRanks(),
             storage);
-    index = new ArchiveIndex(storage, context.settings().expectsDigests());
+    index =
+        new ArchiveIndex(
+            storage,
+            context.settings().expectsDigests() || context.settings().mayPermitDirtyReads());
   }
 
   long getKeyCount() {
@@ -123,13 +127,13 @@ final class KeyPartition {
     LongList keys = new LongArrayList();
     Consumer<KeyState> collector =
         state -> {
-          if (!state.hasCompleteRead(observedRanks) || !state.hasOnlyOkVersions()) {
+          if (!state.hasCompleteRead(observedRanks) || state.isIrregular()) {
             keys.add(state.key);
           }
         };
     activeKeys.getStates().forEach(collector);
     LongSet candidates = index.listUnfinishedKeys(observedRanks, null);
-    index.collectNonOkVersionKeys(candidates);
+    index.collectIrregularKeys(candidates);
     visitArchivedKeys(index.sortByAddress(candidates.toLongArray()), archive, collector);
     return keys;
   }
@@ -159,6 +163,14 @@ final class KeyPartition {
   void visitAllKeys(KeyArchive archive, Consumer<KeyState> visitor) {
     activeKeys.getStates().forEach(visitor);
     visitArchivedKeys(index.listAllKeys(), archive, visitor);
+  }
+
+  /** As {@link #visitAllKeys}, for at least the keys that are {@link KeyState#isIrregular}. */
+  void visitIrregularKeys(KeyArchive archive, Consumer<KeyState> visitor) {
+    activeKeys.getStates().stream().filter(KeyState::isIrregular).forEach(visitor);
+    LongSet keys = new LongOpenHashSet();
+    index.collectIrregularKeys(keys);
+    visitArchivedKeys(index.sortByAddress(keys.toLongArray()), archive, visitor);
   }
 
   /** Returns the state of a key for reading. Any thread may call this while none modifies. */

@@ -10,6 +10,7 @@ import io.isoproof.history.digest.ListSum;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Access to all keys between the phases of inference. The pipeline's thread owns an instance. */
 record KeyPartitions(
@@ -33,10 +34,10 @@ record KeyPartitions(
             .toList());
   }
 
-  void visitAllKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
+  void visitIrregularKeys(BiConsumer<InferenceWorker, KeyState> visitor) {
     visitPartitions(
         (worker, partition) ->
-            partition.visitAllKeys(worker.archive, state -> visitor.accept(worker, state)));
+            partition.visitIrregularKeys(worker.archive, state -> visitor.accept(worker, state)));
   }
 
   /** Returns the running totals of the archived keys; see {@link KeyArchive#getTotals}. */
@@ -62,14 +63,15 @@ record KeyPartitions(
   /** Returns the sums of the non-empty longest reads of the keys that the sweep has not read. */
   RangeTotals sumUnsweptReads() {
     RangeTotals totals = new RangeTotals();
-    visitAllKeys(
-        (_, state) -> {
+    Consumer<KeyState> adder =
+        state -> {
           if (state.sweepReader == KeyState.NONE && state.length > 0) {
             synchronized (totals) {
               totals.addLongestRead(state);
             }
           }
-        });
+        };
+    visitPartitions((worker, partition) -> partition.visitAllKeys(worker.archive, adder));
     return totals;
   }
 

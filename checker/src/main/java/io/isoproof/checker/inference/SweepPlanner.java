@@ -44,7 +44,7 @@ final class SweepPlanner {
 
   /**
    * Returns each range's digest of the longest reads. It leaves out {@code recentKeys} and the keys
-   * without {@link KeyState#hasCompleteRead} or {@link KeyState#hasOnlyOkVersions}.
+   * that lack {@link KeyState#hasCompleteRead} or are {@link KeyState#isIrregular}.
    */
   List<ListDigest> computeDigests(LongStream recentKeys) {
     Map<Long, LongSet> excludedByRange = new HashMap<>();

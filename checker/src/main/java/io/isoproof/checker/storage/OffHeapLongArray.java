@@ -10,20 +10,25 @@ public final class OffHeapLongArray {
   private static final int ACCESSES_PER_MEASUREMENT = 128;
 
   private final Storage storage;
+  private final MemoryPool pool;
   private final Extent extent;
   private final long length;
   private int accessCount;
 
   /** Allocates {@code length} longs with unspecified contents. */
   public OffHeapLongArray(Storage storage, long length) {
+    this(storage, storage.summaryPool(), length);
+  }
+
+  /** As the other constructor, in {@code pool}. */
+  public OffHeapLongArray(Storage storage, MemoryPool pool, long length) {
     this.storage = storage;
+    this.pool = pool;
     this.length = length;
     long byteCount = length * Long.BYTES;
-    Extent allocated = storage.summaryPool().allocateExtent(byteCount, byteCount);
+    Extent allocated = pool.allocateExtent(byteCount, byteCount);
     extent = new Extent(allocated.address(), byteCount);
-    storage
-        .summaryPool()
-        .releaseRange(extent.address() + byteCount, allocated.byteCount() - byteCount);
+    pool.releaseRange(extent.address() + byteCount, allocated.byteCount() - byteCount);
   }
 
   public long getLength() {
@@ -53,7 +58,7 @@ public final class OffHeapLongArray {
 
   /** Frees the memory. No access may follow. */
   public void releaseMemory() {
-    storage.summaryPool().releaseRange(extent.address(), extent.byteCount());
+    pool.releaseRange(extent.address(), extent.byteCount());
   }
 
   private long getAddress(long index) {

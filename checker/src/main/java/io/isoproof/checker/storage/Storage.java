@@ -7,11 +7,13 @@ import io.isoproof.history.storage.MappedPageLimiter;
  *
  * @param indexPool for data with random writes, each of which dirties a page once it spills
  * @param summaryPool for data with random reads, which is slow once it spills
+ * @param workListPool for the little data that the end of a history reads
  * @param bulkPool for data that is written once and read in order or rarely
  */
 public record Storage(
     MemoryPool indexPool,
     MemoryPool summaryPool,
+    MemoryPool workListPool,
     MemoryPool bulkPool,
     MappedPageLimiter pageLimiter,
     ReadAhead readAhead)
@@ -21,6 +23,7 @@ public record Storage(
   public void close() {
     indexPool.close();
     summaryPool.close();
+    workListPool.close();
     bulkPool.close();
   }
 }

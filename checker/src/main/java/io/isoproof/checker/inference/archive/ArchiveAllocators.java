@@ -2,8 +2,12 @@ package io.isoproof.checker.inference.archive;
 
 import io.isoproof.checker.inference.grouping.BlockGrouper;
 import io.isoproof.checker.storage.BumpAllocator;
+import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.Storage;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -12,26 +16,26 @@ import java.util.stream.Stream;
  */
 public final class ArchiveAllocators {
   private final Storage storage;
-  private final List<BumpAllocator> summaryAllocators;
-  private final List<BumpAllocator> temporaryAllocators;
+  private final Map<RecordPlacement, List<BumpAllocator>> allocatorsByPlacement =
+      new EnumMap<>(RecordPlacement.class);
 
   public ArchiveAllocators(Storage storage, int partitionCount) {
     this.storage = storage;
-    summaryAllocators = createAllocators(storage, partitionCount);
-    temporaryAllocators = createAllocators(storage, partitionCount);
+    for (RecordPlacement placement : RecordPlacement.values()) {
+      MemoryPool pool =
+          placement == RecordPlacement.WORK_LIST ? storage.workListPool() : storage.summaryPool();
+      allocatorsByPlacement.put(
+          placement, Stream.generate(() -> new BumpAllocator(pool)).limit(partitionCount).toList());
+    }
   }
 
-  BumpAllocator getSummaryAllocator(long key, boolean isTemporary) {
-    List<BumpAllocator> allocators = isTemporary ? temporaryAllocators : summaryAllocators;
+  BumpAllocator getSummaryAllocator(long key, RecordPlacement placement) {
+    List<BumpAllocator> allocators = Objects.requireNonNull(allocatorsByPlacement.get(placement));
     return allocators.get(BlockGrouper.findPartition(key, allocators.size()));
   }
 
   /** Returns a new log for the details that one thread writes. */
   BumpAllocator createDetailsAllocator() {
     return new BumpAllocator(storage.bulkPool());
-  }
-
-  private static List<BumpAllocator> createAllocators(Storage storage, int count) {
-    return Stream.generate(() -> new BumpAllocator(storage.summaryPool())).limit(count).toList();
   }
 }

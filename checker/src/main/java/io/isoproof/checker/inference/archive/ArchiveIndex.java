@@ -28,10 +28,10 @@ public final class ArchiveIndex {
   /** Keys with the indeterminate writer of an unread append, or with none if not finalized. */
   private final FinishingList finishingList;
 
-  /** Keys that were archived without {@link KeyState#hasOnlyOkVersions}, while that is tracked. */
-  private final FinishingList nonOkVersionKeys;
+  /** Keys that were archived as {@link KeyState#isIrregular}, if that is tracked. */
+  private final FinishingList irregularKeys;
 
-  private final boolean tracksNonOkVersionKeys;
+  private final boolean tracksIrregularKeys;
 
   /** Some of the keys that expect a read: all of them, unless there were too many at one time. */
   private final LongSet expectedReadKeys = new LongOpenHashSet();
@@ -39,9 +39,9 @@ public final class ArchiveIndex {
   private long unsweptCount;
   private long expectedReadCount;
 
-  public ArchiveIndex(Storage storage, boolean tracksNonOkVersionKeys) {
-    this.tracksNonOkVersionKeys = tracksNonOkVersionKeys;
-    nonOkVersionKeys = new FinishingList(storage);
+  public ArchiveIndex(Storage storage, boolean tracksIrregularKeys) {
+    this.tracksIrregularKeys = tracksIrregularKeys;
+    irregularKeys = new FinishingList(storage);
     handles = new OffHeapLongMap(storage.indexPool(), storage.pageLimiter());
     finishingList = new FinishingList(storage);
   }
@@ -62,8 +62,8 @@ public final class ArchiveIndex {
     if (ArchiveHandle.getFinalization(handle) == Finalization.NONE && !state.isListed) {
       finishingList.addEntry(state.key, KeyState.NONE);
     }
-    if (tracksNonOkVersionKeys && !state.hasOnlyOkVersions()) {
-      nonOkVersionKeys.addEntry(state.key, KeyState.NONE);
+    if (tracksIrregularKeys && state.isIrregular()) {
+      irregularKeys.addEntry(state.key, KeyState.NONE);
     }
     for (int element = state.length; element < state.elements.size(); element++) {
       long append = state.elements.getAppend(element);
@@ -144,9 +144,9 @@ public final class ArchiveIndex {
     return sortByAddress(keys.toLongArray());
   }
 
-  /** Adds a superset of the archived keys without {@link KeyState#hasOnlyOkVersions}. */
-  public void collectNonOkVersionKeys(LongSet keys) {
-    nonOkVersionKeys.forEach(
+  /** Adds a superset of the archived keys that are {@link KeyState#isIrregular}. */
+  public void collectIrregularKeys(LongSet keys) {
+    irregularKeys.forEach(
         (key, _) -> {
           if (ArchiveHandle.isArchived(handles.get(key))) {
             keys.add(key);

@@ -28,7 +28,7 @@ final class FinishingList {
           chunks.isEmpty()
               ? MIN_CHUNK_LENGTH
               : Math.min(2 * chunks.getLast().getLength(), MAX_CHUNK_LENGTH);
-      chunks.add(new OffHeapLongArray(storage, freeLength));
+      chunks.add(new OffHeapLongArray(storage, storage.workListPool(), freeLength));
     }
     OffHeapLongArray chunk = chunks.getLast();
     chunk.set(chunk.getLength() - freeLength, key);

@@ -79,7 +79,7 @@ public final class KeyArchive {
   public long archiveKey(KeyState state, boolean isTemporary) {
     Finalization finalization =
         isTemporary ? KeyFinalizer.classifyKey(state) : finalizer.finalizeKey(state);
-    summary.isTemporary = isTemporary;
+    summary.placement = choosePlacement(state, isTemporary, finalization);
     if (finalization == Finalization.EXPECTS_READ) {
       summary.length = KeyFinalizer.computeExpectedLength(state);
       summary.lastWriter = Append.getRank(state.getAppendAt(summary.length - 1));
@@ -89,12 +89,12 @@ public final class KeyArchive {
       summary.lastWriter = state.lastWriter;
       summary.acceptsReads = finalization == Finalization.COMPLETE && !state.hasPartialWriter();
     }
-    BumpAllocator allocator = allocators.getSummaryAllocator(state.key, isTemporary);
+    BumpAllocator allocator = allocators.getSummaryAllocator(state.key, summary.placement);
     detailsCodec.writeDetails(state, summary.length);
     summary.detailsAddress =
-        isTemporary
-            ? writer.storeRecord(allocator, ArchiveHandle.ALIGNMENT)
-            : writer.storeRecord(detailsAllocator, 1);
+        summary.placement == RecordPlacement.RETIRED
+            ? writer.storeRecord(detailsAllocator, 1)
+            : writer.storeRecord(allocator, ArchiveHandle.ALIGNMENT);
     long handle = ArchiveHandle.pack(summary.storeSummary(state.elements, allocator), finalization);
     return state.sweepReader == KeyState.NONE ? handle : ArchiveHandle.markSwept(handle);
   }
@@ -179,10 +179,10 @@ public final class KeyArchive {
   public void restoreKey(long handle, KeyState state) {
     loadKey(handle, state);
     revertFinalization(handle, state);
-    BumpAllocator allocator = allocators.getSummaryAllocator(state.key, summary.isTemporary);
+    BumpAllocator allocator = allocators.getSummaryAllocator(state.key, summary.placement);
     long summaryBytes = alignSize(summary.getEndAddress() - summary.getAddress());
     long detailsBytes = reader.getAddress() - summary.detailsAddress;
-    if (summary.isTemporary) {
+    if (summary.placement != RecordPlacement.RETIRED) {
       allocator.recycleRange(summary.getAddress(), summaryBytes);
       allocator.recycleRange(summary.detailsAddress, alignSize(detailsBytes));
     } else {
@@ -194,6 +194,18 @@ public final class KeyArchive {
   /** Removes the edges that a loaded {@code state} was given when it was archived. */
   public void revertFinalization(long handle, KeyState state) {
     finalizer.revertFinalization(state, ArchiveHandle.getFinalization(handle));
+  }
+
+  /** Without digests, the sweep reads every key, so the end of the history favors none. */
+  private RecordPlacement choosePlacement(
+      KeyState state, boolean isTemporary, Finalization finalization) {
+    if (isTemporary) {
+      return RecordPlacement.TEMPORARY;
+    }
+    return context.settings().expectsDigests()
+            && (finalization != Finalization.COMPLETE || state.isIrregular())
+        ? RecordPlacement.WORK_LIST
+        : RecordPlacement.RETIRED;
   }
 
   private static long alignSize(long byteCount) {
@@ -234,7 +246,7 @@ public final class KeyArchive {
         summary.storeLateReader(
             ArchiveHandle.getAddress(handle),
             KeySummary.packReader(rank, isSweep),
-            allocators.getSummaryAllocator(key, false));
+            allocators.getSummaryAllocator(key, RecordPlacement.RETIRED));
     return ArchiveHandle.replaceAddress(
         isSweep ? ArchiveHandle.markSwept(newHandle) : newHandle, address);
   }

@@ -14,11 +14,13 @@ import java.util.Arrays;
  * late reader that the {@link ArchiveHandle} cannot hold adds a record that points to the one
  * before it, so no record is ever modified. One thread owns an instance.
  */
+@SuppressWarnings("EnumOrdinal") // A record never outlives its process.
 final class KeySummary {
   private static final int LATE_READER = 1;
   private static final int ACCEPTS_READS = 2;
-  private static final int TEMPORARY = 4;
-  private static final int FLAG_BITS = 3;
+  private static final int PLACEMENT_SHIFT = 2;
+  private static final int FLAG_BITS = 4;
+  private static final RecordPlacement[] PLACEMENTS = RecordPlacement.values();
 
   /** The length of the list that a read is expected to return. */
   int length;
@@ -26,8 +28,7 @@ final class KeySummary {
   /** Whether a read of that list gives no finding, and no edge but one from {@link #lastWriter}. */
   boolean acceptsReads;
 
-  /** Whether the key is expected to be restored soon. */
-  boolean isTemporary;
+  RecordPlacement placement = RecordPlacement.RETIRED;
 
   long lastWriter;
   long detailsAddress;
@@ -70,7 +71,7 @@ final class KeySummary {
     writer.writeUnsigned(
         (long) length << FLAG_BITS
             | (acceptsReads ? ACCEPTS_READS : 0)
-            | (isTemporary ? TEMPORARY : 0));
+            | placement.ordinal() << PLACEMENT_SHIFT);
     writer.writeSigned(lastWriter);
     writer.writeUnsigned(detailsAddress);
     orderCodec.writeValues(values, length);
@@ -95,7 +96,7 @@ final class KeySummary {
     }
     length = (int) (header >>> FLAG_BITS);
     acceptsReads = (header & ACCEPTS_READS) != 0;
-    isTemporary = (header & TEMPORARY) != 0;
+    placement = PLACEMENTS[((int) header & ((1 << FLAG_BITS) - 1)) >>> PLACEMENT_SHIFT];
     lastWriter = reader.readSigned();
     detailsAddress = reader.readUnsigned();
     values = orderCodec.readValues(length);

@@ -237,16 +237,16 @@ public final class KeyState {
   }
 
   /**
-   * Returns whether a read of the whole version order can prove nothing by itself: no intermediate
-   * or aborted read, and no commit of an indeterminate transaction.
+   * Returns whether the key has no single order, or a read of the whole order can prove something
+   * by itself: an intermediate or aborted read, or the commit of an indeterminate transaction.
    */
-  public boolean hasOnlyOkVersions() {
+  public boolean isIrregular() {
     for (int index = 0; index < length; index++) {
       if (!Append.isOk(getAppendAt(index))) {
-        return false;
+        return true;
       }
     }
-    return !hasPartialWriter();
+    return !ordered || hasPartialWriter();
   }
 
   public long[] copyOrder() {

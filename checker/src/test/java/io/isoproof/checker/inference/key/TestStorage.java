@@ -12,7 +12,12 @@ final class TestStorage {
 
   static Storage createStorage() {
     return new Storage(
-        createPool(), createPool(), createPool(), new MappedPageLimiter(0), new ReadAhead());
+        createPool(),
+        createPool(),
+        createPool(),
+        createPool(),
+        new MappedPageLimiter(0),
+        new ReadAhead());
   }
 
   private static MemoryPool createPool() {
