@@ -65,7 +65,7 @@ final class DigestSweep {
     BatchVisitor visitor =
         new BatchVisitor() {
           @Override
-          public void visitCompletion(Completion completion, Request reads, int start, int end) {
+          public void visitCompletion(Completion completion, Request reads) {
             for (MicroOperation operation : reads.toMicroOperations()) {
               if (isDigested(operation.key())) {
                 sums.computeIfAbsent(KeyRanges.findFirstKey(operation.key()), _ -> new ListSum())
@@ -81,7 +81,7 @@ final class DigestSweep {
     BatchVisitor visitor =
         new BatchVisitor() {
           @Override
-          public void visitCompletion(Completion completion, Request reads, int start, int end) {
+          public void visitCompletion(Completion completion, Request reads) {
             selectLists(reads.toMicroOperations());
             addTransaction(completion);
           }
