@@ -7,6 +7,4 @@ package io.isoproof.recorder.protocol;
  * @param pauseNanos the time before the writer may send this recorder further batches
  * @param batchIntervalNanos the least time between the workload's batches, or 0 for no limit
  */
-public record FlowControl(int writerCount, long pauseNanos, long batchIntervalNanos) {
-  public static final FlowControl UNLIMITED = new FlowControl(1, 0, 0);
-}
+public record FlowControl(int writerCount, long pauseNanos, long batchIntervalNanos) {}

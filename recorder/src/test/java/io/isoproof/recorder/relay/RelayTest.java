@@ -204,7 +204,7 @@ final class RelayTest {
           length,
           append.attempt(),
           0,
-          FlowControl.UNLIMITED,
+          new FlowControl(1, 0, 0),
           0,
           0,
           0,

@@ -43,6 +43,7 @@ final class OneCoreRecorder {
   private long linkIdleMicros;
   private long foregroundDebtMicros;
   private long receivedBatchCount;
+  private long sliceCpuMicros = SLICE_MICROS;
   private boolean destroyed;
 
   OneCoreRecorder(int index, List<Endpoint> peers, int logBytes, Scheduler scheduler) {
@@ -73,6 +74,10 @@ final class OneCoreRecorder {
 
   long countLogs() {
     return disk.listFiles().stream().filter(name -> name.endsWith(RunLayout.LOG_SUFFIX)).count();
+  }
+
+  void halveSpeed() {
+    sliceCpuMicros /= 2;
   }
 
   void destroy() {
@@ -122,7 +127,7 @@ final class OneCoreRecorder {
       events.clear();
       return;
     }
-    long budgetMicros = tasks.isEmpty() ? SLICE_MICROS : SLICE_MICROS * 9 / 10;
+    long budgetMicros = tasks.isEmpty() ? sliceCpuMicros : sliceCpuMicros * 9 / 10;
     if (foregroundDebtMicros < budgetMicros && !events.isEmpty()) {
       while (foregroundDebtMicros < budgetMicros && !events.isEmpty()) {
         events.remove().run();
@@ -133,7 +138,7 @@ final class OneCoreRecorder {
     foregroundDebtMicros -= usedMicros;
     BackgroundTask task = tasks.poll();
     if (task != null) {
-      task.remainingMicros -= SLICE_MICROS - usedMicros;
+      task.remainingMicros -= sliceCpuMicros - usedMicros;
       if (task.remainingMicros > 0) {
         tasks.add(task);
       } else {

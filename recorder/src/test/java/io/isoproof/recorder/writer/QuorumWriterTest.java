@@ -37,7 +37,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
           this);
   private CrashVector vector = TestVectors.createVector(1, 1, 1);
   private long acknowledgedCount;
-  private FlowControl flowControl = FlowControl.UNLIMITED;
+  private FlowControl flowControl = new FlowControl(1, 0, 0);
   private Reason failure;
 
   @Override
