@@ -81,17 +81,14 @@ record DividedRun(Path directory, RunManifest manifest) {
             check.historyPath(),
             manifest,
             manifest.listCells().stream()
-                .map(cell -> checkCell(cell, check.outputDirectory(), options, overrides))
+                .map(cell -> checkCell(cell, check.outputDirectory(), overrides))
                 .toList());
     check.publishReport(report);
     return report.getKind().getExitCode();
   }
 
   private CellResult checkCell(
-      Cell cell,
-      @Nullable Path outputDirectory,
-      JepsenOptions options,
-      UnaryOperator<CheckOptions> overrides) {
+      Cell cell, @Nullable Path outputDirectory, UnaryOperator<CheckOptions> overrides) {
     Path cellDirectory = resolveCell(directory, cell);
     Path cellOutput = outputDirectory == null ? null : resolveCell(outputDirectory, cell);
     String reason =

@@ -71,19 +71,27 @@ public record CellResult(
           status
               .map(RunStatus::outcome)
               .orElseGet(() -> RunOutcome.createUnknown("It did not finish."));
-      List<String> anomalyTypes = status.map(RunStatus::anomalyTypes).orElse(List.of());
       return readResult(
           cell,
           run,
           outcome.kind(),
-          outcome.formatReason()
-              + (anomalyTypes.isEmpty()
-                  ? ""
-                  : " Its checker had found " + Formats.joinNames(anomalyTypes) + "."));
+          outcome.formatReason() + status.map(CellResult::describeLastStatus).orElse(""));
     } catch (IOException exception) {
       return readResult(
           cell, run, RunOutcome.Kind.UNKNOWN, "Its status is unreadable: " + exception + ".");
     }
+  }
+
+  /** Returns sentences about what only the status tells of a cell without results. */
+  private static String describeLastStatus(RunStatus status) {
+    List<String> faults =
+        status.faults().stream().map(fault -> fault.specification().formatDescription()).toList();
+    return (status.anomalyTypes().isEmpty()
+            ? ""
+            : " Its checker had found " + Formats.joinNames(status.anomalyTypes()) + ".")
+        + (faults.isEmpty()
+            ? ""
+            : " Faults that may be stuck there: " + Formats.abbreviateList(faults) + ".");
   }
 
   /**

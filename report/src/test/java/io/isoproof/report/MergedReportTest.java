@@ -7,11 +7,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -191,6 +196,25 @@ class MergedReportTest {
 
     assertThat(mergeCells(states).result().reason())
         .endsWith("cell10, cell11, cell12 also have no result.");
+  }
+
+  @Test
+  void missingCellIsReportedWithTheAnomaliesAndOpenFaultsOfItsLastStatus() throws IOException {
+    Cell cell = mergeCells(CellState.VALID, CellState.DESTROYED).listCells().getLast().cell();
+    FaultSpecification pause =
+        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ONE)
+            .withTargets(TargetSelector.NAMED, List.of("c2n1"));
+    List<FaultRecord> faults = List.of(FaultRecord.createIntent(1, pause, List.of("a2"), 0));
+    RunFiles run = new RunFiles(directory);
+    run.resolveCell(cell)
+        .writeStatus(
+            new RunStatus(
+                "id2", RunPhase.RUNNING, 1, 0, 0, 1, null, null, faults, List.of("G1a"), null));
+
+    CellResult result = CellResult.readResult(cell, run);
+
+    assertThat(result.kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(result.reason()).contains("had found G1a.", "may be stuck there: pause c2n1.");
   }
 
   private MergedReport mergeCells(CellState... states) throws IOException {
