@@ -1,5 +1,6 @@
 package io.isoproof.systemtests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,10 +11,13 @@ import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,7 @@ class CellRunTest {
   @TempDir Path directory;
   private PortReservation ports;
   private String roots;
+  private String pluginJars = "[]";
 
   @BeforeEach
   void reservePorts() throws Exception {
@@ -46,11 +51,13 @@ class CellRunTest {
   }
 
   private void startAgents(int... numbers) throws IOException {
+    Files.writeString(directory.resolve("agent.yaml"), "plugin-jars: " + pluginJars);
     for (int number : numbers) {
       ProcessBuilder builder =
           IsoproofProcess.createBuilder(
               "agent",
               "--coordinator=" + roots,
+              "--configuration=agent.yaml",
               "--credentials=credentials",
               "--directory=" + directory.resolve("agent" + number),
               "--name=agent" + number,
@@ -99,12 +106,19 @@ class CellRunTest {
     IsoproofProcess.waitUntil(description, () -> files.readStatus().filter(condition).isPresent());
   }
 
-  /** Waits until most of the workload's time so far has had commits, as a stopped run needs. */
-  private static void awaitCommits(RunFiles files) throws Exception {
-    long startMillis = files.readStatus().map(RunStatus::elapsedMillis).orElse(0L);
-    awaitStatus(files, "transactions commit", status -> hasCommits(status, startMillis + 3_000));
-    long outageMillis = files.readStatus().orElseThrow().elapsedMillis();
-    awaitStatus(files, "commits prevail", status -> hasCommits(status, 2 * outageMillis + 3_000));
+  /** Waits until most of each run's time so far has had commits, as a stopped run needs. */
+  private static void awaitCommits(List<RunFiles> runs) throws Exception {
+    long outageMillis = 0;
+    for (RunFiles files : runs) {
+      long startMillis = files.readStatus().map(RunStatus::elapsedMillis).orElse(0L);
+      awaitStatus(files, "transactions commit", status -> hasCommits(status, startMillis + 2_000));
+      outageMillis = Math.max(outageMillis, files.readStatus().orElseThrow().elapsedMillis());
+    }
+    long minElapsedMillis = 2 * outageMillis + 3_000;
+    for (RunFiles files : runs) {
+      awaitStatus(
+          files, "most of the time has commits", status -> hasCommits(status, minElapsedMillis));
+    }
   }
 
   private static boolean hasCommits(RunStatus status, long minElapsedMillis) {
@@ -115,9 +129,8 @@ class CellRunTest {
 
   private static void awaitCommitsInAllCells(TestRun run) throws Exception {
     run.awaitStatus("the workload runs", status -> status.sample() != null);
-    for (int index = 0; index < listCells(run).size(); index++) {
-      awaitCommits(resolveCell(run, index));
-    }
+    awaitCommits(
+        listCells(run).stream().map(new RunFiles(run.getDirectory())::resolveCell).toList());
   }
 
   private static Optional<RunOutcome.Kind> readKind(RunFiles files) throws IOException {
@@ -168,7 +181,7 @@ class CellRunTest {
       TestRun.killMarkedProcesses(directory.resolve("agent2"));
       run.requestStop();
 
-      assertThat(run.awaitExit(2).standardOutput()).contains("cell2 has no result");
+      assertThat(run.awaitExit(2).standardOutput()).containsPattern("cell2 .*has no result");
       assertThat(readKind(resolveCell(run, 0))).contains(RunOutcome.Kind.VALID);
       assertThat(resolveCell(run, 1).directory().resolve("results.json")).doesNotExist();
 
@@ -203,6 +216,9 @@ class CellRunTest {
       }
       awaitIdleAgents(1, 2);
       assertThat(run.runCommand("status").exitCode()).isEqualTo(2);
+      // The second cell's sealed history must then be checked again.
+      Files.delete(
+          resolveCoordinator(listCells(run).get(1), 0).directory().resolve("results.json"));
 
       assertThat(run.runCommand("heal").exitCode()).isZero();
 
@@ -212,7 +228,7 @@ class CellRunTest {
     }
     try (TestRun next = startRun("next", 2, 1)) {
       next.awaitStatus("the workload runs", status -> status.sample() != null);
-      awaitCommits(new RunFiles(next.getDirectory()));
+      awaitCommits(List.of(new RunFiles(next.getDirectory())));
       next.requestStop();
 
       next.awaitExit(0);
@@ -224,9 +240,14 @@ class CellRunTest {
   @ExtendedTest
   @Test
   void standbysFinishAfterTheRootAndACellsCoordinatorAreKilled() throws Exception {
+    pluginJars = ReferenceWrapperPlugin.installPlugin(directory, PasswordPlugin.class);
+    Files.writeString(directory.resolve("password.txt"), PasswordPlugin.PASSWORD);
+    String database =
+        "--set=database={plugin: %s, plugin-jars: %s, nodes: 1, clusters: 2, options: {password: {file: password.txt}}}"
+            .formatted(PasswordPlugin.NAME, pluginJars);
     startAgents(1, 2, 3);
-    try (TestRun root = startRun("root", 3, 2);
-        TestRun standby = startRun("standby", 3, 2, "--standby=1")) {
+    try (TestRun root = startRun("root", 3, 2, database);
+        TestRun standby = startRun("standby", 3, 2, database, "--standby=1")) {
       awaitCommitsInAllCells(root);
       standby.awaitStatus("the standby follows the run", status -> status.sample() != null);
       Cell cell = listCells(root).getFirst();
@@ -247,7 +268,7 @@ class CellRunTest {
       TestRun.sendSignal("KILL", coordinator);
 
       awaitStatus(resolveCell(standby, 0), "a takeover", status -> status.epoch() > 1);
-      awaitCommits(resolveCell(standby, 0));
+      awaitCommits(List.of(resolveCell(standby, 0)));
       standby.requestStop();
 
       standby.awaitExit(0);
@@ -255,6 +276,13 @@ class CellRunTest {
       assertThat(readResults(resolveCell(standby, 0)).get("valid?").asBoolean()).isTrue();
       assertThat(readResults(resolveCell(standby, 1)).get("valid?").asBoolean()).isTrue();
       awaitIdleAgents(1, 2, 3);
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths.filter(Files::isRegularFile))
+          .filteredOn(
+              file ->
+                  Assertions.contentOf(file.toFile(), ISO_8859_1).contains(PasswordPlugin.PASSWORD))
+          .containsExactly(directory.resolve("password.txt"));
     }
   }
 }

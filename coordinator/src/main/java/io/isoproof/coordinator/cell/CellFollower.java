@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts one cell's coordinators, mirrors its status, and collects its result. Only the cell's own
@@ -39,6 +40,9 @@ final class CellFollower {
   private int transferCount;
   private boolean transferPending;
   private boolean missing;
+
+  /** An invalid outcome that a coordinator has reported. No later outcome replaces it. */
+  private @Nullable RunOutcome provenOutcome;
 
   /** Whether this process is {@code isoproof heal}, and has not yet resumed an unsealed cell. */
   private boolean resumesUnsealedRun;
@@ -103,13 +107,17 @@ final class CellFollower {
       boolean wasMissing = missing;
       missing = !collectSealedResult() && !hasLiveCoordinator() && !startCoordinators();
       if (missing && !wasMissing) {
-        printMessage("no coordinator is left: " + describeCoordinators());
+        printMessage("cannot continue: its " + describeCoordinators());
       }
     }
     coordinators.forEach(RemoteCoordinator::pollState);
   }
 
   private void mirrorStatus() {
+    coordinators.stream()
+        .flatMap(coordinator -> coordinator.findStatus().map(RunStatus::outcome).stream())
+        .filter(outcome -> outcome.kind() == RunOutcome.Kind.INVALID)
+        .forEach(outcome -> provenOutcome = outcome);
     coordinators.stream()
         .flatMap(coordinator -> coordinator.findStatus().stream())
         .filter(known -> known.epoch() >= status.epoch())
@@ -164,21 +172,29 @@ final class CellFollower {
                 coordinator.isRunning() && !coordinator.hasTimedOut() && canRunCell(coordinator));
   }
 
-  /** Starts both coordinators of a new cell, or one to resume it. Returns whether it did. */
+  /**
+   * Starts both coordinators of a new cell, or one to resume it. Returns whether it did. If the
+   * results of a sealed history are lost with their machine, that coordinator checks the history
+   * again.
+   */
   private boolean startCoordinators() {
     boolean placed =
         coordinators.stream().anyMatch(coordinator -> coordinator.findPlacement().isPresent());
-    boolean hasOutcome =
+    boolean hasFailed =
         coordinators.stream()
             .flatMap(coordinator -> coordinator.findFinalOutcome().stream())
-            .anyMatch(outcome -> !resumesUnsealedRun || !outcome.lacksSealedHistory());
+            .anyMatch(
+                outcome ->
+                    outcome.kind() == RunOutcome.Kind.BAD_INPUT
+                        || (outcome.lacksSealedHistory() && !resumesUnsealedRun));
     List<RemoteCoordinator> candidates =
         coordinators.stream()
             .filter(coordinator -> coordinator.canStart() && !coordinator.hasTimedOut())
             .filter(coordinator -> !placed || coordinator.findPlacement().isPresent())
             .limit(placed ? 1 : coordinators.size())
             .toList();
-    if (hasOutcome
+    if (hasFailed
+        || transferCount >= MAX_TRANSFER_COUNT
         || startCount >= MAX_START_COUNT
         || (!placed && host.isStopRequested())
         || candidates.stream().noneMatch(this::canRunCell)) {
@@ -261,26 +277,14 @@ final class CellFollower {
     if (agent.isPresent()) {
       collectResult(best.orElseThrow(), agent.get());
     } else {
-      finishCell(
-          status,
-          best.flatMap(RemoteCoordinator::findFinalOutcome)
-              .filter(outcome -> outcome.kind() == RunOutcome.Kind.INVALID)
-              .orElseGet(this::createMissingOutcome));
+      finishCell(status, createMissingOutcome());
     }
   }
 
   private RunOutcome createMissingOutcome() {
     return RunOutcome.createUnknown(
-        "%s has no result (%s).%s If its machines return, run 'isoproof heal %s'."
-            .formatted(
-                cell.name(),
-                describeCoordinators(),
-                status.anomalyTypes().isEmpty()
-                    ? ""
-                    : " Its live check had proven "
-                        + String.join(", ", status.anomalyTypes())
-                        + ".",
-                host.getRunDirectory()));
+        "Its %s. If its machines return, run 'isoproof heal %s'."
+            .formatted(describeCoordinators(), host.getRunDirectory()));
   }
 
   private String describeCoordinators() {
@@ -292,7 +296,7 @@ final class CellFollower {
                     + (coordinator.hasTimedOut() || !coordinator.hasState()
                         ? " does not answer"
                         : coordinator.isRunning() ? " is waiting" : " has exited"))
-        .collect(Collectors.joining(", "));
+        .collect(Collectors.joining(", and its "));
   }
 
   /** An outcome that says the history is valid counts only together with its results. */
@@ -303,6 +307,9 @@ final class CellFollower {
           case INVALID, UNKNOWN, BAD_INPUT -> true;
         };
     RunOutcome finalOutcome = isCredible ? outcome : createMissingOutcome();
+    if (provenOutcome != null && finalOutcome.kind() != RunOutcome.Kind.INVALID) {
+      finalOutcome = provenOutcome;
+    }
     status = CellDirectory.replaceOutcome(lastStatus, finalOutcome);
     printMessage("collected with the outcome " + Keywords.formatKeyword(finalOutcome.kind()));
     try {

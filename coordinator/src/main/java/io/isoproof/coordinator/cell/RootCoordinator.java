@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,11 +91,13 @@ public final class RootCoordinator {
 
   private void printCell(Cell cell) {
     host.printMessage(
-        "%s has clusters %s to %s and %d agents, with its coordinators on %s"
+        "%s has %s, on %d agents, with its coordinators on %s"
             .formatted(
                 cell.name(),
-                ClusterNames.formatName(cell.firstClusterIndex()),
-                ClusterNames.formatName(cell.firstClusterIndex() + cell.clusterCount() - 1),
+                ClusterNames.describeClusters(
+                    IntStream.range(0, cell.clusterCount())
+                        .mapToObj(index -> cell.firstClusterIndex() + index)
+                        .toList()),
                 cell.agents().size(),
                 cell.coordinators().stream()
                     .map(Placement.Location::agent)
