@@ -175,6 +175,10 @@ final class CheckPipeline implements AutoCloseable {
     return inference.listIncompleteKeys(firstKeyByCluster, pageSize);
   }
 
+  void archiveCompleteKeys() {
+    inference.archiveCompleteKeys();
+  }
+
   List<ListDigest> computeDigests(LongStream recentKeys) {
     return inference.computeDigests(recentKeys);
   }

@@ -20,8 +20,8 @@ import java.util.stream.LongStream;
  */
 public final class LiveCheck implements AutoCloseable {
   /**
-   * The next search starts after this many times the duration of the last one. During the final
-   * sweep there is no pause, because it would delay the verdict.
+   * The next search starts after this many times the duration of the last one. After the workload
+   * there is no pause, because it would delay the verdict.
    */
   private static final int SEARCH_PAUSE_FACTOR = 8;
 
@@ -31,6 +31,8 @@ public final class LiveCheck implements AutoCloseable {
   private final CheckPipeline pipeline;
   private final Set<Claim> reportedClaims = new HashSet<>();
   private boolean hasUnsearchedBlocks;
+  private boolean hasComputedDigests;
+  private boolean hasArchivedKeys;
   private long nextSearchNanos = System.nanoTime();
 
   public LiveCheck(HistorySource history, CheckOptions options) {
@@ -50,9 +52,13 @@ public final class LiveCheck implements AutoCloseable {
    */
   public Duration analyzeNewBlocks() {
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    if (hasComputedDigests && !hasArchivedKeys) {
+      hasArchivedKeys = true;
+      pipeline.archiveCompleteKeys();
+    }
     long startNanos = System.nanoTime();
     boolean isSearchDue =
-        startNanos - nextSearchNanos >= 0 || hasSweepBegun() || pollInterval.isZero();
+        startNanos - nextSearchNanos >= 0 || hasWorkloadEnded() || pollInterval.isZero();
     if (hasUnsearchedBlocks && isSearchDue) {
       hasUnsearchedBlocks = false;
       reportProofs(pipeline.findInterimProofs());
@@ -74,12 +80,19 @@ public final class LiveCheck implements AutoCloseable {
   }
 
   /**
-   * Returns the digests of the longest reads in all blocks, or empty if the history has gaps.
+   * Returns the digests of the longest reads in all blocks, or empty if the history has gaps. Call
+   * this when the workload has ended.
    *
    * @param recentKeys keys to leave out, beside those whose lists could reveal something new
    */
   public Optional<List<ListDigest>> computeDigests(LongStream recentKeys) {
+    hasComputedDigests = true;
     return queryUnlessGaps(() -> pipeline.computeDigests(recentKeys));
+  }
+
+  /** Runs the code of {@link #computeDigests}, which is several times slower in its first call. */
+  public void warmUpDigests() {
+    var _ = queryUnlessGaps(() -> pipeline.computeDigests(LongStream.empty()));
   }
 
   private <T> Optional<T> queryUnlessGaps(Supplier<T> query) {
@@ -87,8 +100,9 @@ public final class LiveCheck implements AutoCloseable {
     return history.getGaps().isEmpty() ? Optional.of(query.get()) : Optional.empty();
   }
 
-  public boolean hasSweepBegun() {
-    return pipeline.hasSweepBegun();
+  /** Returns whether the digests were requested or the final sweep has begun. */
+  public boolean hasWorkloadEnded() {
+    return hasComputedDigests || pipeline.hasSweepBegun();
   }
 
   /** Returns the anomalies and statistics so far. Later blocks can still change a valid verdict. */

@@ -138,7 +138,7 @@ final class RunFollower {
       if (request instanceof CheckerMessage.Query query && tryAnswerQuery(query)) {
         pendingRequest.compareAndSet(request, null);
       }
-      if (check.hasSweepBegun()) {
+      if (check.hasWorkloadEnded()) {
         // Blocks that wait for their clock samples would leave seconds of the sweep for the end.
         history.publishUnsettledBlocks();
       }
@@ -207,11 +207,12 @@ final class RunFollower {
   private boolean isWarmUpDue() {
     return System.nanoTime() - nextWarmUpNanos >= 0
         && history.getTransactionCount() > 0
-        && !check.hasSweepBegun();
+        && !check.hasWorkloadEnded();
   }
 
-  /** Proofs and reports take several times as long in code that has never run. */
+  /** Digests, proofs and reports take several times as long in code that has never run. */
   private void warmUpReporting() {
+    check.warmUpDigests();
     ReportWarmUp.formatAndDiscard(
         new CheckReport(
             directory.toString(),

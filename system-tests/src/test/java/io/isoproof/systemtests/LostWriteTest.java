@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.DigestRead;
+import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
@@ -201,7 +201,7 @@ class LostWriteTest {
 
       run.awaitExit(expectedExitCode);
       try (HistorySource history = RunHistory.open(run.getDirectory())) {
-        assertThat(DigestRead.findReads(history, 0)).isNotEmpty();
+        assertThat(new DigestFinder(history).findReads()).isNotEmpty();
       }
       if (expectedExitCode == 1) {
         // The confirmation also contradicts the earlier read of the lost element.

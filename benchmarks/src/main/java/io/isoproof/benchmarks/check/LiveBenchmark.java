@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.check;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.Checker;
@@ -182,8 +183,9 @@ public final class LiveBenchmark implements Callable<Integer> {
               history,
               Checker.checkTransactions(history, options),
               RunLog.readFromHistory(history));
-      if (!ResultsJson.formatReport(report)
-          .equals(Files.readString(run.resolve(ResultsJson.FILE_NAME)))) {
+      JsonMapper mapper = new JsonMapper();
+      if (!mapper.readTree(ResultsJson.formatReport(report))
+          .equals(mapper.readTree(run.resolve(ResultsJson.FILE_NAME).toFile()))) {
         throw new IllegalStateException("wrong answer: the live and the cold result differ");
       }
     }

@@ -2,6 +2,7 @@ package io.isoproof.benchmarks.sweep;
 
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
@@ -21,7 +22,7 @@ final class SweepVerifier {
     LongSet readKeys = verifyReads(history, contents);
     Set<ListDigest> expectedDigests = Set.copyOf(contents.computeDigests().digests());
     RangeKeys olderKeys = contents.listOlderKeys();
-    for (DigestRead read : DigestRead.findReads(history, 0)) {
+    for (DigestRead read : new DigestFinder(history).findReads()) {
       if (!expectedDigests.contains(read.digest())) {
         throw new IllegalStateException(
             "wrong answer: " + read.digest() + " differs from the stored lists");

@@ -3,8 +3,11 @@ package io.isoproof.checker.inference;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.checker.inference.archive.RangeTotals;
+import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
@@ -16,9 +19,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Finds the lists that a history's digests denote. A digest that equals the running sum of its
@@ -28,18 +33,27 @@ import java.util.Map;
 final class DigestResolver {
   private final HistorySource history;
   private final KeyPartitions keys;
-  private final List<DigestRead> reads = new ArrayList<>();
+  private final DigestFinder finder;
+  private final AtomicLong firstSweepRank;
   private final Map<Map<Integer, Long>, EarlierLists> earlierListsByBatchCounts = new HashMap<>();
-  private int searchedBlockCount;
+  private DigestCoverage coverage = new DigestCoverage(List.of());
+  private long coveredTransactionCount;
 
   /**
    * The longest reads, within some batch counts, of those {@code searchedKeys} that occur there.
    */
   private record EarlierLists(LongSet searchedKeys, Long2ObjectMap<long[]> listsByKey) {}
 
-  DigestResolver(HistorySource history, KeyPartitions keys) {
-    this.history = history;
+  DigestResolver(InferenceContext context, KeyPartitions keys) {
+    history = context.history();
+    firstSweepRank = context.firstSweepRank();
+    finder = new DigestFinder(history);
     this.keys = keys;
+  }
+
+  /** Does the part of {@link #resolveDigests} that later blocks cannot outdate. */
+  void decodeNewDigests() {
+    List<DigestRead> _ = finder.findReads();
   }
 
   /**
@@ -47,8 +61,14 @@ final class DigestResolver {
    * no recorded lists, as after a gap, has none.
    */
   DigestCoverage resolveDigests() {
-    reads.addAll(DigestRead.findReads(history, searchedBlockCount));
-    searchedBlockCount = history.getBlockCount();
+    if (coveredTransactionCount < history.getTransactionCount()) {
+      coveredTransactionCount = history.getTransactionCount();
+      coverage = matchDigests(finder.findReads());
+    }
+    return coverage;
+  }
+
+  private DigestCoverage matchDigests(List<DigestRead> reads) {
     RangeTotals totals = reads.isEmpty() ? new RangeTotals() : keys.sumLongestReads();
     List<DigestCoverage.Entry> entries = new ArrayList<>();
     List<DigestRead> outdatedReads = new ArrayList<>();
@@ -89,7 +109,7 @@ final class DigestResolver {
     Map<Integer, Long> batchCounts = outdated.getFirst().batchCounts();
     Map<Long, LongSet> laterKeysByRange = new HashMap<>();
     outdated.forEach(read -> laterKeysByRange.put(read.digest().firstKey(), new LongOpenHashSet()));
-    collectLaterKeys(batchCounts, laterKeysByRange);
+    int firstLaterBlock = collectLaterKeys(batchCounts, laterKeysByRange);
     EarlierLists earlier =
         earlierListsByBatchCounts.computeIfAbsent(
             batchCounts,
@@ -105,17 +125,22 @@ final class DigestResolver {
       laterKeys.longStream().filter(earlier.searchedKeys()::add).forEach(unsearchedKeys::add);
       entries.add(new DigestCoverage.Entry(read, laterKeys, earlier.listsByKey()));
     }
-    earlier.listsByKey().putAll(readEarlierLists(batchCounts, unsearchedKeys));
+    earlier.listsByKey().putAll(readEarlierLists(batchCounts, unsearchedKeys, firstLaterBlock));
     return entries;
   }
 
-  /** Adds each key that a row after {@code batchCounts} names to its range's set, if it has one. */
-  private void collectLaterKeys(Map<Integer, Long> batchCounts, Map<Long, LongSet> keysByRange) {
+  /**
+   * Adds each key that a row after {@code batchCounts} names to its range's set, if it has one.
+   * Returns the first block with such a row.
+   */
+  private int collectLaterKeys(Map<Integer, Long> batchCounts, Map<Long, LongSet> keysByRange) {
+    int firstLaterBlock = history.getBlockCount();
     TransactionBlock block = new TransactionBlock();
     for (int blockIndex = 0; blockIndex < history.getBlockCount(); blockIndex++) {
       int[] rows = history.selectRowsAfter(blockIndex, batchCounts).stream().toArray();
       if (rows.length > 0) {
         history.readOperations(blockIndex, block);
+        firstLaterBlock = Math.min(firstLaterBlock, blockIndex);
       }
       for (int row : rows) {
         int[] offsets = block.getOperationOffsets();
@@ -128,21 +153,27 @@ final class DigestResolver {
         }
       }
     }
+    return firstLaterBlock;
   }
 
-  /** Reads the history from the first use of any of {@code selectedKeys} on. */
+  /** Reads the blocks that can hold the longest earlier read of one of {@code selectedKeys}. */
   private Long2ObjectMap<long[]> readEarlierLists(
-      Map<Integer, Long> batchCounts, LongSet selectedKeys) {
-    LongestReads longestReads = new LongestReads(history, batchCounts, selectedKeys::contains);
-    int firstBlockIndex =
-        selectedKeys
-            .longStream()
-            .mapToInt(key -> history.findBlockIndex(keys.loadState(0, key).firstRank))
-            .min()
-            .orElse(history.getBlockCount());
-    for (int index = firstBlockIndex; index < history.getBlockCount(); index++) {
-      longestReads.addBlock(index);
+      Map<Integer, Long> batchCounts, LongSet selectedKeys, int firstLaterBlock) {
+    long tailRank = Math.min(history.getBlockBase(firstLaterBlock), firstSweepRank.get());
+    BitSet blockIndexes = new BitSet();
+    for (long key : selectedKeys) {
+      KeyState state = keys.loadState(0, key);
+      long reader =
+          state.workloadRead == 0 ? state.firstRank : KeyState.getReadRank(state.workloadRead);
+      // Before the tail, the state knows the longest read, unless the tail has replaced that.
+      boolean isLongest =
+          reader < tailRank && (state.ordered || state.conflictingReader >= tailRank);
+      blockIndexes.set(history.findBlockIndex(reader));
+      blockIndexes.set(
+          history.findBlockIndex(isLongest ? tailRank : state.firstRank), history.getBlockCount());
     }
+    LongestReads longestReads = new LongestReads(history, batchCounts, selectedKeys::contains);
+    blockIndexes.stream().forEach(longestReads::addBlock);
     return longestReads.takeLists();
   }
 }

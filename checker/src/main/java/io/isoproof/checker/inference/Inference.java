@@ -112,7 +112,7 @@ public final class Inference {
             .mapToObj(partition -> new KeyPartition(partition, context, storage))
             .toList();
     keys = new KeyPartitions(partitions, pool, workers);
-    digestResolver = new DigestResolver(history, keys);
+    digestResolver = new DigestResolver(context, keys);
     sweepPlanner = new SweepPlanner(context, keys);
     int shardCount =
         settings.orderScope().includes(OrderScope.PROCESS) ? ProcessOrder.SHARD_COUNT : 0;
@@ -158,6 +158,9 @@ public final class Inference {
                   .average()
                   .orElse((double) blockBytes);
       decoded = next;
+    }
+    if (hasNewBlocks && hasSweepBegun() && !history.isComplete()) {
+      digestResolver.decodeNewDigests();
     }
     return hasNewBlocks;
   }
@@ -267,6 +270,11 @@ public final class Inference {
 
   public boolean hasSweepBegun() {
     return context.firstSweepRank().get() < getAnalyzedCount();
+  }
+
+  /** Call this when the workload has ended, so that no later step visits its last keys. */
+  public void archiveCompleteKeys() {
+    keys.visitPartitions((worker, partition) -> partition.archiveCompleteKeys(worker.archive));
   }
 
   /** See {@link SweepPlanner#computeDigests}. */

@@ -6,6 +6,7 @@ import io.isoproof.checker.inference.archive.ArchiveHandle;
 import io.isoproof.checker.inference.archive.ArchiveIndex;
 import io.isoproof.checker.inference.archive.KeyArchive;
 import io.isoproof.checker.inference.archive.RangeTotals;
+import io.isoproof.checker.inference.finishing.KeyFinalizer;
 import io.isoproof.checker.inference.finishing.KeyFinisher;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
 import io.isoproof.checker.inference.key.ActiveKeys;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,16 @@ final class KeyPartition {
     }
     for (KeyState state : activeKeys.selectExcessStates()) {
       archiveKey(state, state.restoredRank > 0, archive);
+    }
+  }
+
+  /** Moves the active keys that need no finishing into the running totals. */
+  void archiveCompleteKeys(KeyArchive archive) {
+    for (KeyState state : List.copyOf(activeKeys.getStates())) {
+      if (ActiveKeys.canArchive(state)
+          && KeyFinalizer.classifyKey(state) == KeyFinalizer.Finalization.COMPLETE) {
+        archiveKey(state, false, archive);
+      }
     }
   }
 

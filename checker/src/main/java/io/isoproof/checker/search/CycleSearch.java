@@ -9,11 +9,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -45,14 +47,17 @@ public final class CycleSearch {
   private final List<AnomalyType> searchedTypes;
   private final long visitsPerPage;
   private final WorkerLocal<DepthFirstSearch> searches;
+  private final GroupSearch groupSearch;
   private final IndeterminateReach reach;
   private final List<PageResult> results = new ArrayList<>();
 
   /** The pages that are cyclic or undecided for some type. */
   private final BitSet candidatePages = new BitSet();
 
-  private record GroupResult(
-      IntList pageIndexes, DepthFirstSearch.Status status, List<CycleCandidate> cycles) {}
+  private final BitSet undecidedPages = new BitSet();
+
+  /** For each type, the undecided pages in which the search of a group has ruled out a cycle. */
+  private final Map<AnomalyType, BitSet> settledPagesByType = new EnumMap<>(AnomalyType.class);
 
   /** Creates a search for {@code types}, which must contain each type that one of them includes. */
   public CycleSearch(
@@ -75,6 +80,7 @@ public final class CycleSearch {
             .toList();
     reach = new IndeterminateReach(graph, timeline);
     searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline, reach));
+    groupSearch = new GroupSearch(graph, timeline, pool, searches);
   }
 
   /** Searches the pages that are new or that a change affects. */
@@ -84,15 +90,21 @@ public final class CycleSearch {
 
   /** Returns whether more certain commits could reveal a G0 cycle among the present edges. */
   public boolean mayHaveWriteCycles() {
-    return results.stream().anyMatch(PageResult::hasSearchedWriteCycles);
+    return IntStream.range(0, results.size()).anyMatch(this::mayHaveWriteCycles);
   }
 
   /** Like {@link #updatePages()}, after more transactions have proved to be committed. */
   public void updateWriteCycles() {
-    updatePages(PageResult::hasSearchedWriteCycles);
+    updatePages();
+    updatePages(this::mayHaveWriteCycles);
   }
 
-  private void updatePages(Predicate<PageResult> isOutdated) {
+  private boolean mayHaveWriteCycles(int page) {
+    return results.get(page).hasSearchedWriteCycles()
+        && searchedTypes.stream().anyMatch(type -> type.isWriteCycle() && !isSettled(page, type));
+  }
+
+  private void updatePages(IntPredicate isOutdated) {
     reach.updateBounds();
     PageVersions versions = new PageVersions(graph, timeline, reach);
     List<Integer> pageIndexes =
@@ -100,7 +112,7 @@ public final class CycleSearch {
             .filter(
                 page ->
                     page >= results.size()
-                        || isOutdated.test(results.get(page))
+                        || isOutdated.test(page)
                         || results.get(page).isStale(versions, timeline))
             .boxed()
             .toList();
@@ -113,12 +125,66 @@ public final class CycleSearch {
                     searches.get(worker), versions, timeline, searchedTypes, page, visitsPerPage));
     for (int index = 0; index < updated.size(); index++) {
       candidatePages.set(pageIndexes.get(index), !updated.get(index).isAcyclicForAllTypes());
+      undecidedPages.set(pageIndexes.get(index), updated.get(index).hasUndecidedType());
       if (pageIndexes.get(index) < results.size()) {
         results.set(pageIndexes.get(index), updated.get(index));
       } else {
         results.add(updated.get(index));
       }
     }
+    groupSearch.updateVersions(versions);
+    settleUndecidedPages();
+  }
+
+  /**
+   * Searches the groups widest type first, so that an acyclic graph settles others. A live check
+   * thereby has their results before the history ends.
+   */
+  private void settleUndecidedPages() {
+    settledPagesByType.clear();
+    for (AnomalyType type : searchedTypes.reversed()) {
+      if (type.isWriteCycle() || undecidedPages.isEmpty() || hasSpecificPage(type)) {
+        continue;
+      }
+      boolean hasNarrowerCycle =
+          candidatePages.stream().anyMatch(page -> results.get(page).hasNarrowerCycle(type));
+      BitSet settledPages = new BitSet();
+      for (GroupSearch.Result result : searchUndecidedPages(type, hasNarrowerCycle)) {
+        if (result.status() == DepthFirstSearch.Status.ACYCLIC) {
+          result.pageIndexes().forEach(settledPages::set);
+        }
+      }
+      for (AnomalyType included : CycleTypes.listIncludedTypes(type)) {
+        settledPagesByType.computeIfAbsent(included, _ -> new BitSet()).or(settledPages);
+      }
+    }
+  }
+
+  private boolean isSettled(int page, AnomalyType type) {
+    BitSet settledPages = settledPagesByType.get(type);
+    return settledPages != null && settledPages.get(page);
+  }
+
+  private List<GroupSearch.Result> searchUndecidedPages(
+      AnomalyType type, boolean hasNarrowerCycle) {
+    Map<Integer, IntList> groups = new TreeMap<>();
+    for (int page : undecidedPages.stream().toArray()) {
+      PageResult result = results.get(page);
+      if (result.isUndecided(type) && !result.hasNarrowerCycle(type) && !isSettled(page, type)) {
+        groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
+      }
+    }
+    return groupSearch.searchGroups(
+        type,
+        List.copyOf(groups.values()),
+        visitsPerPage * (hasNarrowerCycle ? OPTIONAL_PAGE_BUDGETS : PAGES_PER_GROUP));
+  }
+
+  /** Returns the pages that are cyclic for {@code type}, or that no search has decided. */
+  private List<Integer> listUnsettledPages(AnomalyType type) {
+    return listPages(result -> result.isCyclic(type) || result.isUndecided(type)).stream()
+        .filter(page -> !isSettled(page, type))
+        .toList();
   }
 
   /** Returns the number of pages that own a cycle of the graph for {@code type}. */
@@ -140,7 +206,7 @@ public final class CycleSearch {
           selectEvenly(specificPages, MAX_LONG_EXAMPLES).stream()
               .map(page -> IntList.of(page))
               .toList();
-      cycles = selectLongCycles(searchGroups(type, groups, visitsPerPage));
+      cycles = selectLongCycles(groupSearch.searchGroups(type, groups, visitsPerPage));
     } else if (cycles.isEmpty() && specificPages.size() > count) {
       cycles = findShortCycles(type, specificPages, count);
     }
@@ -159,8 +225,7 @@ public final class CycleSearch {
   public Optional<CycleCandidate> findEarliestCycle(AnomalyType type, long endRank) {
     AnomalyType searchedType = CycleTypes.getSearchedType(type);
     List<Integer> pageIndexes =
-        listPages(result -> result.isCyclic(searchedType) || result.isUndecided(searchedType))
-            .stream()
+        listUnsettledPages(searchedType).stream()
             .filter(page -> graph.getPage(page).getBaseVertex() < endRank)
             .toList();
     for (int from = 0; from < pageIndexes.size(); from += pool.getWorkerCount()) {
@@ -193,32 +258,27 @@ public final class CycleSearch {
     if (type != searchedType) {
       return exact ? findSingleCycles(type, searchedType) : List.of();
     }
-    if (!listSpecificPages(type).isEmpty()) {
+    if (hasSpecificPage(type)) {
       return List.of();
     }
-    Map<Integer, IntList> groups = new TreeMap<>();
-    for (int page :
-        listPages(result -> result.isUndecided(type) && !result.hasNarrowerCycle(type))) {
-      groups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
-    }
-    List<GroupResult> groupResults =
-        searchGroups(
-            type,
-            List.copyOf(groups.values()),
-            visitsPerPage * (hasNarrowerCycle ? OPTIONAL_PAGE_BUDGETS : PAGES_PER_GROUP));
+    List<GroupSearch.Result> groupResults = searchUndecidedPages(type, hasNarrowerCycle);
     List<CycleCandidate> cycles = selectLongCycles(groupResults);
-    IntList undecidedPages = new IntArrayList();
+    IntList remainingPages = new IntArrayList();
     groupResults.stream()
         .filter(result -> result.status() == DepthFirstSearch.Status.OVER_BUDGET)
-        .forEach(result -> undecidedPages.addAll(result.pageIndexes()));
-    return cycles.isEmpty() && !undecidedPages.isEmpty() && !hasNarrowerCycle
-        ? selectLongCycles(searchGroups(type, List.of(undecidedPages), Long.MAX_VALUE))
+        .forEach(result -> remainingPages.addAll(result.pageIndexes()));
+    return cycles.isEmpty() && !remainingPages.isEmpty() && !hasNarrowerCycle
+        ? selectLongCycles(groupSearch.searchGroups(type, List.of(remainingPages), Long.MAX_VALUE))
         : cycles;
   }
 
   /** Returns the pages with a cycle that needs the graph for {@code type}, and no narrower one. */
   private List<Integer> listSpecificPages(AnomalyType type) {
-    return listPages(result -> result.isCyclic(type) && !result.hasNarrowerCycle(type));
+    return listPages(result -> result.hasSpecificCycle(type));
+  }
+
+  private boolean hasSpecificPage(AnomalyType type) {
+    return candidatePages.stream().anyMatch(page -> results.get(page).hasSpecificCycle(type));
   }
 
   private void requestPage(int pageIndex) {
@@ -246,8 +306,7 @@ public final class CycleSearch {
   }
 
   private List<CycleCandidate> findSingleCycles(AnomalyType type, AnomalyType searchedType) {
-    List<Integer> pageIndexes =
-        listPages(result -> result.isCyclic(searchedType) || result.isUndecided(searchedType));
+    List<Integer> pageIndexes = listUnsettledPages(searchedType);
     return selectEvenly(
         pool
             .mapInputs(
@@ -263,24 +322,7 @@ public final class CycleSearch {
     return new ExampleFinder(graph, timeline, searches.get(workerIndex));
   }
 
-  private List<GroupResult> searchGroups(AnomalyType type, List<IntList> groups, long visitBudget) {
-    return pool.mapInputs(
-        groups, (worker, group) -> searchGroup(searches.get(worker), type, group, visitBudget));
-  }
-
-  private GroupResult searchGroup(
-      DepthFirstSearch search, AnomalyType type, IntList pageIndexes, long visitBudget) {
-    List<CycleCandidate> cycles = new ArrayList<>();
-    DepthFirstSearch.CycleListener listener =
-        node -> {
-          cycles.add(CycleCandidate.fromVertices(type, search.extractCycle(node), graph));
-          return false;
-        };
-    return new GroupResult(
-        pageIndexes, search.searchPages(type, pageIndexes, visitBudget, listener), cycles);
-  }
-
-  private static List<CycleCandidate> selectLongCycles(List<GroupResult> groupResults) {
+  private static List<CycleCandidate> selectLongCycles(List<GroupSearch.Result> groupResults) {
     return selectEvenly(
         groupResults.stream().flatMap(result -> result.cycles().stream()).toList(),
         MAX_LONG_EXAMPLES);

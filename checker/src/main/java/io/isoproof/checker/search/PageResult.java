@@ -15,14 +15,9 @@ import java.util.Set;
 final class PageResult {
   private final Set<AnomalyType> cyclicTypes = EnumSet.noneOf(AnomalyType.class);
   private final Set<AnomalyType> undecidedTypes = EnumSet.noneOf(AnomalyType.class);
-  private final int fullTimePageCount;
-  private final long versionSum;
+  private final SearchFootprint footprint;
 
   private boolean hasSearchedWriteCycles;
-  private int minExcludedPage;
-  private int minPage;
-
-  private int maxPage;
 
   /** Searches a page for {@code types}, widest first, so that an acyclic graph settles others. */
   PageResult(
@@ -33,9 +28,7 @@ final class PageResult {
       int pageIndex,
       long visitBudget) {
     search.prefetchPage(pageIndex);
-    minExcludedPage = pageIndex;
-    minPage = pageIndex;
-    maxPage = pageIndex;
+    footprint = new SearchFootprint(timeline, pageIndex, pageIndex);
     List<AnomalyType> acyclicTypes = new ArrayList<>();
     for (AnomalyType type : types.reversed()) {
       if (acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
@@ -47,11 +40,8 @@ final class PageResult {
         case CYCLIC -> cyclicTypes.add(type);
         case OVER_BUDGET -> undecidedTypes.add(type);
       }
-      search.getTouchedPages().forEach(this::includePage);
-      minExcludedPage = Math.min(minExcludedPage, search.getMinExcludedPage());
+      footprint.addSearch(search, versions);
     }
-    fullTimePageCount = timeline.getFullPageCount();
-    versionSum = sumVersions(versions);
   }
 
   boolean isAcyclicForAllTypes() {
@@ -82,27 +72,15 @@ final class PageResult {
     return false;
   }
 
-  /** Returns whether a visited vertex may have gained or lost a predecessor since the search. */
+  boolean hasSpecificCycle(AnomalyType type) {
+    return isCyclic(type) && !hasNarrowerCycle(type);
+  }
+
+  boolean hasUndecidedType() {
+    return !undecidedTypes.isEmpty();
+  }
+
   boolean isStale(PageVersions versions, Timeline timeline) {
-    long minNewEnd = timeline.getMinEndFrom(fullTimePageCount);
-    for (int page = minPage;
-        page <= maxPage && minNewEnd < versions.getMaxStartThrough(maxPage);
-        page++) {
-      if (minNewEnd < timeline.getPage(page).maxStart()) {
-        return true;
-      }
-    }
-    return sumVersions(versions) != versionSum
-        || (timeline.isUsed() && maxPage >= fullTimePageCount);
-  }
-
-  private void includePage(int pageIndex) {
-    minPage = Math.min(minPage, pageIndex);
-    maxPage = Math.max(maxPage, pageIndex);
-  }
-
-  private long sumVersions(PageVersions versions) {
-    return versions.sumEdgeVersions(minPage, maxPage)
-        + versions.sumReachVersions(Math.min(minPage, minExcludedPage), maxPage);
+    return footprint.isStale(versions, timeline);
   }
 }

@@ -9,6 +9,7 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
+import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListSum;
@@ -42,7 +43,7 @@ final class DigestExpander implements AutoCloseable {
   private record Expansion(DigestRead read, IntList blockIndexes) {}
 
   DigestExpander(HistorySource history) {
-    DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0))
+    DigestRead.groupByBatchCounts(new DigestFinder(history).findReads())
         .forEach(reads -> storeLists(history, reads));
   }
 

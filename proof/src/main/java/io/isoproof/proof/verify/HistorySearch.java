@@ -3,6 +3,7 @@ package io.isoproof.proof.verify;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.LongestReads;
 import io.isoproof.proof.ProofProcess;
@@ -71,7 +72,8 @@ final class HistorySearch {
 
   /** Returns the rank of a digest that denotes a list of {@code key} with {@code element}. */
   Optional<Long> findDigestWithElement(String key, String element) {
-    for (List<DigestRead> reads : DigestRead.groupByBatchCounts(DigestRead.findReads(history, 0))) {
+    for (List<DigestRead> reads :
+        DigestRead.groupByBatchCounts(new DigestFinder(history).findReads())) {
       LongestReads longestReads =
           new LongestReads(
               history,
