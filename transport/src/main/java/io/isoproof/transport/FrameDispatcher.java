@@ -33,7 +33,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameDispatcher.class);
-  private static final String HELLO_PREFIX = "isoproof/2 ";
+  private static final String HELLO_PREFIX = "isoproof/3 ";
   private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 1000;
   private static final int HEARTBEATS_PER_IDLE_TIMEOUT = 4;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 30;
@@ -175,7 +175,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
   private void serveRequest(long requestId, byte[] json) {
     try {
       Object reply = handler.onRequest(connection, codec.decodeRequest(json));
-      connection.sendMessage(FrameType.REPLY, requestId, Json.MAPPER.writeValueAsBytes(reply));
+      connection.sendMessage(FrameType.REPLY, requestId, MessageCodec.encodeReply(reply));
     } catch (Exception e) {
       LOGGER.debug("A request from {} failed", connection, e);
       connection.sendMessage(FrameType.FAILURE, requestId, MessageCodec.encodeFailure(e));

@@ -13,7 +13,7 @@ enum FrameType {
   BINARY(4),
   /** A 64-bit request ID, then JSON. */
   REQUEST(5),
-  /** A 64-bit request ID, then JSON. */
+  /** A 64-bit request ID, then JSON, or the bytes of a reply that is a byte array. */
   REPLY(6),
   /** A 64-bit request ID, then the reason and the message as JSON. */
   FAILURE(7);

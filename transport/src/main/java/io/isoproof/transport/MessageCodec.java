@@ -10,6 +10,7 @@ import java.nio.file.FileSystemException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a request as {@code {"SimpleClassName": {...}}}. Only the registered types are ever
@@ -77,8 +78,15 @@ final class MessageCodec {
     }
   }
 
-  static <R> R decodeReply(Request<R> request, byte[] json) throws IOException {
+  /** A byte array is sent as it is, and any other reply as JSON. */
+  static byte[] encodeReply(@Nullable Object reply) throws IOException {
+    return reply instanceof byte[] bytes ? bytes : Json.MAPPER.writeValueAsBytes(reply);
+  }
+
+  @SuppressWarnings("unchecked") // R is byte[] where the cast applies.
+  static <R> R decodeReply(Request<R> request, byte[] body) throws IOException {
     JavaType requestType = Json.MAPPER.constructType(request.getClass());
-    return Json.MAPPER.readValue(json, requestType.findTypeParameters(Request.class)[0]);
+    JavaType replyType = requestType.findTypeParameters(Request.class)[0];
+    return replyType.hasRawClass(byte[].class) ? (R) body : Json.MAPPER.readValue(body, replyType);
   }
 }

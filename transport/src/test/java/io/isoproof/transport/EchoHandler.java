@@ -2,6 +2,7 @@ package io.isoproof.transport;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -24,6 +25,7 @@ final class EchoHandler implements ConnectionHandler {
   public Object onRequest(Connection connection, Request<?> request) throws Exception {
     return switch ((TestRequest<?>) request) {
       case TestRequest.Repeat repeat -> Collections.nCopies(repeat.count(), repeat.value());
+      case TestRequest.EncodeText encode -> encode.text().getBytes(StandardCharsets.UTF_8);
       case TestRequest.Fail fail -> throw new IOException(fail.message());
       case TestRequest.Block _ -> {
         connection.awaitClose();

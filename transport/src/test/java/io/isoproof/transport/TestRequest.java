@@ -10,6 +10,8 @@ sealed interface TestRequest<R> extends Request<R> {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
   record Repeat(Duration value, int count) implements TestRequest<List<Duration>> {}
 
+  record EncodeText(String text) implements TestRequest<byte[]> {}
+
   record Fail(String message) implements TestRequest<Void> {}
 
   record Block() implements TestRequest<Void> {}

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -72,6 +73,17 @@ class TransportTest {
     assertThat(connect(new EchoHandler()).call(request, TIMEOUT))
         .containsExactly(request.value(), request.value());
     assertThat(server.connections.take().call(request, TIMEOUT)).hasSize(2);
+  }
+
+  @Test
+  void aByteArrayReplyIsSentAsItIs() throws IOException {
+    Connection client = connect(new EchoHandler());
+
+    for (String text : List.of("", "\"é\0")) {
+      byte[] expected = text.getBytes(StandardCharsets.UTF_8);
+      assertThat(MessageCodec.encodeReply(expected)).isEqualTo(expected);
+      assertThat(client.call(new TestRequest.EncodeText(text), TIMEOUT)).isEqualTo(expected);
+    }
   }
 
   @Test
