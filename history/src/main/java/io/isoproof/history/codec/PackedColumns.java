@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Encodes a short column as a base, a mask of the bits in which the values' differences from the
@@ -44,8 +45,7 @@ public final class PackedColumns {
   }
 
   /**
-   * Replaces the contents of {@code column} by {@code count} values. The reader's array must have
-   * at least 8 bytes.
+   * Replaces the contents of {@code column} by {@code count} values.
    *
    * @throws HistoryFormatException if the input is malformed
    */
@@ -66,7 +66,8 @@ public final class PackedColumns {
         (int) ByteReader.checkBound("column length", byteCount, reader.getRemaining()));
     column.size(count);
     long[] values = column.elements();
-    byte[] bytes = reader.getBytes();
+    byte[] input = reader.getBytes();
+    byte[] bytes = input.length < Long.BYTES ? Arrays.copyOf(input, Long.BYTES) : input;
     int lastWordOffset = bytes.length - Long.BYTES;
     for (int index = 0; index < count; index++, bitOffset += width) {
       int offset = Math.min((int) (bitOffset >>> 3), lastWordOffset);

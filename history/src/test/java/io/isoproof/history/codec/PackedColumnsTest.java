@@ -59,13 +59,12 @@ class PackedColumnsTest {
   private static int assertRoundTrip(LongStream values) {
     LongArrayList expected = LongArrayList.toList(values);
     ByteWriter writer = new ByteWriter();
-    writer.writeBytes(new byte[Long.BYTES]);
     PackedColumns.writeColumn(writer, expected);
-    ByteReader reader = new ByteReader(writer.toByteArray(), Long.BYTES, writer.getSize());
+    ByteReader reader = new ByteReader(writer.toByteArray(), 0, writer.getSize());
     LongArrayList actual = LongArrayList.of(7, 7);
     PackedColumns.readColumn(reader, expected.size(), actual);
     reader.requireEnd();
     assertThat(actual.toLongArray()).isEqualTo(expected.toLongArray());
-    return writer.getSize() - Long.BYTES;
+    return writer.getSize();
   }
 }

@@ -108,7 +108,7 @@ public final class RecorderServer implements AutoCloseable {
     loop.start(CpuPriority.HAS_ONE_CORE ? limitMessageRate(replica) : replica);
     loop.execute(store::resumeCompaction);
     loop.scheduleRepeatedly(StateMachine.TICK_INTERVAL, store::measureSpace);
-    loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFile);
+    loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFiles);
     loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> logStateChange(replica.getStatus()));
     GetStoredSamples.Reply storedSamples = new GetStoredSamples.Reply(store.listStoredSamples());
     RelayDirectory relays = new RelayDirectory(System::nanoTime);

@@ -14,7 +14,7 @@ public final class StreamCounts {
   private final long[] counts;
 
   /** Takes ownership of the arrays. {@code streams} must be strictly ascending. */
-  StreamCounts(int[] streams, long[] counts) {
+  public StreamCounts(int[] streams, long[] counts) {
     this.streams = streams;
     this.counts = counts;
   }

@@ -2,11 +2,14 @@ package io.isoproof.recorder.storage;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.recorder.protocol.StreamCounts;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The closed logs and the segments, in order of creation. Owned by the replica's thread. */
 final class FileCatalog {
@@ -15,10 +18,14 @@ final class FileCatalog {
   private final Disk disk;
   private final StateFile stateFile;
   private final BackgroundExecutor executor;
-  private final NavigableMap<Long, DataFile> filesByNumber = new TreeMap<>();
+  private final NavigableMap<Long, Entry> filesByNumber = new TreeMap<>();
+  private final LongList numbersByLocatorIndex = new LongArrayList();
   private final BatchLocator locator = new BatchLocator();
   private long lastNumber;
   private long byteCount;
+
+  /** A {@link DataFile} whose ranges are in the locator. */
+  private record Entry(long number, boolean isSegment, long byteCount, int locatorIndex) {}
 
   FileCatalog(Disk disk, StateFile stateFile, BackgroundExecutor executor) {
     this.disk = disk;
@@ -28,24 +35,44 @@ final class FileCatalog {
 
   /** Adds a file, or replaces a log by its segment. */
   void put(DataFile file) {
-    DataFile replaced = filesByNumber.put(file.number(), file);
-    byteCount += file.byteCount() - (replaced == null ? 0 : replaced.byteCount());
+    Entry replaced = filesByNumber.get(file.number());
+    int locatorIndex = replaced == null ? locator.addFile(file.ranges()) : replaced.locatorIndex();
     if (replaced == null) {
-      locator.addFile(file);
+      numbersByLocatorIndex.add(file.number());
     }
+    filesByNumber.put(
+        file.number(), new Entry(file.number(), file.isSegment(), file.byteCount(), locatorIndex));
+    byteCount += file.byteCount() - (replaced == null ? 0 : replaced.byteCount());
   }
 
   /** Returns the oldest file that holds one of the listed batches. */
   Optional<DataFile> findOldestFile(StreamCounts sequences) {
-    return locator.findOldestFile(sequences).map(filesByNumber::get);
+    return locator.findFirstFile(sequences).stream()
+        .mapToObj(numbersByLocatorIndex::getLong)
+        .findFirst()
+        .map(filesByNumber::get)
+        .map(this::toDataFile);
+  }
+
+  /** Returns the file with the lowest number above {@code number}. */
+  Optional<DataFile> findFileAfter(long number) {
+    return Optional.ofNullable(filesByNumber.higherEntry(number))
+        .map(entry -> toDataFile(entry.getValue()));
   }
 
   boolean contains(long number) {
     return filesByNumber.containsKey(number);
   }
 
-  List<DataFile> getFiles() {
-    return List.copyOf(filesByNumber.values());
+  Stream<DataFile> streamFiles() {
+    return filesByNumber.values().stream().map(this::toDataFile);
+  }
+
+  List<DataFile> listLogs() {
+    return filesByNumber.values().stream()
+        .filter(entry -> !entry.isSegment())
+        .map(this::toDataFile)
+        .toList();
   }
 
   int getFileCount() {
@@ -54,6 +81,10 @@ final class FileCatalog {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  long getLastNumber() {
+    return lastNumber;
   }
 
   void reserveNumber(long number) {
@@ -80,6 +111,11 @@ final class FileCatalog {
   void quarantineFile(String name) {
     stateFile.markDamaged();
     disk.renameFile(name, name + DAMAGED_SUFFIX);
+  }
+
+  private DataFile toDataFile(Entry entry) {
+    StreamRanges ranges = locator.getRanges(entry.locatorIndex());
+    return new DataFile(entry.number(), entry.isSegment(), ranges, entry.byteCount());
   }
 
   /** A damaged log keeps its name, because the next start recovers its valid records. */

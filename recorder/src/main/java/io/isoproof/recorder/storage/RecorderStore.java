@@ -58,13 +58,13 @@ public final class RecorderStore implements Storage, AutoCloseable {
     workerLog = new RollingLog(disk, catalog, compactor, options);
     controlLog = new RollingLog(disk, catalog, compactor, options);
     fetchReader = new FetchReader(disk, catalog, List.of(controlLog, workerLog));
-    scrubber = new Scrubber(disk, catalog, stateFile, List.of(controlLog, workerLog));
     loadDirectory();
+    scrubber = new Scrubber(disk, catalog, stateFile, List.of(controlLog, workerLog));
   }
 
   private void loadDirectory() {
     new DirectoryLoader(disk, catalog, invocations, storedSamples).loadFiles();
-    catalog.getFiles().forEach(file -> index.addRanges(file.ranges()));
+    catalog.streamFiles().forEach(file -> index.addRanges(file.ranges()));
     if (!getState().complete() || countMissing(membershipFile.readLengths()) > 0) {
       stateFile.markDamaged();
     }
@@ -79,7 +79,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
 
   /** Compacts the logs of earlier incarnations. Call it once, before the first append. */
   public void resumeCompaction() {
-    catalog.getFiles().stream().filter(file -> !file.isSegment()).forEach(compactor::addLog);
+    catalog.listLogs().forEach(compactor::addLog);
   }
 
   @Override
@@ -197,9 +197,9 @@ public final class RecorderStore implements Storage, AutoCloseable {
     space.measureSpace(getUsedBytes());
   }
 
-  /** Verifies one more file in the background. Call it periodically. */
-  public void verifyNextFile() {
-    scrubber.verifyNextFile();
+  /** Verifies further files in the background. Call it periodically. */
+  public void verifyNextFiles() {
+    scrubber.verifyNextFiles();
   }
 
   /** Closes files without syncing them. */

@@ -57,8 +57,22 @@ record StreamRanges(StreamCounts firstSequences, StreamCounts endSequences) {
     return of(Segment.ofArray(contents));
   }
 
-  boolean containsBatch(int stream, long sequence) {
-    return sequence < endSequences.getCount(stream) && sequence >= firstSequences.getCount(stream);
+  /** Returns whether the ranges include the batch that {@code sequences} lists for any stream. */
+  boolean containsAny(StreamCounts sequences) {
+    int index = 0;
+    for (int listedIndex = 0; listedIndex < sequences.size(); listedIndex++) {
+      int stream = sequences.getStreamAt(listedIndex);
+      while (index < firstSequences.size() && firstSequences.getStreamAt(index) < stream) {
+        index++;
+      }
+      if (index < firstSequences.size()
+          && firstSequences.getStreamAt(index) == stream
+          && sequences.getCountAt(listedIndex) < endSequences.getCountAt(index)
+          && sequences.getCountAt(listedIndex) >= firstSequences.getCountAt(index)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Control streams never share a file with worker streams. */

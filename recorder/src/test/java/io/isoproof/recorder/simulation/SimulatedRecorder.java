@@ -210,7 +210,7 @@ final class SimulatedRecorder {
 
   private void scrubRepeatedly() {
     checkInvocationTotalCoversDisk();
-    store.verifyNextFile();
+    store.verifyNextFiles();
     process.scheduleWithin(500, this::scrubRepeatedly);
   }
 

@@ -150,6 +150,27 @@ final class RecorderStoreTest {
   }
 
   @Test
+  void scrubberReturnsToOldFilesWhileSeveralAreAddedInEachInterval() throws IOException {
+    RecorderStore store = createFilledStore("a", 1, 1000);
+    long fileCount = disks.get("a").listFiles().size();
+    store.verifyNextFiles();
+    executor.runAllTasks();
+    flipMiddleByte("a", RunLayout.getSegmentName(2));
+
+    assertThatThrownBy(
+            () -> {
+              while (disks.get("a").listFiles().size() < 3 * fileCount) {
+                for (int count = 0; count < 100; count++) {
+                  store.append(TestBatches.createBatch(0, store.getLength(0)));
+                }
+                store.verifyNextFiles();
+                executor.runAllTasks();
+              }
+            })
+        .isInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
   void keepsALogThatCannotBeCompacted() throws IOException {
     RecorderStore store = openStore("a");
     Batch malformed = new Batch(0, 0, new byte[] {1, 2, 3});
