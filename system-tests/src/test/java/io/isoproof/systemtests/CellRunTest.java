@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
@@ -146,6 +147,39 @@ class CellRunTest {
       IsoproofProcess.waitUntil(
           "agent" + number + " has no process but itself",
           () -> TestRun.listMarkedProcesses(directory.resolve("agent" + number)).size() == 1);
+    }
+  }
+
+  @Test
+  void commandsActOnTheWholeRun() throws Exception {
+    startAgents(1, 2);
+    try (TestRun run = startRun("run", 2, 2)) {
+      awaitCommitsInAllCells(run);
+      assertThat(run.runCommand("status").standardOutput()).contains("cell1 ", "cell2/r1");
+      run.requestStop();
+      assertThat(run.awaitExit(0).standardOutput()).contains("cell1, cell2 valid");
+      JsonNode results = run.readResults();
+      assertThat(results.get("clusters").findValuesAsText("name")).containsExactly("c1", "c2");
+      assertThat(run.runCommand("check").exitCode()).isEqualTo(254);
+
+      Path secondCell = resolveCell(run, 1).directory();
+      assertThat(IsoproofProcess.runCommand(directory, "fetch", secondCell).exitCode()).isZero();
+      IsoproofProcess.Result partialCheck = run.runCommand("check");
+      assertThat(partialCheck.exitCode()).isEqualTo(2);
+      assertThat(partialCheck.standardOutput()).contains("cell1 without a result");
+
+      assertThat(run.runCommand("fetch").exitCode()).isZero();
+      assertThat(run.runCommand("report").exitCode()).isZero();
+      assertThat(run.readResults().get("statistics")).isEqualTo(results.get("statistics"));
+
+      DurableFiles.deleteRecursively(secondCell.resolve("recorders"));
+      DurableFiles.deleteRecursively(resolveCell(run, 0).directory().resolve("recorders"));
+      DurableFiles.deleteRecursively(
+          directory.resolve("agent1", listCells(run).getFirst().runId(), "recorders"));
+      IsoproofProcess.Result partialFetch = run.runCommand("fetch");
+      assertThat(partialFetch.exitCode()).isEqualTo(254);
+      assertThat(partialFetch.standardError()).contains("cell1: no reachable agent");
+      assertThat(secondCell.resolve("recorders/r1")).isNotEmptyDirectory();
     }
   }
 
