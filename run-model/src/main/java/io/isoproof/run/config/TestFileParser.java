@@ -79,7 +79,7 @@ public final class TestFileParser {
           "reread",
           "check");
   static final List<String> FLEET_KEYS =
-      List.of("coordinators", "credentials", "agents", "join-timeout", "max-lost", "cells");
+      List.of("coordinators", "credentials", "agents", "join-timeout", "cells", "max-lost");
   private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
   private static final int DEFAULT_WORKER_COUNT = 32;
   private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
