@@ -2,6 +2,7 @@ package io.isoproof.coordinator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.coordinator.fleet.RunningClock;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * <p>Performs no I/O of its own. Owned by one thread.
  */
 public final class FaultLog {
+  /** A fault that is later than this ends on time, but lasts at least this long. */
+  public static final long MAX_TOLERATED_LATENESS_MILLIS = 1_000;
+
   /** A longer interval between timer calls is a stall of the coordinator, not of the database. */
   private static final long MAX_TIMER_INTERVAL_MILLIS = 1_000;
 
@@ -41,13 +45,13 @@ public final class FaultLog {
   private final List<OpenFault> openFaults = new ArrayList<>();
   private final SortedMap<Integer, OpenFault> plannedFaults = new TreeMap<>();
   private final SortedMap<Integer, FaultRecord> inheritedIntents = new TreeMap<>();
-  private long lastTimerMillis;
+  private final RunningClock runningClock;
 
   /** Starts to heal every one of the predecessors' {@code loggedFaults} that is not yet healed. */
   public FaultLog(FaultEffects effects, Timeouts timeouts, List<FaultRecord> loggedFaults) {
     this.effects = effects;
     this.timeouts = timeouts;
-    lastTimerMillis = effects.getClockMillis();
+    runningClock = new RunningClock(effects::getClockMillis, MAX_TIMER_INTERVAL_MILLIS);
     for (FaultRecord fault : loggedFaults) {
       if (fault.state() != FaultState.HEALED) {
         adoptFault(fault);
@@ -115,7 +119,7 @@ public final class FaultLog {
 
   /**
    * Logs {@code intent} unless it is planned, applies it, and heals it {@code durationMillis}
-   * later.
+   * later. A fault that is later than {@link #MAX_TOLERATED_LATENESS_MILLIS} is shorter.
    *
    * @param scheduledMillis the scheduled start, on {@link FaultEffects#getClockMillis}
    */
@@ -152,9 +156,7 @@ public final class FaultLog {
 
   /** Acts on expired timers. Call it several times a second. */
   public void processTimers() {
-    long intervalMillis =
-        Math.min(MAX_TIMER_INTERVAL_MILLIS, effects.getClockMillis() - lastTimerMillis);
-    lastTimerMillis = effects.getClockMillis();
+    long intervalMillis = runningClock.recordTick();
     // Readiness can need a quorum, which another fault may prevent.
     Set<Integer> clustersWithFault =
         openFaults.stream()
@@ -198,6 +200,23 @@ public final class FaultLog {
         .filter(OpenFault::isRecovering)
         .map(OpenFault::getRecord)
         .findFirst();
+  }
+
+  /**
+   * Returns whether a late heal or a stall has left the cluster less time to recover than the
+   * schedule has before a fault at {@code scheduledMillis}.
+   */
+  public boolean hasRecoveryTimeLeft(int clusterIndex, long scheduledMillis) {
+    return selectClusterFaults(clusterIndex)
+        .anyMatch(fault -> fault.hasRecoveryTimeLeft(scheduledMillis));
+  }
+
+  /** Returns the cluster's open faults that end before {@code clockMillis}, and are not stuck. */
+  public List<FaultRecord> listEndingFaults(int clusterIndex, long clockMillis) {
+    return selectClusterFaults(clusterIndex)
+        .filter(fault -> fault.endsBefore(clockMillis) && fault.findStuckRecord().isEmpty())
+        .map(OpenFault::getRecord)
+        .toList();
   }
 
   private Stream<OpenFault> selectClusterFaults(int clusterIndex) {

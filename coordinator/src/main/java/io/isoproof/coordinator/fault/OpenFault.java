@@ -33,6 +33,7 @@ final class OpenFault {
   private final Set<String> healingAgents = new HashSet<>();
   private final SortedMap<String, String> applyProblems = new TreeMap<>();
   private final LatenessTracker lateness;
+  private long scheduledEndMillis;
   private long healStartMillis;
   private long healingMillis;
   private long retryMillis = Long.MIN_VALUE;
@@ -61,6 +62,7 @@ final class OpenFault {
   void adoptFault() {
     markAgentsUnhealed();
     healStartMillis = effects.getClockMillis();
+    scheduledEndMillis = healStartMillis;
     if (record.state() == FaultState.INTENDED) {
       boolean endedPredecessor = record.specification().role() == TargetRole.COORDINATOR;
       record =
@@ -85,11 +87,22 @@ final class OpenFault {
   /** Applies the fault as soon as the record of {@link #logIntent} is durable. */
   void startFault(long scheduledMillis, long durationMillis) {
     lateness.setScheduledStart(scheduledMillis);
-    healStartMillis = effects.getClockMillis() + durationMillis;
-    onIntentDurable = () -> requestApplication(durationMillis);
+    scheduledEndMillis = scheduledMillis + durationMillis;
+    healStartMillis = effects.getClockMillis() + computeDurationMillis(durationMillis);
+    onIntentDurable = () -> requestApplication(computeDurationMillis(durationMillis));
     if (isIntentDurable()) {
       onIntentDurable.run();
     }
+  }
+
+  /** Returns how long the fault lasts if it starts now. */
+  private long computeDurationMillis(long scheduledDurationMillis) {
+    long remainingMillis = scheduledEndMillis - effects.getClockMillis();
+    return scheduledDurationMillis - remainingMillis <= FaultLog.MAX_TOLERATED_LATENESS_MILLIS
+        ? scheduledDurationMillis
+        : Math.min(
+            scheduledDurationMillis,
+            Math.max(remainingMillis, FaultLog.MAX_TOLERATED_LATENESS_MILLIS));
   }
 
   private boolean isIntentDurable() {
@@ -171,6 +184,15 @@ final class OpenFault {
   /** Returns whether the fault has ended, and its heal awaits a machine that is not lost. */
   boolean isRecovering() {
     return effects.getClockMillis() >= healStartMillis && !progress.awaitsOnlyLostMachines();
+  }
+
+  boolean endsBefore(long clockMillis) {
+    return healStartMillis < clockMillis;
+  }
+
+  /** See {@link FaultLog#hasRecoveryTimeLeft}. */
+  boolean hasRecoveryTimeLeft(long nextStartMillis) {
+    return isRecovering() && healingMillis < nextStartMillis - scheduledEndMillis;
   }
 
   /** Returns the nodes that this fault may be keeping from running. */

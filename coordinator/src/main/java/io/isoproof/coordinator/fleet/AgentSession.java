@@ -61,6 +61,7 @@ public final class AgentSession {
 
   private long reportAgeMillis;
   private long lastContactMillis;
+  private long lastContactRunningMillis;
   private int staleEpochCount;
   private boolean refusesRun;
   private List<String> confirmedRecorderAddresses = List.of();
@@ -70,7 +71,12 @@ public final class AgentSession {
     this.description = description;
     this.connection = connection;
     openThrottle = loop.createThrottle(Duration.ofSeconds(2));
+    recordContact();
+  }
+
+  private void recordContact() {
     lastContactMillis = loop.getClockMillis();
+    lastContactRunningMillis = loop.getRunningMillis();
   }
 
   void replaceConnection(AgentDescription newDescription, AgentConnection newConnection) {
@@ -133,6 +139,11 @@ public final class AgentSession {
 
   long getLastContactMillis() {
     return lastContactMillis;
+  }
+
+  /** As {@link #getLastContactMillis}, on {@link EventLoop#getRunningMillis}. */
+  long getLastContactRunningMillis() {
+    return lastContactRunningMillis;
   }
 
   /** Opens the run on the current connection, unless that is done or in progress. */
@@ -270,7 +281,7 @@ public final class AgentSession {
   }
 
   private void updateStatus(AgentStatus status) {
-    lastContactMillis = loop.getClockMillis();
+    recordContact();
     startMillisByProcess
         .values()
         .removeIf(startMillis -> startMillis < lastContactMillis - STALE_REPORT_MILLIS);

@@ -25,17 +25,27 @@ public final class EventLoop implements Executor {
   private static final long DEFAULT_TICK_MILLIS = 20;
   private static final long SHORT_TICK_MILLIS = 2;
 
+  /** The rest of a longer tick is a stall. */
+  private static final long MAX_TICK_MILLIS = 500;
+
   private final Scheduler scheduler;
+  private final RunningClock runningClock;
   private final List<Runnable> periodicTasks = new CopyOnWriteArrayList<>();
   private long tickMillis = DEFAULT_TICK_MILLIS;
 
   public EventLoop(Scheduler scheduler) {
     this.scheduler = scheduler;
+    runningClock = new RunningClock(scheduler::getClockMillis, MAX_TICK_MILLIS);
   }
 
   /** Returns a monotonic clock's reading. */
   public long getClockMillis() {
     return scheduler.getClockMillis();
+  }
+
+  /** Returns the reading of a monotonic clock that excludes this loop's stalls. */
+  public long getRunningMillis() {
+    return runningClock.getMillis();
   }
 
   public long getWallTimeMillis() {
@@ -76,6 +86,7 @@ public final class EventLoop implements Executor {
         return false;
       }
       scheduler.runTasks(tickMillis);
+      runningClock.recordTick();
       periodicTasks.forEach(Runnable::run);
     }
     return true;

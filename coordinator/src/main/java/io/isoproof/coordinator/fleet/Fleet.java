@@ -63,14 +63,13 @@ public final class Fleet {
   private long observationStartMillis;
 
   private long lastTickMillis;
-  private long lastReportMillis;
+  private long lastReportRunningMillis;
 
   public Fleet(EventLoop loop, Consumer<String> messageSink) {
     this.loop = loop;
     this.messageSink = messageSink;
     observationStartMillis = loop.getClockMillis();
     lastTickMillis = observationStartMillis;
-    lastReportMillis = observationStartMillis;
     loop.addPeriodicTask(Duration.ZERO, this::detectStall);
     loop.addPeriodicTask(Duration.ofMillis(100), this::openRunOnAgents);
   }
@@ -118,7 +117,7 @@ public final class Fleet {
     AgentSession agent = agentsByConnection.get(connection);
     if (agent != null) {
       agent.processReport(report);
-      lastReportMillis = agent.getLastContactMillis();
+      lastReportRunningMillis = agent.getLastContactRunningMillis();
       reportListeners.forEach(listener -> listener.accept(agent, report));
     }
   }
@@ -291,7 +290,7 @@ public final class Fleet {
     AgentSession agent = agentsByName.get(name);
     return agent != null
         && agent.isReady()
-        && lastReportMillis - agent.getLastContactMillis()
+        && lastReportRunningMillis - agent.getLastContactRunningMillis()
             <= 1_000L * computeReportIntervalSeconds() + REPORT_DELAY_TOLERANCE_MILLIS;
   }
 

@@ -44,7 +44,9 @@ final class RunPhases {
     if (phases.getPhase() == RunPhase.STARTING) {
       earlyEnd = startup.awaitClusters();
       if (earlyEnd.isEmpty()) {
+        supervisors.faults().awaitFirstPrimaries();
         phases.enterPhase(RunPhase.RUNNING);
+        supervisors.faults().planFirstFaults();
         phases.awaitDurableLog(); // Otherwise a successor would start the workload's clock again.
       }
     }

@@ -27,10 +27,13 @@ public final class ControlLog {
 
   private static final long STALL_TIMEOUT_MILLIS = 1_000;
 
+  private record PendingRecord(ControlRecord record, long appendMillis) {}
+
   private final EventLoop loop;
   private final ControlClient client;
-  private final SortedMap<Long, ControlRecord> unacknowledgedRecords = new TreeMap<>();
+  private final SortedMap<Long, PendingRecord> unacknowledgedRecords = new TreeMap<>();
   private long progressMillis;
+  private long lastLatencyMillis;
   private long recordCount;
   private int requestCount;
   private int epoch;
@@ -86,13 +89,15 @@ public final class ControlLog {
       progressMillis = loop.getClockMillis();
     }
     long index = recordCount++;
-    unacknowledgedRecords.put(index, record);
+    PendingRecord pending = new PendingRecord(record, loop.getClockMillis());
+    unacknowledgedRecords.put(index, pending);
 
     loop.handleCompletion(
         client.appendRecord(record.encodeJson(), APPEND_TIMEOUT),
         _ -> {
           unacknowledgedRecords.remove(index);
           progressMillis = loop.getClockMillis();
+          lastLatencyMillis = progressMillis - pending.appendMillis();
           onDurable.run();
         },
         ControlLog::throwIfFenced);
@@ -111,6 +116,15 @@ public final class ControlLog {
     return () -> unacknowledgedRecords.headMap(endIndex).isEmpty();
   }
 
+  /** Returns how long the last acknowledgement took, or how long the next has taken if longer. */
+  public long measureLatencyMillis() {
+    return unacknowledgedRecords.isEmpty()
+        ? lastLatencyMillis
+        : Math.max(
+            lastLatencyMillis,
+            loop.getClockMillis() - unacknowledgedRecords.firstEntry().getValue().appendMillis());
+  }
+
   /** Returns whether the recorders have stopped acknowledging this stream. */
   public boolean isStalled() {
     return !unacknowledgedRecords.isEmpty()
@@ -123,6 +137,7 @@ public final class ControlLog {
    */
   public List<ControlRecord> listUnacknowledgedRecords() {
     return unacknowledgedRecords.values().stream()
+        .map(PendingRecord::record)
         .filter(record -> !(record instanceof ClusterSwept end && end.failure() == null))
         .toList();
   }

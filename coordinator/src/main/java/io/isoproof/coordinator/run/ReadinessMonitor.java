@@ -26,6 +26,11 @@ public final class ReadinessMonitor {
 
   private static final long OWN_CHECK_INTERVAL_MILLIS = 250;
 
+  /** Shorter than the default interval between faults, so that a hung check skips none. */
+  private static final long OWN_CHECK_TIMEOUT_MILLIS = 1_000;
+
+  private static final long AGENT_CHECK_TIMEOUT_MILLIS = 4_000;
+
   private final RunContext context;
   private final Map<String, NodeChecks> checksByNode = new HashMap<>();
 
@@ -108,9 +113,14 @@ public final class ReadinessMonitor {
           new ReadinessProbe(
               context.loop(),
               OWN_CHECK_INTERVAL_MILLIS,
+              OWN_CHECK_TIMEOUT_MILLIS,
               () -> context.database().checkReadiness(node));
       agentProbe =
-          new ReadinessProbe(context.loop(), AGENT_CHECK_INTERVAL_MILLIS, this::startAgentCheck);
+          new ReadinessProbe(
+              context.loop(),
+              AGENT_CHECK_INTERVAL_MILLIS,
+              AGENT_CHECK_TIMEOUT_MILLIS,
+              this::startAgentCheck);
     }
 
     /**

@@ -8,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Repeats one kind of readiness check for all who await it. Owned by the event loop. */
 final class ReadinessProbe {
-  /** When a call that has not returned is followed by another. It doubles with each such call. */
-  private static final long INITIAL_CALL_TIMEOUT_MILLIS = 4_000;
-
   private final EventLoop loop;
   private final long retryIntervalMillis;
+
+  /** When a call that has not returned is followed by another. It doubles with each such call. */
+  private final long initialCallTimeoutMillis;
+
   private final Supplier<CompletableFuture<Boolean>> call;
-  private long callTimeoutMillis = INITIAL_CALL_TIMEOUT_MILLIS;
+  private long callTimeoutMillis;
   private long nextCallMillis = Long.MIN_VALUE;
   private long lastCallMillis = Long.MIN_VALUE;
   private long lastSuccessfulCallMillis = Long.MIN_VALUE;
@@ -22,9 +23,13 @@ final class ReadinessProbe {
   private @Nullable Throwable lastError;
 
   ReadinessProbe(
-      EventLoop loop, long retryIntervalMillis, Supplier<CompletableFuture<Boolean>> call) {
+      EventLoop loop,
+      long retryIntervalMillis,
+      long initialCallTimeoutMillis,
+      Supplier<CompletableFuture<Boolean>> call) {
     this.loop = loop;
     this.retryIntervalMillis = retryIntervalMillis;
+    this.initialCallTimeoutMillis = initialCallTimeoutMillis;
     this.call = call;
   }
 
@@ -48,7 +53,7 @@ final class ReadinessProbe {
       return true;
     }
     if (lastCallMillis < sinceMillis) {
-      callTimeoutMillis = INITIAL_CALL_TIMEOUT_MILLIS;
+      callTimeoutMillis = initialCallTimeoutMillis;
       lastError = null;
       startCall();
     } else if (loop.getClockMillis() >= nextCallMillis) {
@@ -77,7 +82,7 @@ final class ReadinessProbe {
       lastError = error;
     }
     if (startMillis == lastCallMillis) {
-      callTimeoutMillis = INITIAL_CALL_TIMEOUT_MILLIS;
+      callTimeoutMillis = initialCallTimeoutMillis;
       nextCallMillis = startMillis + retryIntervalMillis;
     }
   }

@@ -40,11 +40,17 @@ record FaultResolver(
     Map<TargetRole, List<String>> processNames) {
   record ResolvedFault(FaultRecord intent, Map<String, Fault> partsByAgent) {}
 
-  ResolvedFault resolveFault(int faultId, FaultSpecification scheduled, List<String> primaries) {
+  /** The targets of {@code endingFaults} count as up, because the fault starts after those. */
+  ResolvedFault resolveFault(
+      int faultId,
+      FaultSpecification scheduled,
+      List<String> primaries,
+      List<FaultRecord> endingFaults) {
     FaultSpecification specification =
         resolveTargets(
             scheduled,
             primaries,
+            endingFaults,
             new Random(
                 new SplittableRandom(context.getConfiguration().seed() + faultId).nextLong()));
     Map<String, Fault> parts = splitFault(specification);
@@ -55,19 +61,25 @@ record FaultResolver(
   }
 
   private FaultSpecification resolveTargets(
-      FaultSpecification fault, List<String> primaries, Random random) {
+      FaultSpecification fault,
+      List<String> primaries,
+      List<FaultRecord> endingFaults,
+      Random random) {
     TargetSelector selector = fault.selector();
     if (selector == TargetSelector.NAMED) {
       return fault;
     }
     if (selector == TargetSelector.MINORITY && !fault.targets().isEmpty()) {
+      Set<String> downProcesses = listDownProcesses(fault);
+      endingFaults.forEach(
+          ending -> ending.specification().targets().forEach(downProcesses::remove));
       return fault.withTargets(
           selector,
           new MinoritySelector(
                   fault.role() == TargetRole.DATABASE
                       ? context.database().getVoterGroups(fault.computeClusterIndex())
                       : List.of(listCandidates(fault.role(), fault)))
-              .selectTargets(fault.targets(), listDownProcesses(fault)));
+              .selectTargets(fault.targets(), downProcesses));
     }
     if (selector == TargetSelector.PRIMARIES) {
       if (!primaries.isEmpty()) {

@@ -17,6 +17,7 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,8 +28,19 @@ import java.util.function.Supplier;
  * and logged again if the targets or their agents change. Owned by the event loop.
  */
 public final class FaultScheduler {
-  /** How long before its start a fault is planned (journal/fault-lateness.md). */
-  private static final long PLANNING_LEAD_MILLIS = 2_000;
+  /**
+   * How long before its start a fault is planned, besides the log's latency
+   * (journal/fault-lateness.md).
+   */
+  private static final long MIN_PLANNING_LEAD_MILLIS = 2_000;
+
+  private static final long MAX_PLANNING_LEAD_MILLIS = 10_000;
+
+  /** A cluster's first fault is planned before the workload if it starts within this time. */
+  private static final long FIRST_FAULT_LEAD_MILLIS = 5_000;
+
+  /** How long the workload waits for the primaries of those faults. */
+  private static final Duration FIRST_PRIMARY_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(100);
   private static final Duration PRIMARY_SEARCH_INTERVAL = Duration.ofMillis(400);
@@ -38,9 +50,6 @@ public final class FaultScheduler {
 
   /** How long before a random fault its cluster's readiness is checked. */
   private static final long READINESS_LEAD_MILLIS = 500;
-
-  /** A fault that is later than this ends on time, but lasts at least this long. */
-  private static final long MAX_TOLERATED_LATENESS_MILLIS = 1_000;
 
   private final RunContext context;
   private final FleetFaultEffects effects;
@@ -116,6 +125,35 @@ public final class FaultScheduler {
     return faultLog.isClusterSettled(clusterIndex, agent -> !effects.isAgentResponsive(agent));
   }
 
+  /** Opens the routes to the nodes, on which a first packet can take seconds. */
+  public void awaitFirstPrimaries() {
+    List<Integer> indexes = listFirstFaultIndexes();
+    context
+        .loop()
+        .runUntil(
+            () -> indexes.stream().map(this::pollPrimaries).filter(Optional::isEmpty).count() == 0,
+            FIRST_PRIMARY_TIMEOUT);
+  }
+
+  /** Logs the first intents before the workload, whose start slows the recorders down. */
+  public void planFirstFaults() {
+    for (int index : listFirstFaultIndexes()) {
+      planFault(index, context.getClockMillis() + schedule.get(index).startMillis());
+    }
+  }
+
+  private List<Integer> listFirstFaultIndexes() {
+    Map<Integer, Integer> faultIndexByCluster = new LinkedHashMap<>();
+    for (int index = 0; isPlannable(index, FIRST_FAULT_LEAD_MILLIS); index++) {
+      FaultSpecification fault = schedule.get(index).specification();
+      if (fault.role() == TargetRole.DATABASE
+          && context.clusters().isStarted(fault.computeClusterIndex())) {
+        faultIndexByCluster.putIfAbsent(fault.computeClusterIndex(), index);
+      }
+    }
+    return List.copyOf(faultIndexByCluster.values());
+  }
+
   /** Starts the faults that are due, except those that ended while no coordinator was active. */
   public void startDueFaults(long elapsedMillis) {
     for (int index = handledIndexes.nextClearBit(0);
@@ -131,25 +169,26 @@ public final class FaultScheduler {
     }
   }
 
-  /** Returns false if the fault at {@code index} must wait for its primaries or its agents. */
+  /** Returns false if the fault at {@code index} must wait for its cluster or its agents. */
   private boolean tryStartFault(int index, long latenessMillis) {
     ScheduledFault scheduled = schedule.get(index);
     int faultId = index + 1;
     long remainingMillis = scheduled.durationMillis() - latenessMillis;
-    if (remainingMillis <= -MAX_TOLERATED_LATENESS_MILLIS) {
+    if (remainingMillis <= -FaultLog.MAX_TOLERATED_LATENESS_MILLIS) {
       faultLog.abandonIntent(faultId);
       return true;
     }
     long scheduledMillis = context.getClockMillis() - latenessMillis;
-    long durationMillis =
-        latenessMillis <= MAX_TOLERATED_LATENESS_MILLIS
-            ? scheduled.durationMillis()
-            : Math.min(
-                scheduled.durationMillis(),
-                Math.max(remainingMillis, MAX_TOLERATED_LATENESS_MILLIS));
+    long durationMillis = scheduled.durationMillis();
     boolean mayAwaitAgents =
         remainingMillis > 0 && latenessMillis < context.getTimeouts().agent().toMillis();
     Optional<String> skipReason = findSkipReason(scheduled, scheduledMillis);
+    if (skipReason.isPresent()
+        && remainingMillis > 0
+        && faultLog.hasRecoveryTimeLeft(
+            scheduled.specification().computeClusterIndex(), scheduledMillis)) {
+      return false;
+    }
     Optional<FaultRecord> inherited = faultLog.findInheritedIntent(faultId);
     if (inherited.isPresent()) {
       Map<String, Fault> parts = resolver.splitFault(inherited.get().specification());
@@ -168,7 +207,8 @@ public final class FaultScheduler {
       return false;
     }
     ResolvedFault fault =
-        resolver.resolveFault(faultId, scheduled.specification(), primaries.orElse(List.of()));
+        resolver.resolveFault(
+            faultId, scheduled.specification(), primaries.orElse(List.of()), List.of());
     if (skipReason.isPresent()) {
       skipFault(fault.intent(), skipReason.get());
     } else if (fault.partsByAgent().isEmpty()
@@ -192,8 +232,12 @@ public final class FaultScheduler {
     faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
   }
 
+  private static boolean isSkippable(ScheduledFault fault) {
+    return fault.skippable() && fault.specification().role() == TargetRole.DATABASE;
+  }
+
   private Optional<String> findSkipReason(ScheduledFault fault, long scheduledMillis) {
-    if (!fault.skippable() || fault.specification().role() != TargetRole.DATABASE) {
+    if (!isSkippable(fault)) {
       return Optional.empty();
     }
     int clusterIndex = fault.specification().computeClusterIndex();
@@ -242,29 +286,47 @@ public final class FaultScheduler {
     }
   }
 
-  /**
-   * Plans the faults that start soon after {@code elapsedMillis}. It stops at a crash of the
-   * coordinator, because a successor starts no logged intent of the harness's own processes.
-   */
+  /** Plans the faults that start soon after {@code elapsedMillis}. */
   private void planFaults(long elapsedMillis) {
+    long endMillis =
+        elapsedMillis
+            + Math.min(
+                MAX_PLANNING_LEAD_MILLIS,
+                MIN_PLANNING_LEAD_MILLIS + context.log().measureLatencyMillis());
     for (int index = handledIndexes.nextClearBit(0);
-        index < schedule.size();
+        isPlannable(index, endMillis);
         index = handledIndexes.nextClearBit(index + 1)) {
       ScheduledFault fault = schedule.get(index);
       long leadMillis = fault.startMillis() - elapsedMillis;
-      if (leadMillis > PLANNING_LEAD_MILLIS
-          || fault.specification().role() == TargetRole.COORDINATOR) {
-        return;
-      }
+      long scheduledMillis = context.getClockMillis() + leadMillis;
       if (leadMillis <= READINESS_LEAD_MILLIS) {
-        var _ = findSkipReason(fault, context.getClockMillis() + leadMillis); // Starts the checks.
+        var _ = findSkipReason(fault, scheduledMillis); // Starts the checks.
       }
-      Optional<List<String>> primaries = pollPrimaries(index);
-      if (primaries.isEmpty() || faultLog.findInheritedIntent(index + 1).isPresent()) {
-        continue;
-      }
+      planFault(index, scheduledMillis);
+    }
+  }
+
+  /**
+   * Planning stops at {@code endMillis}, and at a crash of the coordinator, because a successor
+   * starts no logged intent of the harness's own processes.
+   */
+  private boolean isPlannable(int index, long endMillis) {
+    return index < schedule.size()
+        && schedule.get(index).startMillis() <= endMillis
+        && schedule.get(index).specification().role() != TargetRole.COORDINATOR;
+  }
+
+  private void planFault(int index, long scheduledMillis) {
+    Optional<List<String>> primaries = pollPrimaries(index);
+    if (primaries.isPresent() && faultLog.findInheritedIntent(index + 1).isEmpty()) {
+      ScheduledFault fault = schedule.get(index);
+      List<FaultRecord> endingFaults =
+          isSkippable(fault)
+              ? faultLog.listEndingFaults(
+                  fault.specification().computeClusterIndex(), scheduledMillis)
+              : List.of();
       ResolvedFault resolved =
-          resolver.resolveFault(index + 1, fault.specification(), primaries.get());
+          resolver.resolveFault(index + 1, fault.specification(), primaries.get(), endingFaults);
       if (faultLog.planFault(resolved.intent())) {
         effects.prepareAgents(resolved.partsByAgent());
       }

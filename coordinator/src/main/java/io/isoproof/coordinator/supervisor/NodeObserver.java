@@ -38,8 +38,8 @@ final class NodeObserver {
     final String node;
     final String agent;
 
-    /** The coordinator's clock at the last report, or at its own start. */
-    long reportClockMillis;
+    /** The event loop's running time at the last report, or at its own start. */
+    long reportRunningMillis;
 
     /** The run's elapsed time at the last report to any coordinator. */
     long seenElapsedMillis;
@@ -80,7 +80,7 @@ final class NodeObserver {
   private boolean finishing;
 
   /** When no node's agent last reported, for which this coordinator's own link may be the cause. */
-  private long isolatedClockMillis = Long.MIN_VALUE;
+  private long isolatedRunningMillis = Long.MIN_VALUE;
 
   /** After the seal has begun, the nodes' end is not a part of the run. */
   private boolean finished;
@@ -111,7 +111,7 @@ final class NodeObserver {
       }
       NodeState state = timeline.getState(location.name());
       observation.inherited = predecessorLog.findRunStart().isPresent();
-      observation.reportClockMillis = context.getClockMillis();
+      observation.reportRunningMillis = context.loop().getRunningMillis();
       observation.mayRun = state != NodeState.STOPPED;
       observation.seenElapsedMillis =
           state == NodeState.UNOBSERVED
@@ -151,7 +151,7 @@ final class NodeObserver {
               agent, process.name(), event, () -> applyEvent(observation, event, agentMillis));
         }
       }
-      observation.reportClockMillis = context.getClockMillis();
+      observation.reportRunningMillis = context.loop().getRunningMillis();
       if (agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
         continue;
       }
@@ -225,13 +225,14 @@ final class NodeObserver {
             .filter(observation -> observation.awaitsReport || !finishing)
             .filter(
                 observation ->
-                    context.getClockMillis() - observation.reportClockMillis > timeoutMillis
+                    context.loop().getRunningMillis() - observation.reportRunningMillis
+                            > timeoutMillis
                         || context.fleet().findConnectedAgent(observation.agent).isEmpty())
             .toList();
     silent.forEach(this::logSilence);
     if (silent.size() == observationsByNode.size()
         && silent.stream().noneMatch(observation -> observation.awaitsReport)) {
-      isolatedClockMillis = context.getClockMillis();
+      isolatedRunningMillis = context.loop().getRunningMillis();
     }
   }
 
@@ -315,7 +316,8 @@ final class NodeObserver {
     return !finished
         && observation.mayRun
         && !context.isMachineLost(observation.agent)
-        && context.getClockMillis() - Math.max(observation.reportClockMillis, isolatedClockMillis)
+        && context.loop().getRunningMillis()
+                - Math.max(observation.reportRunningMillis, isolatedRunningMillis)
             < getAbsenceTimeout().toMillis();
   }
 

@@ -36,6 +36,10 @@ final class SimulatedControlClient implements ControlClient {
   private final SimulatedRun run;
   private final SimulatedRecorders recorders;
   private final Deque<PendingOperation<?>> operations = new ArrayDeque<>();
+
+  /** When the last delayed operation reaches the recorders. No later one overtakes it. */
+  private long arrivalMillis = -1;
+
   private int epoch;
   private boolean closed;
   private boolean workloadEnded;
@@ -93,11 +97,21 @@ final class SimulatedControlClient implements ControlClient {
 
   private <T> CompletableFuture<T> addOperation(String json, Supplier<T> action) {
     PendingOperation<T> operation = new PendingOperation<>(json, action, new CompletableFuture<>());
+    long nowMillis = simulator.getNowMillis();
+    if (recorders.controlDelayMillis == 0 && arrivalMillis < nowMillis) {
+      queueOperation(operation);
+    } else {
+      arrivalMillis = Math.max(arrivalMillis, nowMillis + recorders.controlDelayMillis);
+      simulator.scheduleAction(arrivalMillis - nowMillis, () -> queueOperation(operation));
+    }
+    return operation.result();
+  }
+
+  private void queueOperation(PendingOperation<?> operation) {
     operations.add(operation);
     if (operations.size() == 1) {
       simulator.scheduleAction(simulator.drawInteger(2, 60), this::attemptOperation);
     }
-    return operation.result();
   }
 
   private void attemptOperation() {

@@ -81,6 +81,7 @@ record SimulatedDatabaseAccess(
   public CompletableFuture<List<String>> findPrimaries(int clusterIndex) {
     int index = databases.get(clusterIndex).findPrimary(coordinator);
     return answerLater(
+        coordinator.machine.openRoute(),
         index < 0 ? List.of() : List.of(assignment.listNodes(clusterIndex).get(index).name()));
   }
 
@@ -90,6 +91,11 @@ record SimulatedDatabaseAccess(
   }
 
   private <T> CompletableFuture<T> answerLater(T value) {
-    return coordinator.simulator.completeLater(coordinator.simulator.drawInteger(1, 50), value);
+    return answerLater(0, value);
+  }
+
+  private <T> CompletableFuture<T> answerLater(long extraDelayMillis, T value) {
+    return coordinator.simulator.completeLater(
+        extraDelayMillis + coordinator.simulator.drawInteger(1, 50), value);
   }
 }

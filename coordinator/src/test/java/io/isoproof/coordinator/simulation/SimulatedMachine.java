@@ -32,6 +32,9 @@ final class SimulatedMachine {
   /** How much longer its agent's reports take than other messages. */
   int reportDelayMillis;
 
+  /** How long the route to the nodes takes to open for its first search for primaries. */
+  int firstPacketDelayMillis;
+
   boolean hung;
   boolean isolated;
   boolean workersCutOff;
@@ -66,6 +69,7 @@ final class SimulatedMachine {
   private SimulatedAgent agent;
   private boolean powered = true;
   private long lastPid;
+  private long firstPacketMillis = Long.MAX_VALUE;
 
   SimulatedMachine(SimulatedFleet fleet, String name, List<Role> roles) {
     this.fleet = fleet;
@@ -103,6 +107,12 @@ final class SimulatedMachine {
             && other.isOnline()
             && !other.equals(unreachableMachine)
             && !equals(other.unreachableMachine));
+  }
+
+  /** Starts to open the route to the nodes, and returns the rest of its delay. */
+  long openRoute() {
+    firstPacketMillis = Math.min(firstPacketMillis, simulator.getNowMillis());
+    return Math.max(0, firstPacketMillis + firstPacketDelayMillis - simulator.getNowMillis());
   }
 
   boolean isOnline() {

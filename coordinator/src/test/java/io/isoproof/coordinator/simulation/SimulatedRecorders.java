@@ -53,6 +53,9 @@ final class SimulatedRecorders {
     }
   }
 
+  /** How much longer than usual a control record takes to reach a majority. */
+  int controlDelayMillis;
+
   private final RecorderProcess[] processes;
   private final SimulatedHistory history;
   private final List<String> encodedRecords = new ArrayList<>();
