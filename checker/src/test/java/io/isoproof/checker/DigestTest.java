@@ -17,11 +17,15 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.verify.HistoryVerifier;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +74,31 @@ class DigestTest {
         LiveCheck check = new LiveCheck(history, Histories.ALL_MODELS, Histories.MINIMAL_TUNING)) {
       assertThat(check.listIncompleteKeys(Map.of(0, 0L), 10).orElseThrow().get(0).entries())
           .containsExactly(new KeyPage.Entry('x', 2));
+    }
+  }
+
+  @Test
+  void lateReadOfTheOldestKeyRereadsFewBlocks() {
+    recordLines("ax1", "rx1", "info ax2");
+    recordLines(Collections.nCopies(1000, "ry").toArray(String[]::new));
+    recordDigest(computeDigest());
+    recordLines("sweep-pinned rx12");
+    AtomicInteger rereadCount = new AtomicInteger();
+
+    try (HistorySource history = openHistory()) {
+      InvocationHandler counter =
+          (_, method, arguments) -> {
+            rereadCount.addAndGet(method.getName().equals("readOperations") ? 1 : 0);
+            return method.invoke(history, arguments);
+          };
+      HistorySource countedHistory =
+          (HistorySource)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {HistorySource.class}, counter);
+
+      assertThat(Checker.check(countedHistory, Histories.ALL_MODELS).verdict())
+          .isEqualTo(Verdict.VALID);
+      assertThat(rereadCount.get()).isBetween(1, history.getBlockCount() / 10);
     }
   }
 

@@ -133,9 +133,7 @@ public final class LiveBenchmark implements Callable<Integer> {
                 configuration)) {
       RunReplay replay = new RunReplay(run, replayDirectory, recorder::addSegment);
       replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
-      // The answer shows that the checker has caught up.
-      follower.sendRequest(
-          new ListIncompleteKeys(0, replay.getBatchCounts(), Map.of()), IncompleteKeys.class);
+      awaitCatchUp(follower, replay);
       long transactionCount = replay.getTransactionCount();
       Stopwatch stopwatch = new Stopwatch(follower);
       ListDigests digestRequest =
@@ -172,6 +170,17 @@ public final class LiveBenchmark implements Callable<Integer> {
     }
   }
 
+  /** The first answer follows the analysis of all blocks, and the second any overdue work. */
+  private static void awaitCatchUp(FollowerProcess follower, RunReplay replay)
+      throws IOException, InterruptedException {
+    for (long requestId = -2; requestId < 0; requestId++) {
+      follower.sendRequest(
+          new ListIncompleteKeys(requestId, replay.getBatchCounts(), Map.of()),
+          IncompleteKeys.class);
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
   private static void compareWithColdCheck(TestConfiguration configuration, Path run)
       throws IOException {
     CheckOptions options =
@@ -184,7 +193,8 @@ public final class LiveBenchmark implements Callable<Integer> {
               Checker.checkTransactions(history, options),
               RunLog.readFromHistory(history));
       JsonMapper mapper = new JsonMapper();
-      if (!mapper.readTree(ResultsJson.formatReport(report))
+      if (!mapper
+          .readTree(ResultsJson.formatReport(report))
           .equals(mapper.readTree(run.resolve(ResultsJson.FILE_NAME).toFile()))) {
         throw new IllegalStateException("wrong answer: the live and the cold result differ");
       }

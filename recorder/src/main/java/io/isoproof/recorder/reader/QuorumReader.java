@@ -104,7 +104,10 @@ public final class QuorumReader implements StateMachine {
     return cutOff;
   }
 
-  /** Reads up to {@code lengths} as soon as a majority holds them. Replaces the previous call. */
+  /**
+   * Reads up to {@code lengths} as soon as a majority holds them. Replaces the previous call. The
+   * verdict is then near, so later batches wait for their segment for only one poll interval.
+   */
   public void requireLengths(StreamCounts lengths) {
     requiredLengths = lengths;
   }
@@ -248,7 +251,8 @@ public final class QuorumReader implements StateMachine {
 
   private void fetchNextChunk() {
     List<Integer> overdueStreams = listUndeliveredStreams(requiredLengths);
-    if (hasElapsed(dueSinceNanos, SEGMENT_TIMEOUT_NANOS)) {
+    if (hasElapsed(
+        dueSinceNanos, requiredLengths.size() == 0 ? SEGMENT_TIMEOUT_NANOS : POLL_INTERVAL_NANOS)) {
       overdueStreams.addAll(listUndeliveredStreams(dueLengths));
     }
     for (int offset = 0; offset < recorders.size(); offset++) {
