@@ -83,7 +83,8 @@ final class CheckPipeline implements AutoCloseable {
             tuning.maxIdleRanks(),
             tuning.buildLagRanks(),
             tuning.maxDirectFanOut(),
-            tuning.minDistantEdgeCount());
+            tuning.minDistantEdgeCount(),
+            tuning.maxBatchSize());
     inference = new Inference(history, settings, graph, timeline, pool, storage);
     search = new CycleSearch(graph, timeline, pool, policy.searchedTypes(), tuning.visitsPerPage());
     collector =

@@ -19,9 +19,19 @@ record Tuning(
     long buildLagRanks,
     int maxDirectFanOut,
     int minDistantEdgeCount,
+    int maxBatchSize,
     Duration pollInterval) {
   static final Tuning DEFAULT =
-      new Tuning(14, 4 << 14, 4096, 1 << 23, 1 << 21, 4, 1 << 18, Duration.ofMillis(200));
+      new Tuning(
+          14,
+          4 << 14,
+          4096,
+          1 << 23,
+          1 << 21,
+          8,
+          1 << 18,
+          Math.max(32, Runtime.getRuntime().availableProcessors()),
+          Duration.ofMillis(200));
 
   /** Returns how many transactions of a long walk a thread loads at a time. */
   int getWalkSegmentLength() {

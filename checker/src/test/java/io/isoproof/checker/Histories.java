@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  */
 final class Histories {
   /** Every size at its minimum, so that a few transactions cross pages, archive keys and spill. */
-  static final Tuning MINIMAL_TUNING = new Tuning(1, 2, 1, 0, 0, 0, 1, Duration.ZERO);
+  static final Tuning MINIMAL_TUNING = new Tuning(1, 2, 1, 0, 0, 0, 1, 1, Duration.ZERO);
 
   static final CheckOptions ALL_MODELS =
       CheckOptions.forModels(ConsistencyModel.STRICT_SERIALIZABLE)

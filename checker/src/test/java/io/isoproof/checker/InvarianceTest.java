@@ -39,6 +39,7 @@ class InvarianceTest {
         random.nextInt(12),
         random.nextInt(2),
         random.nextInt(1, 16),
+        random.nextInt(1, 5),
         Duration.ZERO);
   }
 

@@ -31,6 +31,7 @@ public final class RandomlyTunedChecker {
         random.nextInt(4),
         random.nextInt(2),
         random.nextInt(1, 8),
+        random.nextInt(1, 5),
         Duration.ZERO);
   }
 }

@@ -48,9 +48,6 @@ import java.util.stream.LongStream;
  * The pipeline's thread owns an instance.
  */
 public final class Inference {
-  /** A partition's state is loaded into cache once for a batch, so batches should not be small. */
-  private static final int MIN_BATCH_SIZE = 32;
-
   private static final int AUXILIARY_VERTICES_PER_TASK = 1024;
 
   private final HistorySource history;
@@ -329,7 +326,8 @@ public final class Inference {
             workers.listValues(),
             worker ->
                 worker.recorder.getCommittedAppendCount()
-                    + worker.finisher.getUnreadIndeterminateCount()),
+                    + worker.finisher.getUnreadIndeterminateCount()
+                    + worker.archive.getUnreadIndeterminateCount()),
         sumOver(
             workers.listValues(),
             worker ->
@@ -368,10 +366,7 @@ public final class Inference {
 
   private List<GroupedBlock> addDecodeTasks(int blockCount, List<WorkerPool.Task> tasks) {
     int batchSize =
-        Math.clamp(
-            settings.getBatchBudgetBytes() / blockBytes,
-            1,
-            Math.max(MIN_BATCH_SIZE, pool.getWorkerCount()));
+        Math.clamp(settings.getBatchBudgetBytes() / blockBytes, 1, settings.maxBatchSize());
     List<GroupedBlock> batch = new ArrayList<>();
     while (batch.size() < batchSize && decodedBlockCount < blockCount) {
       int blockIndex = decodedBlockCount++;
@@ -413,17 +408,8 @@ public final class Inference {
           worker ->
               batch.forEach(block -> shard.linkToEarlierBlocks(block, workers.get(worker).edges)));
     }
-    for (int index = 0; index < partitions.size(); index++) {
-      int partition = index;
-      tasks.add(worker -> analyzePartition(partition, batch, workers.get(worker)));
-    }
-  }
-
-  private void analyzePartition(int partition, List<GroupedBlock> batch, InferenceWorker worker) {
-    for (GroupedBlock block : batch) {
-      partitions
-          .get(partition)
-          .analyzeBlock(block, worker.analyzer, worker.archive, worker.prefetcher);
+    for (KeyPartition partition : partitions) {
+      tasks.add(worker -> partition.analyzeBatch(batch, workers.get(worker)));
     }
   }
 

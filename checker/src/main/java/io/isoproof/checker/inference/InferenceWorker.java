@@ -9,6 +9,7 @@ import io.isoproof.checker.inference.archive.KeyArchive;
 import io.isoproof.checker.inference.finishing.KeyFinisher;
 import io.isoproof.checker.inference.finishing.LostWriteDetector;
 import io.isoproof.checker.inference.grouping.BlockGrouper;
+import io.isoproof.checker.inference.grouping.KeyOrderedGroups;
 import io.isoproof.checker.inference.key.DivergentReads;
 import io.isoproof.checker.inference.rules.DependencyResolver;
 import io.isoproof.checker.inference.rules.ElementRecorder;
@@ -26,6 +27,7 @@ final class InferenceWorker {
   final TransactionBlock block = new TransactionBlock();
   final Long2IntOpenHashMap lastRowsByProcess = new Long2IntOpenHashMap(4, 0.25f);
   final Prefetcher prefetcher = new Prefetcher();
+  final KeyOrderedGroups groups = new KeyOrderedGroups();
   final BlockGrouper grouper;
   final EdgeBuffer edges;
   final DistantEdgeBuffer sweepEdges;

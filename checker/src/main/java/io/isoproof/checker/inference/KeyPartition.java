@@ -9,6 +9,7 @@ import io.isoproof.checker.inference.archive.RangeTotals;
 import io.isoproof.checker.inference.finishing.KeyFinalizer;
 import io.isoproof.checker.inference.finishing.KeyFinisher;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
+import io.isoproof.checker.inference.grouping.KeyOrderedGroups;
 import io.isoproof.checker.inference.key.ActiveKeys;
 import io.isoproof.checker.inference.key.ElementAllocator;
 import io.isoproof.checker.inference.key.KeyState;
@@ -33,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * {@link KeyArchive}. One thread at a time modifies a partition.
  */
 final class KeyPartition {
-  /** How many groups are prefetched together. Their data must fit in the second-level cache. */
+  /**
+   * About this many groups are prefetched together. Their data must fit in the second-level cache.
+   */
   private static final int PREFETCHED_GROUP_COUNT = 128;
 
   private final int partition;
@@ -61,21 +64,22 @@ final class KeyPartition {
     return keyCount;
   }
 
-  /** Applies the groups of this partition. Blocks must be passed in order. */
-  void analyzeBlock(
-      GroupedBlock block, GroupAnalyzer analyzer, KeyArchive archive, Prefetcher prefetcher) {
-    int endGroup = block.partitionOffsets[partition + 1];
-    for (int from = block.partitionOffsets[partition];
-        from < endGroup;
-        from += PREFETCHED_GROUP_COUNT) {
-      int to = Math.min(endGroup, from + PREFETCHED_GROUP_COUNT);
-      block.prefetchGroups(from, to, prefetcher);
-      prefetchKeys(block.keys, from, to, prefetcher);
-      analyzeGroups(block, from, to, analyzer, archive);
+  /** Applies the groups of this partition, key by key. Batches must be passed in order. */
+  void analyzeBatch(List<GroupedBlock> batch, InferenceWorker worker) {
+    KeyOrderedGroups groups = worker.groups;
+    KeyArchive archive = worker.archive;
+    groups.sortGroups(batch, partition);
+    for (int from = 0, to = 0; from < groups.getKeyCount(); from = to) {
+      int endGroup = groups.getFirstGroup(from) + PREFETCHED_GROUP_COUNT;
+      while (to < groups.getKeyCount() && groups.getFirstGroup(to) < endGroup) {
+        to++;
+      }
+      analyzeKeys(groups, from, to, worker);
     }
-    for (KeyState state : activeKeys.selectRetiredStates(block.endRank)) {
+    for (KeyState state : activeKeys.selectRetiredStates(groups.getEndRank())) {
       archiveKey(state, false, archive);
     }
+    groups.releaseBlocks();
     for (KeyState state : activeKeys.selectExcessStates()) {
       archiveKey(state, state.restoredRank > 0, archive);
     }
@@ -214,13 +218,13 @@ final class KeyPartition {
   }
 
   /** Fills {@link #prefetchedStates}. Each loop follows one more reference for all keys. */
-  private void prefetchKeys(long[] keys, int from, int to, Prefetcher prefetcher) {
+  private void prefetchKeys(KeyOrderedGroups groups, int from, int to, Prefetcher prefetcher) {
     long[] inactiveKeys = prefetcher.getBuffer(to - from);
     int inactiveCount = 0;
-    for (int group = from; group < to; group++) {
-      KeyState state = activeKeys.findState(keys[group]);
-      prefetchedStates[group - from] = state;
-      inactiveKeys[inactiveCount] = keys[group];
+    for (int keyIndex = from; keyIndex < to; keyIndex++) {
+      KeyState state = activeKeys.findState(groups.getKey(keyIndex));
+      prefetchedStates[keyIndex - from] = state;
+      inactiveKeys[inactiveCount] = groups.getKey(keyIndex);
       inactiveCount += state == null ? 1 : 0;
     }
     long sum = 0;
@@ -252,33 +256,55 @@ final class KeyPartition {
     return sum;
   }
 
-  private void analyzeGroups(
-      GroupedBlock block, int from, int to, GroupAnalyzer analyzer, KeyArchive archive) {
-    for (int group = from; group < to; group++) {
-      KeyState state = prefetchedStates[group - from];
-      if (state == null) {
-        state = activateKey(block, group, archive);
+  private void analyzeKeys(KeyOrderedGroups groups, int from, int to, InferenceWorker worker) {
+    groups.prefetchGroups(groups.getFirstGroup(from), groups.getFirstGroup(to));
+    prefetchKeys(groups, from, to, worker.prefetcher);
+    for (int keyIndex = from; keyIndex < to; keyIndex++) {
+      analyzeKey(
+          groups, keyIndex, prefetchedStates[keyIndex - from], worker.analyzer, worker.archive);
+    }
+  }
+
+  private void analyzeKey(
+      KeyOrderedGroups groups,
+      int keyIndex,
+      @Nullable KeyState state,
+      GroupAnalyzer analyzer,
+      KeyArchive archive) {
+    int group = groups.getFirstGroup(keyIndex);
+    int endGroup = groups.getFirstGroup(keyIndex + 1);
+    while (state == null) {
+      state = activateKey(groups.getKey(keyIndex), groups, group, archive);
+      if (state == null && ++group == endGroup) {
+        return;
       }
-      if (state != null) {
-        analyzer.analyzeGroup(state, block, block.groupStarts[group], block.groupEnds[group]);
-        activeKeys.countBytes(state);
-        if (state.sweepReader != KeyState.NONE && ActiveKeys.canArchive(state)) {
-          // The sweep has too few ranks for a key to become idle.
-          archiveKey(state, false, archive);
-        }
-      }
+    }
+    analyzer.analyzeGroups(state, groups, group, endGroup);
+    activeKeys.recordUse(state);
+    if (!ActiveKeys.canArchive(state)) {
+      return;
+    }
+    // The sweep has too few ranks for a key to become idle.
+    if (state.sweepReader != KeyState.NONE || activeKeys.isRetired(state, groups.getEndRank())) {
+      archiveKey(state, false, archive);
+    } else if (activeKeys.exceedsBudget()) {
+      // The least recently used keys are those that this batch is about to use.
+      archiveKey(state, true, archive);
     }
   }
 
   /** Returns the new active state of a group's key, or null if the archive absorbed the group. */
-  private @Nullable KeyState activateKey(GroupedBlock block, int group, KeyArchive archive) {
-    long key = block.keys[group];
+  private @Nullable KeyState activateKey(
+      long key, KeyOrderedGroups groups, int group, KeyArchive archive) {
+    GroupedBlock block = groups.getBlock(group);
     long handle = index.getEntry(key);
     if (!ArchiveHandle.isArchived(handle)) {
       keyCount++;
       return activeKeys.addState(key, block.baseRank);
     }
-    long newHandle = archive.tryRecordReads(handle, block, group);
+    long newHandle =
+        archive.tryRecordReads(
+            key, handle, block, groups.getFirstOperation(group), groups.getEndOperation(group));
     if (newHandle != KeyArchive.NOT_RECORDED) {
       index.replaceEntry(key, handle, newHandle);
       archive.updateTotals(key, handle, newHandle);

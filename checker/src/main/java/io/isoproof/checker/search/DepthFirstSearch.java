@@ -118,14 +118,13 @@ final class DepthFirstSearch {
     return status;
   }
 
-  /** Without real-time order, a search reads too little of a page to gain from this. */
+  /** Prefetches the edges of a page and of the next one, which a search from its end enters. */
   void prefetchPage(int pageIndex) {
-    if (!timeline.isUsed()) {
-      return;
+    for (int page = pageIndex; page < Math.min(pageIndex + 2, graph.getPageCount()); page++) {
+      Adjacency adjacency = graph.getPage(page).getAdjacency();
+      prefetcher.prefetchColumn(adjacency.offsets());
+      prefetcher.prefetchColumn(adjacency.edges());
     }
-    Adjacency adjacency = graph.getPage(pageIndex).getAdjacency();
-    prefetcher.prefetchColumn(adjacency.offsets());
-    prefetcher.prefetchColumn(adjacency.edges());
   }
 
   /** Returns the pages with nodes that the last search visited. */

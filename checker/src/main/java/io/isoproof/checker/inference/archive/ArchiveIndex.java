@@ -65,10 +65,15 @@ public final class ArchiveIndex {
     if (tracksIrregularKeys && state.isIrregular()) {
       irregularKeys.addEntry(state.key, KeyState.NONE);
     }
+    if (!state.linksIndeterminateAppends) {
+      listIndeterminateWriters(state, state.restoredRank);
+    }
+  }
+
+  private void listIndeterminateWriters(KeyState state, long minRank) {
     for (int element = state.length; element < state.elements.size(); element++) {
       long append = state.elements.getAppend(element);
-      if (Append.getStatus(append) == Append.INDETERMINATE
-          && Append.getRank(append) >= state.restoredRank) {
+      if (Append.getStatus(append) == Append.INDETERMINATE && Append.getRank(append) >= minRank) {
         finishingList.addEntry(state.key, Append.getRank(append));
       }
     }
@@ -78,6 +83,10 @@ public final class ArchiveIndex {
   public void removeKey(KeyState state, long handle) {
     replaceEntry(state.key, handle, ArchiveHandle.RESTORED);
     state.isListed |= ArchiveHandle.getFinalization(handle) == Finalization.NONE;
+    if (state.linksIndeterminateAppends) {
+      listIndeterminateWriters(state, 0);
+      state.linksIndeterminateAppends = false;
+    }
     state.restoredRank = state.endRank;
   }
 

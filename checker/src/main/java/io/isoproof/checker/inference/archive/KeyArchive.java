@@ -56,7 +56,7 @@ public final class KeyArchive {
     this.sweepEdges = sweepEdges;
     this.allocators = allocators;
     detailsAllocator = allocators.createDetailsAllocator();
-    finalizer = new KeyFinalizer(context.settings(), edges);
+    finalizer = new KeyFinalizer(context, edges);
     summary = new KeySummary(writer, context.graph().getReadAhead());
   }
 
@@ -68,6 +68,11 @@ public final class KeyArchive {
   /** See {@link KeyFinalizer#getUnreadAppendCount}. */
   public long getUnreadAppendCount() {
     return finalizer.getUnreadAppendCount();
+  }
+
+  /** See {@link KeyFinalizer#getUnreadIndeterminateCount}. */
+  public long getUnreadIndeterminateCount() {
+    return finalizer.getUnreadIndeterminateCount();
   }
 
   /**
@@ -100,13 +105,11 @@ public final class KeyArchive {
   }
 
   /**
-   * Records a group without restoring its key, if each of its transactions only read the expected
-   * list, and returns the key's new handle. Otherwise it changes nothing, and returns {@link
-   * #NOT_RECORDED}.
+   * Records the operations {@code [from, to)} without restoring their key, if each of their
+   * transactions only read the expected list, and returns the key's new handle. Otherwise it
+   * changes nothing, and returns {@link #NOT_RECORDED}.
    */
-  public long tryRecordReads(long handle, GroupedBlock block, int group) {
-    int from = block.groupStarts[group];
-    int to = block.groupEnds[group];
+  public long tryRecordReads(long key, long handle, GroupedBlock block, int from, int to) {
     summary.loadSummary(handle);
     for (int operation = from; operation < to; operation++) {
       if (summary.lateReaders.size() + operation - from == MAX_LATE_READER_COUNT
@@ -118,7 +121,7 @@ public final class KeyArchive {
     for (int operation = from; operation < to; operation++) {
       handle =
           recordExpectedRead(
-              block.keys[group],
+              key,
               handle,
               block.getRank(operation),
               OperationHeader.isSweep(block.getHeader(operation)));

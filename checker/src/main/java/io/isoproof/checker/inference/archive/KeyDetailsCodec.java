@@ -18,6 +18,7 @@ final class KeyDetailsCodec {
   private static final int LISTED = 4;
   private static final int SWEPT = 8;
   private static final int HAS_NOTES = 16;
+  private static final int LINKS_INDETERMINATE_APPENDS = 32;
 
   /** These low bits of an append's first integer are its attributes, or 0 if those follow. */
   private static final int SHORT_ATTRIBUTE_BITS = 2;
@@ -47,6 +48,7 @@ final class KeyDetailsCodec {
         (state.ordered ? ORDERED : 0)
             | (state.interleaved ? INTERLEAVED : 0)
             | (state.isListed ? LISTED : 0)
+            | (state.linksIndeterminateAppends ? LINKS_INDETERMINATE_APPENDS : 0)
             | (state.sweepReader != KeyState.NONE ? SWEPT : 0)
             | (state.elements.hasNotes() ? HAS_NOTES : 0));
     writeFields(state);
@@ -63,6 +65,7 @@ final class KeyDetailsCodec {
     state.ordered = (flags & ORDERED) != 0;
     state.interleaved = (flags & INTERLEAVED) != 0;
     state.isListed = (flags & LISTED) != 0;
+    state.linksIndeterminateAppends = (flags & LINKS_INDETERMINATE_APPENDS) != 0;
     readFields(state, (flags & SWEPT) != 0);
     readReaders(state);
     state.firstRank = readRank();

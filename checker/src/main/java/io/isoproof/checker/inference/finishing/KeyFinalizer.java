@@ -3,15 +3,17 @@ package io.isoproof.checker.inference.finishing;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.EdgeSink;
+import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.ElementTable;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.rules.AppendOrderRules;
-import io.isoproof.checker.inference.rules.InferenceSettings;
+import io.isoproof.checker.inference.rules.InferenceContext;
 import it.unimi.dsi.fastutil.Arrays;
+import java.util.function.LongPredicate;
 
 /**
- * Gives a retired key the edges that its unread ok appends are expected to have at the end of the
+ * Gives a retired key the edges that its unread appends are expected to have at the end of the
  * history, while their pages are still in memory. Any other outcome takes the slow path, which
  * reverts them, so no final graph has a wrong edge. One thread owns an instance.
  */
@@ -32,21 +34,29 @@ public final class KeyFinalizer {
   }
 
   private final boolean expectsSweep;
+  private final RankSet observedRanks;
   private final EdgeSink adder;
   private final EdgeSink remover;
   private final UnreadAppendLinker linker;
   private long unreadAppendCount;
+  private long unreadIndeterminateCount;
 
-  public KeyFinalizer(InferenceSettings settings, EdgeBuffer edges) {
-    expectsSweep = settings.expectsSweep();
+  public KeyFinalizer(InferenceContext context, EdgeBuffer edges) {
+    expectsSweep = context.settings().expectsSweep();
+    observedRanks = context.graph().getObservedRanks();
     adder = edges::addEdge;
     remover = edges::removeEdge;
-    linker = new UnreadAppendLinker(settings.maxDirectFanOut());
+    linker = new UnreadAppendLinker(context.settings().maxDirectFanOut());
   }
 
   /** Returns the unread appends of the keys that expect no read, minus those of reverted ones. */
   public long getUnreadAppendCount() {
     return unreadAppendCount;
+  }
+
+  /** Returns how many of those appends belong to indeterminate transactions. */
+  public long getUnreadIndeterminateCount() {
+    return unreadIndeterminateCount;
   }
 
   /** Returns the finalization of a key without adding an edge. */
@@ -58,10 +68,13 @@ public final class KeyFinalizer {
 
   /** Adds the expected edges. It may renumber the elements outside the version order. */
   public Finalization finalizeKey(KeyState state) {
-    if (!state.isResolved() || state.sweepReader != KeyState.NONE || !hasUnreadOkAppend(state)) {
+    if (!state.isResolved() || state.sweepReader != KeyState.NONE) {
       return classifyKey(state);
     }
-    return expectsSweep ? expectRead(state) : expectNoRead(state);
+    if (!expectsSweep) {
+      return expectNoRead(state);
+    }
+    return hasUnreadOkAppend(state) ? expectRead(state) : Finalization.COMPLETE;
   }
 
   /** Undoes the {@link #finalizeKey} of an equal state that returned {@code finalization}. */
@@ -69,7 +82,7 @@ public final class KeyFinalizer {
     switch (finalization) {
       case EXPECTS_READ -> visitExpectedOrder(state, remover);
       case EXPECTS_NO_READ -> {
-        unreadAppendCount -= linker.selectAppends(state, Append::isOk);
+        countUnreadAppends(state, selectAppends(state), -1);
         linker.visitEdges(remover);
       }
       case COMPLETE, NONE -> {}
@@ -109,13 +122,47 @@ public final class KeyFinalizer {
   }
 
   private Finalization expectNoRead(KeyState state) {
-    int appendCount = linker.selectAppends(state, Append::isOk);
+    int indeterminateCount = countUnreadIndeterminateAppends(state, _ -> true);
+    // Other threads add observed ranks but never remove one, so only "all of them" is final.
+    state.linksIndeterminateAppends =
+        indeterminateCount > 0
+            && indeterminateCount
+                == countUnreadIndeterminateAppends(state, observedRanks::contains);
+    if (!state.linksIndeterminateAppends && !hasUnreadOkAppend(state)) {
+      return Finalization.COMPLETE;
+    }
+    int appendCount = selectAppends(state);
     if (linker.needsAuxiliaryVertex()) {
+      state.linksIndeterminateAppends = false;
       return Finalization.NONE;
     }
-    unreadAppendCount += appendCount;
+    countUnreadAppends(state, appendCount, 1);
     linker.visitEdges(adder);
     return Finalization.EXPECTS_NO_READ;
+  }
+
+  private int selectAppends(KeyState state) {
+    return linker.selectAppends(
+        state, state.linksIndeterminateAppends ? Append::mayCommit : Append::isOk);
+  }
+
+  private void countUnreadAppends(KeyState state, int appendCount, int sign) {
+    unreadAppendCount += (long) sign * appendCount;
+    if (state.linksIndeterminateAppends) {
+      unreadIndeterminateCount += (long) sign * countUnreadIndeterminateAppends(state, _ -> true);
+    }
+  }
+
+  private static int countUnreadIndeterminateAppends(KeyState state, LongPredicate writerFilter) {
+    int count = 0;
+    for (int element = state.length; element < state.elements.size(); element++) {
+      long append = state.elements.getAppend(element);
+      if (Append.getStatus(append) == Append.INDETERMINATE
+          && writerFilter.test(Append.getRank(append))) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private Finalization expectRead(KeyState state) {

@@ -78,13 +78,11 @@ public final class GroupedBlock {
   }
 
   /** Prefetches a range of groups. Another thread wrote them, so they are not in this cache. */
-  public void prefetchGroups(int fromGroup, int toGroup, Prefetcher prefetcher) {
+  void prefetchGroups(int fromGroup, int toGroup, Prefetcher prefetcher) {
     prefetcher.prefetchRange(groupStarts, fromGroup, toGroup);
     prefetcher.prefetchRange(groupEnds, fromGroup, toGroup);
     prefetcher.prefetchRange(longestReads, fromGroup, toGroup);
-    prefetcher.prefetchRange(keys, fromGroup, toGroup);
     prefetcher.prefetchRange(operations, groupStarts[fromGroup], groupStarts[toGroup]);
-    prefetchLists(fromGroup, toGroup, prefetcher);
     if (!wideArguments.isEmpty()) {
       prefetchWideArguments(groupStarts[fromGroup], groupStarts[toGroup], prefetcher);
     }
@@ -98,22 +96,6 @@ public final class GroupedBlock {
                 + elements.length)
         + (long) Integer.BYTES
             * ((long) groupStarts.length + groupEnds.length + longestReads.length);
-  }
-
-  private void prefetchLists(int fromGroup, int toGroup, Prefetcher prefetcher) {
-    long sum = 0;
-    for (int group = fromGroup; group < toGroup; group++) {
-      long range = GroupedOperation.decodeNarrowRead(longestReads[group]);
-      int first = Math.min(TransactionBlock.getReadOffset(range), elements.length - 1);
-      int span = Math.max(TransactionBlock.getReadLength(range) - 1, 0);
-      int third = span / 3;
-      sum +=
-          elements[first]
-              + elements[first + third]
-              + elements[first + span - third]
-              + elements[first + span];
-    }
-    prefetcher.consumeSum(sum);
   }
 
   private void prefetchWideArguments(int from, int to, Prefetcher prefetcher) {

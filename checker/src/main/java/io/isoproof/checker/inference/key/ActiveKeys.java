@@ -1,6 +1,5 @@
 package io.isoproof.checker.inference.key;
 
-import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.checker.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,11 +33,10 @@ public final class ActiveKeys {
       new Long2ObjectOpenHashMap<>(4, 0.4f);
   private final List<KeyState> states = new ArrayList<>();
 
-  /** For each of {@link #states}, the rank before which it cannot count as retired. */
+  /** For each of {@link #states}, the rank from which it counts as retired. */
   private final LongArrayList dueRanks = new LongArrayList();
 
   private final List<KeyState> spareStates = new ArrayList<>();
-  private final Prefetcher prefetcher = new Prefetcher();
   private long budgetBytes;
   private long usedBytes;
   private long nextScanRank;
@@ -73,11 +71,20 @@ public final class ActiveKeys {
     return state;
   }
 
-  /** Updates the count of used bytes after a change to {@code state}. */
-  public void countBytes(KeyState state) {
+  /** Updates the count of used bytes and the retirement rank, after a change to {@code state}. */
+  public void recordUse(KeyState state) {
     long byteCount = state.estimateBytes();
     usedBytes += byteCount - state.countedBytes;
     state.countedBytes = byteCount;
+    dueRanks.set(state.activeIndex, canArchive(state) ? computeDueRank(state) : Long.MAX_VALUE);
+  }
+
+  public boolean isRetired(KeyState state, long rank) {
+    return dueRanks.getLong(state.activeIndex) <= rank;
+  }
+
+  public boolean exceedsBudget() {
+    return usedBytes > budgetBytes;
   }
 
   public void removeState(KeyState state) {
@@ -111,21 +118,11 @@ public final class ActiveKeys {
                 (long) states.size() * SCAN_INTERVAL_RANKS_PER_STATE, minIdleRanks, maxIdleRanks);
     allocator.trimSpareArrays(getSpareBytes());
     List<KeyState> retired = new ArrayList<>();
-    long[] dueIndexes = prefetcher.getBuffer(states.size());
-    int dueCount = 0;
     for (int index = 0; index < states.size(); index++) {
-      dueIndexes[dueCount] = index;
-      dueCount += (int) ((dueRanks.getLong(index) - rank - 1) >>> 63);
+      if (dueRanks.getLong(index) <= rank) {
+        retired.add(states.get(index));
+      }
     }
-    for (int index = 0; index < dueCount; index++) {
-      retired.add(states.get((int) dueIndexes[index]));
-    }
-    long sum = 0;
-    for (KeyState state : retired) {
-      sum += state.endRank;
-    }
-    prefetcher.consumeSum(sum);
-    retired.removeIf(state -> !updateDueRank(state, rank));
     return retired;
   }
 
@@ -136,9 +133,9 @@ public final class ActiveKeys {
     allocator.trimSpareArrays(0);
   }
 
-  /** Returns the least recently used states if the budget is exceeded, and otherwise none. */
+  /** Returns the least recently used states if the budget is nearly used up, and otherwise none. */
   public List<KeyState> selectExcessStates() {
-    if (usedBytes <= budgetBytes) {
+    if (usedBytes <= budgetBytes / 16 * 15) {
       return List.of();
     }
     List<KeyState> sorted =
@@ -159,19 +156,15 @@ public final class ActiveKeys {
   }
 
   /**
-   * Returns whether {@code state} counts as retired. After n operations at random times in a period
-   * T, the next one takes longer than x with the probability {@code (1 + x / T)^-n}. So the idle
-   * period follows each key's own rate, whatever the number of live keys is.
+   * Returns the rank from which {@code state} counts as retired. After n operations at random times
+   * in a period T, the next one takes longer than x with the probability {@code (1 + x / T)^-n}. So
+   * the idle period follows each key's own rate, whatever the number of live keys is.
    */
-  private boolean updateDueRank(KeyState state, long rank) {
+  private long computeDueRank(KeyState state) {
     long usedRanks = state.endRank - state.firstRank;
     double exponent = RETIREMENT_CONFIDENCE / Math.max(1, state.operationCount - 1);
     // The first terms of expm1, which is not an intrinsic.
     double factor = exponent * (1 + exponent / 2 * (1 + exponent / 3));
-    long retirementRank =
-        state.endRank + Math.clamp((long) (usedRanks * factor), minIdleRanks, maxIdleRanks);
-    // Further operations can lower that rank, so it is computed again before the key's age doubles.
-    dueRanks.set(state.activeIndex, Math.min(retirementRank, 2 * rank - state.firstRank));
-    return retirementRank <= rank && canArchive(state);
+    return state.endRank + Math.clamp((long) (usedRanks * factor), minIdleRanks, maxIdleRanks);
   }
 }

@@ -100,6 +100,9 @@ public final class KeyState {
   /** Whether the key's {@code FinishingList} has an entry for it without a writer. */
   public boolean isListed;
 
+  /** Whether an archived key's edges include those of its unread indeterminate appends. */
+  public boolean linksIndeterminateAppends;
+
   /** The {@link #endRank} when the key was last restored from the archive, or 0. */
   public long restoredRank;
 
@@ -146,6 +149,7 @@ public final class KeyState {
     shortestSweptLength = 0;
     sweptLength = 0;
     isListed = false;
+    linksIndeterminateAppends = false;
     restoredRank = 0;
   }
 

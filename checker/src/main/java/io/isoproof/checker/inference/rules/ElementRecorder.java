@@ -41,6 +41,8 @@ public final class ElementRecorder {
 
   private long divergentReader;
 
+  private boolean mayBreakAppendOrder;
+
   private long readCount;
 
   private long committedAppendCount;
@@ -66,6 +68,15 @@ public final class ElementRecorder {
     matchedOffset = NO_OFFSET;
     matchedLength = 0;
     divergentOffset = NO_OFFSET;
+    mayBreakAppendOrder = false;
+  }
+
+  /**
+   * Returns whether the group may have given the {@link AppendOrderRules} an element to check.
+   * Their findings cite the key's current witness, which must not depend on the batch size.
+   */
+  boolean mayBreakAppendOrder() {
+    return mayBreakAppendOrder;
   }
 
   /** Logs the pending divergent read. Call this at the end of a group. */
@@ -88,6 +99,7 @@ public final class ElementRecorder {
       throw describeDuplicateAppend(state.key, value, elements.getAppend(element), append);
     }
     elements.setAppend(element, append);
+    mayBreakAppendOrder = true;
     checkReadAppend(state, element);
     return true;
   }
@@ -132,6 +144,8 @@ public final class ElementRecorder {
       findings.addFinding(AnomalyType.INCOMPATIBLE_ORDER, state, rank, state.witness, 0);
       return false;
     }
+    mayBreakAppendOrder |=
+        state.length > 0 && Append.getAttributes(state.getAppendAt(state.length - 1)) != Append.OK;
     for (int index = commonLength; index < length; index++) {
       long value = pool[offset + index];
       int element = state.elements.internElement(value);
@@ -139,7 +153,9 @@ public final class ElementRecorder {
       if (state.isRead(element)) {
         return false;
       }
-      if (!Append.isOk(state.elements.getAppend(element))) {
+      long append = state.elements.getAppend(element);
+      mayBreakAppendOrder |= Append.getAttributes(append) != Append.OK;
+      if (!Append.isOk(append)) {
         recordFirstRead(state, element, rank);
       }
       state.extendOrder(element);

@@ -2,6 +2,7 @@ package io.isoproof.checker.inference.rules;
 
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
+import io.isoproof.checker.inference.grouping.KeyOrderedGroups;
 import io.isoproof.checker.inference.grouping.OperationHeader;
 import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.KeyState;
@@ -15,11 +16,14 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 
 /**
- * Applies a block's operations on one key, and checks the transactions that use the key more than
+ * Applies a batch's operations on one key, and checks the transactions that use the key more than
  * once. One thread owns an instance.
  */
 public final class GroupAnalyzer {
   private static final int NONE = -1;
+
+  /** Bounds the heap of the reads that wait for {@link DependencyResolver#resolveKnownWriters}. */
+  private static final int MAX_UNRESOLVED_OPERATION_COUNT = 4096;
 
   private final FindingSampler findings;
   private final ElementRecorder recorder;
@@ -40,7 +44,28 @@ public final class GroupAnalyzer {
     this.resolver = resolver;
   }
 
-  public void analyzeGroup(KeyState state, GroupedBlock block, int from, int to) {
+  /** Applies the groups {@code [fromGroup, toGroup)}, which belong to the key of {@code state}. */
+  public void analyzeGroups(KeyState state, KeyOrderedGroups groups, int fromGroup, int toGroup) {
+    int unresolvedCount = 0;
+    for (int group = fromGroup; group < toGroup; group++) {
+      GroupedBlock block = groups.getBlock(group);
+      int from = groups.getFirstOperation(group);
+      int to = groups.getEndOperation(group);
+      recordGroup(state, block, from, to);
+      unresolvedCount += to - from;
+      if (group == toGroup - 1
+          || recorder.mayBreakAppendOrder()
+          || unresolvedCount > MAX_UNRESOLVED_OPERATION_COUNT) {
+        resolver.resolveKnownWriters(state);
+        // A retraction assumes that exactly the operations below endRank have been resolved.
+        state.endRank = block.endRank;
+        state.operationCount += unresolvedCount;
+        unresolvedCount = 0;
+      }
+    }
+  }
+
+  private void recordGroup(KeyState state, GroupedBlock block, int from, int to) {
     recorder.beginGroup();
     for (int operation = from; operation < to; ) {
       int header = block.getHeader(operation);
@@ -63,9 +88,6 @@ public final class GroupAnalyzer {
       operation = end;
     }
     recorder.flushDivergentRead(state, block.elements);
-    resolver.resolveKnownWriters(state);
-    state.endRank = block.endRank;
-    state.operationCount += to - from;
   }
 
   private void analyzeTransaction(KeyState state, GroupedBlock block, int from, int to) {

@@ -18,6 +18,8 @@ import io.isoproof.proof.OrderScope;
  * @param maxDirectFanOut the number of readers or of unread appenders of a key up to which they are
  *     linked pairwise and not through an auxiliary vertex
  * @param minDistantEdgeCount the size from which a page gets a new distant part
+ * @param maxBatchSize the most blocks in a batch. A key's state is loaded into the cache once for
+ *     each batch
  */
 public record InferenceSettings(
     OrderScope orderScope,
@@ -32,7 +34,8 @@ public record InferenceSettings(
     long maxIdleRanks,
     long buildLagRanks,
     int maxDirectFanOut,
-    int minDistantEdgeCount) {
+    int minDistantEdgeCount,
+    int maxBatchSize) {
 
   /** A long, in a list that may be half empty. */
   private static final int BYTES_PER_QUEUED_EDGE = 16;

@@ -34,6 +34,7 @@ class ActiveKeysTest {
           state.endRank = rank;
           operationRank += random.nextExponential() * meanGapRanks;
         }
+        keys.recordUse(state);
       } while (keys.selectRetiredStates(rank).isEmpty());
       prematureCount += state.operationCount < 64 ? 1 : 0;
       assertThat(rank - state.endRank).isLessThan(20 * meanGapRanks);
@@ -51,7 +52,7 @@ class ActiveKeysTest {
       for (int value = 0; value < 24; value++) {
         state.elements.internElement(value);
       }
-      keys.countBytes(state);
+      keys.recordUse(state);
     }
 
     assertThat(keys.getStates()).hasSizeBetween(100, 150);
