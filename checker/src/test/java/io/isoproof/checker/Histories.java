@@ -46,7 +46,14 @@ final class Histories {
     return new InMemoryHistory(parseTransactions(lines));
   }
 
+  /** Runs a cold check of a complete {@code history}, and a live check of any other. */
   static CheckResult checkWithTuning(HistorySource history, CheckOptions options, Tuning tuning) {
+    if (history.isComplete()) {
+      try (CheckPipeline pipeline =
+          new CheckPipeline(history, options, tuning, /* isLive= */ false)) {
+        return pipeline.finishCheck();
+      }
+    }
     try (LiveCheck check = new LiveCheck(history, options, tuning)) {
       return check.awaitResult();
     } catch (InterruptedException e) {
