@@ -131,10 +131,7 @@ class DigestEquivalenceTest {
 
   private static CheckResult checkCold(HistorySource history, CheckOptions options, long seed) {
     Tuning tuning = seed % 2 == 0 ? Tuning.DEFAULT : RandomlyTunedChecker.createTuning(~seed);
-    try (CheckPipeline pipeline =
-        new CheckPipeline(history, options, tuning, /* isLive= */ false)) {
-      return pipeline.finishCheck();
-    }
+    return Histories.checkWithTuning(history, options, tuning);
   }
 
   private static String exportHistory(HistorySource history, ExportFilter filter)

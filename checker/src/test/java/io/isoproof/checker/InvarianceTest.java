@@ -68,6 +68,19 @@ class InvarianceTest {
     assertThat(seenTypes).hasSizeGreaterThan(15);
   }
 
+  /** Key x is archived with the edge to its observed writer, and then again without it. */
+  @Test
+  void restoredKeyKeepsTheEdgesOfAnUnreadIndeterminateAppend() {
+    List<RecordedTransaction> transactions =
+        Histories.parseTransactions("ry1", "info ay1 ax1", "ry1 rx", "info ax2");
+    Tuning onePartition = new Tuning(1, 2, transactions.size(), 0, 0, 8, 1, 1, Duration.ZERO);
+
+    CheckResult result =
+        checkWithTuning(new InMemoryHistory(transactions, 1, List.of()), ALL_MODELS, onePartition);
+
+    assertThat(result.proofs()).containsKey(AnomalyType.G_SINGLE_ITEM);
+  }
+
   @Test
   void verdictsDoNotDependOnRanks() {
     for (long seed = 0; seed < SEED_COUNT; seed++) {

@@ -115,7 +115,7 @@ public final class KeyOrderedGroups {
       long range =
           GroupedOperation.decodeNarrowRead(groupFields[group * FIELD_COUNT + LONGEST_READ]);
       int length = TransactionBlock.getReadLength(range);
-      long array = 2L * groupFields[group * FIELD_COUNT + BLOCK_INDEX] << Integer.SIZE;
+      long array = (2L * groupFields[group * FIELD_COUNT + BLOCK_INDEX]) << Integer.SIZE;
       long first = array + TransactionBlock.getReadOffset(range);
       for (int line = 0; line < MAX_PREFETCHED_LINE_COUNT; line++) {
         lines[lineCount + line] = first + Math.min(line * LONGS_PER_CACHE_LINE, length - 1);
