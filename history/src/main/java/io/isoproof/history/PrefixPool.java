@@ -34,6 +34,20 @@ public final class PrefixPool {
     }
   }
 
+  /**
+   * Loads what {@link #addRead} compares first for a key, and returns bits that the caller must
+   * store. The loads depend on no unpredictable branch, so the cache misses of consecutive calls
+   * overlap.
+   */
+  public long prefetchList(int keyIndex) {
+    if (arenaSize == 0) {
+      return 0;
+    }
+    int list = Math.max(0, newestListByKey.getInt(keyIndex));
+    int offset = offsets.getInt(list);
+    return arena[offset] | arena[offset + lengths.getInt(list) / 2];
+  }
+
   /** Returns the index of a list that begins with {@code values[offset, offset + length)}. */
   public int addRead(int keyIndex, long[] values, int offset, int length) {
     int list = findCompatibleList(keyIndex, values, offset, length);

@@ -140,28 +140,22 @@ public final class RequestColumns {
 
   /** Returns the total number of micro-operations. */
   private long computeOperationOffsets(int firstRequest) {
-    int requestCount = headers.size();
-    operationOffsets.size(requestCount + 1);
-    long[] requestHeaders = headers.elements();
-    int[] offsets = operationOffsets.elements();
-    long offset = offsets[firstRequest];
-    for (int index = firstRequest; index < requestCount; index++) {
-      offset += requestHeaders[index] >>> SWEEP_KIND_BITS;
-      offsets[index + 1] = (int) offset;
+    operationOffsets.size(firstRequest + 1);
+    long offset = operationOffsets.getInt(firstRequest);
+    for (int index = firstRequest; index < headers.size(); index++) {
+      offset += headers.getLong(index) >>> SWEEP_KIND_BITS;
+      operationOffsets.add((int) offset);
     }
     return offset;
   }
 
   /** Returns the total number of appends. */
   private int computeValueOffsets(int firstOperation) {
-    int operationCount = kinds.size();
-    valueOffsets.size(operationCount + 1);
-    long[] operationKinds = kinds.elements();
-    int[] offsets = valueOffsets.elements();
-    int offset = offsets[firstOperation];
-    for (int operation = firstOperation; operation < operationCount; operation++) {
-      offset += TransactionBlock.READ - (int) operationKinds[operation];
-      offsets[operation + 1] = offset;
+    valueOffsets.size(firstOperation + 1);
+    int offset = valueOffsets.getInt(firstOperation);
+    for (int operation = firstOperation; operation < kinds.size(); operation++) {
+      offset += TransactionBlock.READ - (int) kinds.getLong(operation);
+      valueOffsets.add(offset);
     }
     return offset;
   }

@@ -10,7 +10,8 @@ import java.util.Arrays;
 /**
  * Encodes a short column as a base, a mask of the bits in which the values' differences from the
  * base are ever set, and those bits of each difference. A value takes at least one bit, so the
- * input's length bounds every count. An empty column takes no bytes.
+ * input's length bounds every count. A single value is only its base, and an empty column takes no
+ * bytes.
  */
 public final class PackedColumns {
   /** A wider value that starts inside a byte would not fit one load, so it takes all 64 bits. */
@@ -22,11 +23,14 @@ public final class PackedColumns {
   private PackedColumns() {}
 
   public static void writeColumn(ByteWriter writer, LongArrayList column) {
-    if (column.isEmpty()) {
-      return;
+    if (column.size() == 1) {
+      writer.writeSigned(column.getLong(0));
+    } else if (column.size() > 1) {
+      writePackedValues(writer, column.elements(), column.size());
     }
-    long[] values = column.elements();
-    int count = column.size();
+  }
+
+  private static void writePackedValues(ByteWriter writer, long[] values, int count) {
     long minimum = Long.MAX_VALUE;
     long commonBits = -1;
     for (int index = 0; index < count; index++) {
@@ -50,10 +54,15 @@ public final class PackedColumns {
    * @throws HistoryFormatException if the input is malformed
    */
   public static void readColumn(ByteReader reader, int count, LongArrayList column) {
-    if (count == 0) {
-      column.clear();
-      return;
+    column.clear();
+    if (count == 1) {
+      column.add(reader.readSigned());
+    } else if (count > 1) {
+      readPackedValues(reader, count, column);
     }
+  }
+
+  private static void readPackedValues(ByteReader reader, int count, LongArrayList column) {
     long base = reader.readSigned();
     long mask = reader.readUnsigned();
     if (mask != normalizeMask(mask)) {

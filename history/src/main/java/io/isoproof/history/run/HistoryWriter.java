@@ -7,6 +7,7 @@ import io.isoproof.history.PendingTasks;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.segment.SegmentEncoder;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.ImportMetadata;
 import io.isoproof.history.storage.RunLayout;
@@ -34,8 +35,12 @@ import java.util.stream.Stream;
  */
 public final class HistoryWriter implements AutoCloseable {
 
-  /** A segment ends when the sum of its batches' {@link Batch#getWeight} exceeds this. */
+  /** A segment ends when the sum of its batches' {@link #weighBatch} exceeds this. */
   private static final int MAX_SEGMENT_WEIGHT = 8 << 20;
+
+  /** Only the executor's threads use these, and they end with the writer. */
+  private static final ThreadLocal<SegmentEncoder> ENCODERS =
+      ThreadLocal.withInitial(() -> new SegmentEncoder(Segments.DEFAULT_COMPRESSION_LEVEL));
 
   private final Path copyDirectory;
   private final int threadCount;
@@ -139,6 +144,11 @@ public final class HistoryWriter implements AutoCloseable {
     executor.close();
   }
 
+  /** One transaction does not pack, so its payload counts in place of its unpacked size. */
+  private static long weighBatch(Batch batch) {
+    return Math.max(batch.payload().length, batch.getWeight() - batch.payload().length);
+  }
+
   private static TransactionBlock copyBlock(TransactionBlock source) {
     TransactionBlock copy = new TransactionBlock();
     copy.copyFrom(source);
@@ -169,7 +179,7 @@ public final class HistoryWriter implements AutoCloseable {
           long weight = 0;
           for (int row = 0; row < rowCount; row++) {
             batches.add(rows.next());
-            weight += batches.getLast().getWeight();
+            weight += weighBatch(batches.getLast());
             if (weight > MAX_SEGMENT_WEIGHT) {
               writeSegment(firstFileNumber + row, batches);
               batches.clear();
@@ -183,7 +193,7 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void bufferBatch(Batch batch) {
     bufferedBatches.add(batch);
-    bufferedWeight += batch.getWeight();
+    bufferedWeight += weighBatch(batch);
     if (bufferedWeight > MAX_SEGMENT_WEIGHT) {
       flushBuffer();
     }
@@ -206,7 +216,7 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void writeSegment(long fileNumber, List<Batch> batches) {
     if (!batches.isEmpty()) {
-      writeFile(RunLayout.getSegmentName(fileNumber), Segments.encode(batches));
+      writeFile(RunLayout.getSegmentName(fileNumber), ENCODERS.get().encodeSegment(batches));
     }
   }
 

@@ -9,7 +9,6 @@ import io.isoproof.history.codec.Deltas;
 import io.isoproof.history.codec.ZigZag;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,38 +41,21 @@ final class RowEncoder {
   private final IntArrayList offsetsByKey = new IntArrayList();
   private int[] batchReads = IntArrays.EMPTY_ARRAY;
 
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
   // By stream index.
   private List<Dictionary> processes = List.of();
   private long[] previousEnds = new long[0];
 
-  /** Numbers values in the order of their first appearance. */
-  private static final class Dictionary {
-    final LongArrayList values = new LongArrayList();
-    final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap(16, 0.5f);
-
-    Dictionary() {
-      indexes.defaultReturnValue(-1);
-    }
-
-    void addIndexes(LongArrayList source, LongArrayList target) {
-      for (int position = 0; position < source.size(); position++) {
-        int index = indexes.putIfAbsent(source.getLong(position), values.size());
-        if (index < 0) {
-          index = values.size();
-          values.add(source.getLong(position));
-        }
-        target.add(index);
-      }
-    }
-  }
-
   void startSegment(int streamCount) {
     Stream.of(batchStreams, batchRowCounts, headers, processIndexes, endDeltas, durations)
         .forEach(LongArrayList::clear);
-    Stream.of(keyIndexes, kinds, values, lengths, keys.values).forEach(LongArrayList::clear);
+    Stream.of(keyIndexes, kinds, values, lengths).forEach(LongArrayList::clear);
     readOperations.clear();
     readLists.clear();
-    keys.indexes.clear();
+    keys.clear();
     pool.clear();
     processes = Stream.generate(Dictionary::new).limit(streamCount).toList();
     previousEnds = new long[streamCount];
@@ -93,7 +75,7 @@ final class RowEncoder {
     kinds.addAll(requests.kinds);
     values.addAll(requests.values);
     keys.addIndexes(requests.keys, keyIndexes);
-    pool.setKeyCount(keys.values.size());
+    pool.setKeyCount(keys.getValues().size());
     addReads(firstOperation, completions);
   }
 
@@ -102,21 +84,21 @@ final class RowEncoder {
     pool.copyElements(elements.elements());
     findNewOffsets();
     columns.writeCount(kinds.size());
-    columns.writeCount(keys.values.size());
+    columns.writeCount(keys.getValues().size());
     columns.writeCount(elements.size());
     columns.writeCount(batchStreams.size());
     List.of(batchStreams, batchRowCounts, headers).forEach(columns::writeColumn);
     LongArrayList allProcesses = new LongArrayList();
-    processes.forEach(dictionary -> allProcesses.addAll(dictionary.values));
+    processes.forEach(dictionary -> allProcesses.addAll(dictionary.getValues()));
     Offsets.writeSizes(
-        columns, processes.stream().mapToInt(dictionary -> dictionary.values.size()));
+        columns, processes.stream().mapToInt(dictionary -> dictionary.getValues().size()));
     List.of(allProcesses, processIndexes, endDeltas, durations, keyIndexes, kinds)
         .forEach(columns::writeColumn);
     for (LongArrayList column : List.of(values, lengths, newOffsets)) {
       columns.writeCount(column.size());
       columns.writeColumn(column);
     }
-    columns.writeColumn(keys.values);
+    columns.writeColumn(keys.getValues());
     columns.writeColumn(elements);
   }
 
@@ -146,6 +128,11 @@ final class RowEncoder {
       batchReads[read] = operation;
       read += (int) kinds.getLong(operation);
     }
+    long bits = 0;
+    for (int read = 0; read < readCount; read++) {
+      bits |= pool.prefetchList((int) keyIndexes.getLong(batchReads[read]));
+    }
+    prefetchedBits = bits;
     int offset = 0;
     for (int read = 0; read < readCount; read++) {
       int operation = batchReads[read];
@@ -166,7 +153,7 @@ final class RowEncoder {
   private void findNewOffsets() {
     newOffsets.clear();
     offsetsByKey.clear();
-    offsetsByKey.size(keys.values.size());
+    offsetsByKey.size(keys.getValues().size());
     for (int read = 0; read < readOperations.size(); read++) {
       int operation = readOperations.getInt(read);
       int offset = pool.getOffset(readLists.getInt(read));

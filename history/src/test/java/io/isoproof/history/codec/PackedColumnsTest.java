@@ -50,7 +50,7 @@ class PackedColumnsTest {
   void refusesAnEmptyMask() {
     ByteReader reader = new ByteReader(new byte[8], 0, 8);
 
-    assertThatThrownBy(() -> PackedColumns.readColumn(reader, 1, new LongArrayList()))
+    assertThatThrownBy(() -> PackedColumns.readColumn(reader, 2, new LongArrayList()))
         .isInstanceOf(HistoryFormatException.class)
         .hasMessage("invalid column mask 0x0");
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 
+import com.sun.management.ThreadMXBean;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.Outcome;
@@ -19,6 +20,7 @@ import io.isoproof.history.batch.Request;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.simulation.SimulatedRun;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -57,6 +59,28 @@ class SegmentsTest {
             .isInstanceOf(HistoryFormatException.class);
       }
     }
+  }
+
+  @Test
+  void allocationIsLinearInTheBatchCountAndSmallOnceBuffersHaveGrown() {
+    int batchCount = 2_000;
+    int rowsPerBatch = 50;
+    List<Batch> batches = new ArrayList<>();
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      for (int row = 0; row < rowsPerBatch; row++) {
+        request.reset(SweepKind.NONE);
+        request.addAppend(sequence, row);
+        request.addRead(row);
+        request.setResult(1, new long[] {1, 2, 3}, 0, 3);
+        addCompletion(encoder.addInvocation(request));
+      }
+      batches.add(new Batch(0, sequence, encoder.finishBatch()));
+    }
+    SegmentEncoder reused = new SegmentEncoder(Segments.DEFAULT_COMPRESSION_LEVEL);
+    long rowCount = (long) batchCount * rowsPerBatch;
+
+    assertThat(measureAllocatedBytes(reused, batches) / rowCount).isLessThan(2_000);
+    assertThat(measureAllocatedBytes(reused, batches) / rowCount).isLessThan(24);
   }
 
   @Test
@@ -233,6 +257,13 @@ class SegmentsTest {
   private void addCompletion(long invocation) {
     encoder.addCompletion(
         new Completion(invocation, Outcome.OK, 0, Timing.of(0, 1), null, null, null), request);
+  }
+
+  private static long measureAllocatedBytes(SegmentEncoder segmentEncoder, List<Batch> batches) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    segmentEncoder.encodeSegment(batches);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private static void assertRoundTrip(List<Batch> batches) {
