@@ -69,7 +69,7 @@ Without the checker, the p99 was 14 ms before and 7.5 to 8.6 ms after, so the ch
 
 A final sweep outran compaction on one core, and the seal then waited 14 s. A recorder now refuses worker batches while 16 logs for each thread are queued, and writers resend them as after a lost message. After a sweep of 5.9 million keys on the shared machine, the seal took 1.0 s. This bounds the backlog but removes no work: the time moves into the sweep. Sealing without compaction was rejected, because the checker would have to compact the logs itself.
 
-The simulator does not reach that limit. With a limit of 1, it passed 5,000 schedules.
+The simulator does not reach that limit. With a limit of 1, it passed 5,000 schedules. Refusal later proved to collapse under overload, and [credits replaced it](recorder-overload.md).
 
 ## Highest rate
 

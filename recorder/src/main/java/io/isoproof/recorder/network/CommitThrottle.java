@@ -23,7 +23,7 @@ final class CommitThrottle implements StateMachine {
   /**
    * Wraps {@code replica}.
    *
-   * @param interval the least time between the first appends of two groups
+   * @param interval the least time between the first batches of two groups
    * @param sleeper blocks the calling thread for a number of nanoseconds
    */
   CommitThrottle(
@@ -36,8 +36,7 @@ final class CommitThrottle implements StateMachine {
 
   @Override
   public void onMessage(Message message, Endpoint sender) {
-    if (!groupOpen
-        && (message instanceof Message.Append || message instanceof Message.MergedAppends)) {
+    if (!groupOpen && hasBatches(message)) {
       groupOpen = true;
       groupStartNanos = timer.getAsLong();
     }
@@ -57,5 +56,15 @@ final class CommitThrottle implements StateMachine {
       sleeper.accept(remainingNanos);
     }
     groupOpen = false;
+  }
+
+  /** A probe needs no sync, so idle writers delay nothing. */
+  private static boolean hasBatches(Message message) {
+    return switch (message) {
+      case Message.Append append -> !append.batches().isEmpty();
+      case Message.MergedAppends merged ->
+          merged.appends().stream().anyMatch(CommitThrottle::hasBatches);
+      default -> false;
+    };
   }
 }

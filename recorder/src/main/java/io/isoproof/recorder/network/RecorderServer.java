@@ -37,7 +37,7 @@ public final class RecorderServer implements AutoCloseable {
   private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration ONE_CORE_BATCH_INTERVAL = Duration.ofNanos(1_100_000);
-  private static final Duration ONE_CORE_COMMIT_INTERVAL = Duration.ofMillis(4);
+  private static final Duration ONE_CORE_COMMIT_INTERVAL = Duration.ofMillis(8);
 
   private final FileDisk disk;
   private final ProtocolLoop loop;

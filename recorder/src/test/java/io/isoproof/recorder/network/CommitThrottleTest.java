@@ -2,6 +2,7 @@ package io.isoproof.recorder.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.StateMachine;
@@ -12,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class CommitThrottleTest implements StateMachine {
-  private static final Message APPENDS = new Message.MergedAppends(List.of());
+  private static final Message.Append APPEND = createAppend(List.of(new byte[1]));
 
   private final List<Long> sleepNanos = new ArrayList<>();
   private long nowNanos;
@@ -36,8 +37,8 @@ final class CommitThrottleTest implements StateMachine {
   @Test
   void sleepsOnceAfterACommitForTheRestOfTheInterval() {
     commitNanos = 30;
-    throttle.onMessage(APPENDS, _ -> {});
-    throttle.onMessage(APPENDS, _ -> {});
+    throttle.onMessage(new Message.MergedAppends(List.of(APPEND)), _ -> {});
+    throttle.onMessage(APPEND, _ -> {});
     throttle.flush();
     throttle.flush();
 
@@ -45,13 +46,18 @@ final class CommitThrottleTest implements StateMachine {
   }
 
   @Test
-  void doesNotSleepAfterASlowCommitOrWithoutAnAppend() {
+  void doesNotSleepAfterASlowCommitOrWithoutABatch() {
+    throttle.onMessage(createAppend(List.of()), _ -> {});
     throttle.onMessage(new Message.Fetch(0, StreamCounts.EMPTY), _ -> {});
     throttle.flush();
     commitNanos = 100;
-    throttle.onMessage(APPENDS, _ -> {});
+    throttle.onMessage(APPEND, _ -> {});
     throttle.flush();
 
     assertThat(sleepNanos).isEmpty();
+  }
+
+  private static Message.Append createAppend(List<byte[]> batches) {
+    return new Message.Append(CrashVector.createInitial(1), 0, 0, batches, 0, 0, 0, 0);
   }
 }
