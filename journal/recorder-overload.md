@@ -6,15 +6,15 @@ Real figures are from `bin/benchmark recording --tls --first-core N`, with each 
 
 ## Roofline
 
-From profiles of the event loop:
+Estimated from profiles of the event loop at 50,000 and 200,000 a second:
 
 | Work | Cost | At 50,000 a second from 10 processes, before |
 |---|---|---|
-| Receive, decrypt, checksum and write a byte | About 4 ns | 0.02 cores |
-| Receive a frame and acknowledge it | About 70 µs, over half of it in the kernel | 0.12 cores for 1,700 frames |
-| Sync the log | Up to 260 µs | The rest of 0.27 to 0.39 cores |
+| Receive, decrypt, checksum and write a byte | At most 6 ns | At most 0.03 cores |
+| Receive a frame and acknowledge it | 80 to 115 µs | 0.14 to 0.20 cores for 1,700 frames |
+| Sync the log | About 260 µs | The rest of 0.27 to 0.39 cores |
 
-Bytes alone would allow millions of transactions a second. Clock samples need one batch in 11 ms from each process, so 10 processes cost at least 0.06 cores, at any rate. The work to remove was therefore frames and syncs.
+Bytes alone would allow millions of transactions a second. Clock samples need one batch in 11 ms from each process, so 10 processes cost at least 0.07 cores, at any rate. The work to remove was therefore frames and syncs.
 
 ## The collapse
 
@@ -70,5 +70,5 @@ With two recorders killed at 200,000 a second and restarted empty, the longest s
 | Idea | Why not |
 |---|---|
 | Decoding batches straight into the log's buffer | At 200,000 a second, allocating and copying payloads takes 0.007 cores, and the whole collector 0.009. The receive path allocates one array for each batch. Relays and writers would have needed reference-counted buffers |
-| Only the first compiler tier | The event loop took 0.22 cores instead of 0.19, and compaction 0.15 instead of 0.09 (one run) |
+| Only the first compiler tier | The event loop took 0.22 cores instead of 0.19, and compaction 0.15 instead of 0.09 (one run each, the latter after a longer warm-up) |
 | Sending promptly to a majority only | It would save a third of the frames, but every failure would cost a timeout |
