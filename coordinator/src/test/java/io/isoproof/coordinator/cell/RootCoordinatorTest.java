@@ -87,6 +87,7 @@ class RootCoordinatorTest {
     long outageEndMillis = Long.MAX_VALUE;
     Kind kind = Kind.VALID;
     Kind kindAfterResumption = Kind.VALID;
+    boolean writesResults = true;
     int startCount;
     private RunManifest cellManifest;
     private long endMillis;
@@ -112,7 +113,7 @@ class RootCoordinatorTest {
     }
 
     private boolean hasResults() {
-      return !cellManifest.standby() || startCount > 1;
+      return writesResults && (!cellManifest.standby() || startCount > 1);
     }
 
     private CoordinatorState createState() {
@@ -292,7 +293,7 @@ class RootCoordinatorTest {
   void validOutcomeWithoutResultsIsUnknown() throws IOException {
     formCells();
     getCoordinator(0, 0).outageStartMillis = CELL_DURATION_MILLIS;
-    getCoordinator(0, 1).outageStartMillis = CELL_DURATION_MILLIS + 5_000;
+    getCoordinator(0, 1).writesResults = false;
 
     assertThat(finishRun()).containsExactly(Kind.UNKNOWN, Kind.VALID);
   }
