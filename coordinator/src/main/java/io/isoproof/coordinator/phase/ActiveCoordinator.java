@@ -216,7 +216,7 @@ final class ActiveCoordinator {
                 manifest.runId(),
                 context.getConfiguration(),
                 context.getPlacement(),
-                log.getLoggedFaults()));
+                log.listInheritedFaults()));
     if (log.findRunStart().isPresent()) {
       messageSink.accept(
           "took over the run in phase %s, with epoch %d".formatted(log.getLastPhase(), epoch));

@@ -8,6 +8,7 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.placement.Placement.Location;
+import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,11 +59,18 @@ public final class PlacementPlanner {
    * Places the recorders and the managed nodes.
    *
    * @param separateRecorders whether each recorder needs an agent of its own
-   * @throws ConfigurationException if the agents lack the roles or the disk space
+   * @throws ConfigurationException if the agents lack the roles or the disk space, or the faults
+   *     are too many
    */
   public Placement planPlacement(boolean separateRecorders, int portsPerNode) {
     if (agents.stream().noneMatch(agent -> agent.roles().contains(Role.WORKER))) {
       throw new ConfigurationException("no connected agent allows the role 'worker'.");
+    }
+    if (configuration.faults().estimateRandomFaultCount(configuration.duration())
+        > ScheduleOptions.MAX_CELL_FAULT_COUNT / configuration.database().countClusters()) {
+      throw new ConfigurationException(
+          "one coordinator would have more than %d faults. Raise faults.interval, or on a fleet fleet.cells."
+              .formatted(ScheduleOptions.MAX_CELL_FAULT_COUNT));
     }
     List<Location> recorders = placeRecorders(separateRecorders);
     requireCheckerAgent(recorders);

@@ -27,6 +27,9 @@ public final class ControlLog {
 
   private static final long STALL_TIMEOUT_MILLIS = 1_000;
 
+  /** The records between two checkpoints. A takeover repeats the faults of up to twice as many. */
+  private static final int CHECKPOINT_RECORD_COUNT = 1_000;
+
   private record PendingRecord(ControlRecord record, long appendMillis) {}
 
   private final EventLoop loop;
@@ -35,6 +38,7 @@ public final class ControlLog {
   private long progressMillis;
   private long lastLatencyMillis;
   private long recordCount;
+  private long checkpointIndex;
   private int requestCount;
   private int epoch;
   private boolean closed;
@@ -101,6 +105,11 @@ public final class ControlLog {
           onDurable.run();
         },
         ControlLog::throwIfFenced);
+    if (recordCount - checkpointIndex >= CHECKPOINT_RECORD_COUNT
+        && !unacknowledgedRecords.containsKey(checkpointIndex)) {
+      checkpointIndex = recordCount;
+      appendRecord(new ControlRecord.Checkpoint(loop.getWallTimeMillis()));
+    }
   }
 
   /** Returns {@code lengths} and the length of this stream, which has a batch for each record. */

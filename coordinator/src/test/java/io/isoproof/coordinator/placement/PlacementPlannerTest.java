@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlacementPlannerTest {
@@ -64,6 +65,24 @@ class PlacementPlannerTest {
         .doesNotHaveDuplicates()
         .noneMatch(nodeCounts::containsKey);
     assertThat(placement.nodes()).map(Location::formatAddress).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void faultLimitAppliesToEachCoordinator() {
+    addAgents("machine", 100, ALL_ROLES);
+    String[] settings = {"duration=2h", "workload.rate=100", "workload.workers=1000"};
+
+    assertThat(planClusters(10, settings).nodes()).isNotEmpty();
+    assertThatThrownBy(() -> planClusters(100, settings))
+        .hasMessageContaining("one coordinator would have more than 100000 faults");
+    assertThatThrownBy(() -> planClusters(1_000, settings))
+        .hasMessageContaining("the run would have more than 1000000 faults");
+  }
+
+  private Placement planClusters(int clusterCount, String... overrides) {
+    return planFleet(
+        Stream.concat(Stream.of("database.clusters=" + clusterCount), Stream.of(overrides))
+            .toArray(String[]::new));
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** A {@link ControlSession} on an event loop of its own, with a timeout on each operation. */
@@ -162,7 +163,11 @@ public final class NetworkControlClient implements ControlClient {
             .formatted(description, loop.getLinks().size(), timeout.toMillis());
     Runnable expire =
         () -> result.completeExceptionally(new RecordingException(Reason.NO_MAJORITY, message));
-    loop.execute(() -> loop.schedule(timeout, expire));
+    loop.execute(
+        () -> {
+          Future<?> timer = loop.startTimer(timeout, expire);
+          var _ = result.whenComplete((_, _) -> timer.cancel(false));
+        });
     return result;
   }
 

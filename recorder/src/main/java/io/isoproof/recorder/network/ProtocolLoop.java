@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -168,7 +169,12 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
   }
 
   void schedule(Duration delay, Runnable event) {
-    var _ = eventLoop.schedule(() -> runEvent(event), delay.toNanos(), TimeUnit.NANOSECONDS);
+    var _ = startTimer(delay, event);
+  }
+
+  /** As {@link #schedule}. Cancelling the returned future releases {@code event}. */
+  Future<?> startTimer(Duration delay, Runnable event) {
+    return eventLoop.schedule(() -> runEvent(event), delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   void scheduleRepeatedly(Duration interval, Runnable event) {

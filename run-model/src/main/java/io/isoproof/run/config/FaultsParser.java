@@ -21,7 +21,7 @@ final class FaultsParser {
       List.of("kind", "role", "target", "shape", "loss-percent", "offset", "cluster");
   static final List<String> SCHEDULED_FAULT_KEYS =
       Stream.concat(Stream.of("at", "duration", "skippable"), FAULT_KEYS.stream()).toList();
-  private static final int MAX_RANDOM_FAULT_COUNT = 100_000;
+  private static final int MAX_RUN_FAULT_COUNT = 1_000_000;
   private static final List<TargetSelector> SELECTORS =
       List.copyOf(EnumSet.complementOf(EnumSet.of(TargetSelector.NAMED)));
 
@@ -62,22 +62,23 @@ final class FaultsParser {
         defaultKinds
             ? listDefaultFaults()
             : section.getList("random").stream().map(this::parseRandomFault).toList();
-    if (!randomFaults.isEmpty()
-        && runDuration.dividedBy(interval.plus(duration)) > MAX_RANDOM_FAULT_COUNT / clusterCount) {
+    ScheduleOptions options =
+        new ScheduleOptions(
+            randomFaults,
+            interval,
+            duration,
+            section.getList("schedule").stream()
+                .map(entry -> parseScheduledFault(entry, duration))
+                .toList(),
+            defaultKinds);
+    // A cell has at least one cluster.
+    long maxCount =
+        Math.min(MAX_RUN_FAULT_COUNT, (long) clusterCount * ScheduleOptions.MAX_CELL_FAULT_COUNT);
+    if (options.estimateRandomFaultCount(runDuration) > maxCount / clusterCount) {
       throw section.createError(
-          "interval",
-          "the run would have more than "
-              + MAX_RANDOM_FAULT_COUNT
-              + " faults. Raise the interval.");
+          "interval", "the run would have more than " + maxCount + " faults. Raise the interval.");
     }
-    return new ScheduleOptions(
-        randomFaults,
-        interval,
-        duration,
-        section.getList("schedule").stream()
-            .map(entry -> parseScheduledFault(entry, duration))
-            .toList(),
-        defaultKinds);
+    return options;
   }
 
   private List<FaultSpecification> listDefaultFaults() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(ControlRecord.CoordinatorStarted.class),
+  @JsonSubTypes.Type(ControlRecord.Checkpoint.class),
   @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.RecorderReplaced.class),
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface ControlRecord
     permits ControlRecord.CoordinatorStarted,
+        ControlRecord.Checkpoint,
         ControlRecord.PhaseStarted,
         ControlRecord.AgentLocated,
         ControlRecord.RecorderReplaced,
@@ -78,8 +80,9 @@ public sealed interface ControlRecord
   /**
    * The first record of each control stream.
    *
-   * @param faults every fault that this coordinator read after fencing its predecessors. The list
-   *     replaces their records, whose unacknowledged tails may or may not reach the sealed history.
+   * @param faults the faults that this coordinator read after fencing its predecessors, except
+   *     those whose heal a {@link Checkpoint} shows to be durable. The list replaces their records,
+   *     whose unacknowledged tails may or may not reach the sealed history.
    */
   record CoordinatorStarted(
       long timeMillis,
@@ -89,6 +92,9 @@ public sealed interface ControlRecord
       Placement placement,
       List<FaultRecord> faults)
       implements ControlRecord {}
+
+  /** A majority had acknowledged the stream's previous checkpoint, or else its first record. */
+  record Checkpoint(long timeMillis) implements ControlRecord {}
 
   /**
    * A phase transition.

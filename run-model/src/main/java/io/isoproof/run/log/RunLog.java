@@ -35,9 +35,6 @@ public final class RunLog {
   /** A workload ends at most this long after its last sample. */
   private static final long MAX_UNSAMPLED_MILLIS = 2_000;
 
-  private static final String SAMPLE_PREFIX =
-      "{\"type\":\"" + MetricsSample.class.getSimpleName() + "\"";
-
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
   private final Map<String, String> directoriesByAgent = new HashMap<>();
@@ -51,7 +48,7 @@ public final class RunLog {
   private final Map<Integer, ClusterStartEnded> startsByClusterIndex = new HashMap<>();
   private final List<MetricsSample> samples = new ArrayList<>();
 
-  private final SortedMap<Integer, FaultRecord> faultsById = new TreeMap<>();
+  private final LoggedFaults faults = new LoggedFaults();
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
   private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
   private final Map<Integer, ClusterSwept> sweepsByClusterIndex = new HashMap<>();
@@ -76,20 +73,9 @@ public final class RunLog {
     return new RunLog(records.stream().map(ControlRecord::decodeJson).toList());
   }
 
-  /**
-   * As {@link #decodeRecords}, but keeps only the last of consecutive samples, which are nearly all
-   * of a long log. Only {@link #getSamples} differs.
-   */
+  /** As {@link #decodeRecords}, but faster. {@link #getSamples} has only the last of each phase. */
   public static RunLog decodeLatestState(List<String> records) {
-    return decodeRecords(
-        IntStream.range(0, records.size())
-            .filter(
-                index ->
-                    index + 1 == records.size()
-                        || !records.get(index).startsWith(SAMPLE_PREFIX)
-                        || !records.get(index + 1).startsWith(SAMPLE_PREFIX))
-            .mapToObj(records::get)
-            .toList());
+    return decodeRecords(SupersededRecords.selectLatestRecords(records));
   }
 
   /** Replays a history's control streams. The log of an imported history has no run start. */
@@ -102,15 +88,15 @@ public final class RunLog {
       case CoordinatorStarted start -> {
         coordinatorStarts.add(start);
         progressTimeMillis = null;
-        faultsById.clear();
-        start.faults().forEach(this::applyRecord);
+        faults.addTakeover(start.faults());
       }
-      case FaultRecord fault -> faultsById.put(fault.id(), fault);
+      case ControlRecord.Checkpoint _ -> faults.addCheckpoint();
+      case FaultRecord fault -> faults.addRecord(fault);
       case FaultSkipped skip -> {
-        faultsById.remove(skip.faultId());
+        faults.removeFault(skip.faultId());
         skippedFaultsById.put(skip.faultId(), skip);
       }
-      case ControlRecord.IntentWithdrawn withdrawal -> faultsById.remove(withdrawal.faultId());
+      case ControlRecord.IntentWithdrawn withdrawal -> faults.removeFault(withdrawal.faultId());
       case PhaseStarted phase -> {
         if (getLastPhase() == RunPhase.RUNNING && progressTimeMillis != null) {
           workloadMillis +=
@@ -293,12 +279,17 @@ public final class RunLog {
 
   /** Returns the last logged state of each fault, in schedule order. */
   public List<FaultRecord> getLoggedFaults() {
-    return List.copyOf(faultsById.values());
+    return List.copyOf(faults.getFaults());
+  }
+
+  /** Returns the {@link CoordinatorStarted#faults} of a coordinator that has read this log. */
+  public List<FaultRecord> listInheritedFaults() {
+    return faults.listInheritedFaults();
   }
 
   /** Returns the faults of a run that has ended. Each is either healed or stuck. */
   public List<FaultRecord> getFaults() {
-    return faultsById.values().stream()
+    return faults.getFaults().stream()
         .map(
             fault ->
                 switch (fault.state()) {
@@ -316,7 +307,7 @@ public final class RunLog {
    */
   public List<FaultSkipped> getSkippedFaults() {
     return skippedFaultsById.values().stream()
-        .filter(skip -> !faultsById.containsKey(skip.faultId()))
+        .filter(skip -> !faults.containsFault(skip.faultId()))
         .toList();
   }
 

@@ -35,6 +35,9 @@ public record ScheduleOptions(
   public static final ScheduleOptions NONE =
       new ScheduleOptions(List.of(), DEFAULT.interval(), DEFAULT.duration(), List.of());
 
+  /** The most random faults of one coordinator, whose successor reads the records of all. */
+  public static final int MAX_CELL_FAULT_COUNT = 100_000;
+
   /** The largest relative deviation of a random interval or duration from its mean. */
   static final double JITTER = 0.2;
 
@@ -45,6 +48,11 @@ public record ScheduleOptions(
       Duration duration,
       List<ScheduledFault> fixedFaults) {
     this(randomFaults, interval, duration, fixedFaults, false);
+  }
+
+  /** Returns about how many random faults each cluster gets in {@code runDuration}. */
+  public long estimateRandomFaultCount(Duration runDuration) {
+    return randomFaults.isEmpty() ? 0 : runDuration.dividedBy(interval.plus(duration));
   }
 
   /** Returns whether any fault cuts worker processes from the recorders. */

@@ -38,15 +38,17 @@ class RunLogTest {
   }
 
   @Test
-  void latestStateOmitsOnlySamplesThatAnotherFollows() {
+  void latestStateOmitsOnlyRecordsThatALaterOneReplaces() {
     List<String> records =
         Stream.of(
                 createStart(1),
                 new ControlRecord.PhaseStarted(0, RunPhase.RUNNING, null),
                 createSample(1_000),
+                INTENT,
                 createSample(2_000),
                 new ControlRecord.PhaseStarted(2_500, RunPhase.HEALING, null),
                 createSample(3_000),
+                INTENT.toHealed(3_500),
                 createSample(4_000))
             .map(ControlRecord::encodeJson)
             .toList();
@@ -54,6 +56,8 @@ class RunLogTest {
     RunLog log = RunLog.decodeLatestState(records);
 
     assertThat(log.getSamples()).containsExactly(createSample(2_000), createSample(4_000));
+    assertThat(log.getFaults()).containsExactly(INTENT.toHealed(3_500));
+    assertThat(SupersededRecords.selectLatestRecords(records)).hasSize(records.size() - 3);
     assertThat(log.getWorkloadMillis())
         .isEqualTo(RunLog.decodeRecords(records).getWorkloadMillis())
         .isEqualTo(2_500);
