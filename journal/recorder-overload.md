@@ -36,7 +36,19 @@ A full compaction backlog made a recorder drop batches without a reply. Writers 
 | A recorder that lags | Writers supply it for 5 s, and then it copies segments, which need no compaction | Retention by bytes alone: 16 MiB are half a minute, which a replacement would have to compact |
 | Load on the source of a catch-up | Requests are spaced by the source's backlog | A fixed limit, which would slow the refill of a night from an idle peer |
 
-The three catch-up changes were not simulated separately. **Limit:** a recorder that is too slow for the load stays 1 to 4 s behind. If the majority then needs it, writers wait until it has caught up.
+Those catch-up changes were not simulated separately.
+
+### A slow minority
+
+The first spacing allowed six requests a second at a full backlog, but 320,000 transactions a second fill five logs. A pinned run at 450,000 that lost two recorders stalled some streams for 19 s; its cause was not isolated. The simulation then got three recorders of twice the speed, under overload:
+
+| Cumulative change | Batches a second, 4 / 10 / 40 writers | Longest stall, s | Lag of a slow recorder |
+|---|---|---|---|
+| None | 700 / 920 / 900 | 2.5 | Up to 5 s, and 49 logs |
+| The spacing follows the writers' permitted rate, and a busy peer is asked for no logs | 910 / 950 / 900 | 0.2 | Unbounded in one case: it copied from the other slow recorder |
+| A peer that lags is the last choice | 980 / 990 / 940 | 0.5 | 1 to 5 s |
+
+**Limit:** if the majority comes to need a recorder that has been too slow for the load, writers wait until it has caught up: 3.6 to 4.8 s in the simulation. **Wrong guess:** that writers should then retain their batches for longer. That stalled them for up to 7.4 s, because a peer's segments need no compaction.
 
 ## Each change's gain
 

@@ -92,7 +92,7 @@ public sealed interface Message {
    * @param complete the disk has been caught up at some time and has shown no damage since
    * @param active this incarnation has caught up; only then is the summary a vote
    * @param sealStored the disk holds the seal of {@code group} and every batch that it names
-   * @param backlogPercentage the logs that await compaction, as a percentage of their limit
+   * @param fetchIntervalMillis the least time between a peer's requests; 0 unless compaction lags
    */
   record Summary(
       int recorder,
@@ -100,7 +100,7 @@ public sealed interface Message {
       boolean complete,
       boolean active,
       boolean sealStored,
-      int backlogPercentage,
+      int fetchIntervalMillis,
       StreamCounts lengths,
       StreamCounts invocationCounts)
       implements Message {

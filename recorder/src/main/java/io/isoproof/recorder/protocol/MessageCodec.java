@@ -183,7 +183,7 @@ public final class MessageCodec {
         .writeBoolean(summary.complete())
         .writeBoolean(summary.active())
         .writeBoolean(summary.sealStored())
-        .writeInt(summary.backlogPercentage())
+        .writeInt(summary.fetchIntervalMillis())
         .writeCounts(summary.lengths())
         .writeCounts(summary.invocationCounts());
   }
@@ -195,7 +195,7 @@ public final class MessageCodec {
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readIndex(101),
+        reader.readIndex(Integer.MAX_VALUE),
         reader.readCounts(),
         reader.readCounts());
   }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Paces the writers of worker streams to the rate of compaction (journal/recorder-overload.md).
@@ -14,16 +15,13 @@ import java.util.function.LongSupplier;
  * covers that batch, so writers resume in the order of their batches.
  */
 final class AdmissionControl {
-  /** The credit that accrues in this time equals the headroom. */
-  private static final double HEADROOM_NANOS = Duration.ofMillis(500).toNanos();
-
   /** Covers a writer that resumes one tick and one round trip late. */
   private static final double BURST_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Exceeds the probe interval, so that the next probe's reply renews a pause before it ends. */
   private static final double MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final LongSupplier headroom;
+  private final Supplier<CompactionBacklog> backlog;
   private final LongSupplier timer;
 
   /** The value of {@code storedWeight} after each stream's last batch. */
@@ -33,8 +31,8 @@ final class AdmissionControl {
   private double totalCredit;
   private long updateNanos;
 
-  AdmissionControl(LongSupplier headroom, LongSupplier timer) {
-    this.headroom = headroom;
+  AdmissionControl(Supplier<CompactionBacklog> backlog, LongSupplier timer) {
+    this.backlog = backlog;
     this.timer = timer;
     updateNanos = timer.getAsLong();
     totalCredit = getCreditPerNano() * BURST_NANOS;
@@ -63,6 +61,6 @@ final class AdmissionControl {
   }
 
   private double getCreditPerNano() {
-    return headroom.getAsLong() / HEADROOM_NANOS;
+    return backlog.get().computeCreditPerNano();
   }
 }

@@ -8,12 +8,14 @@ import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.StreamIds;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +34,13 @@ final class CatchUp {
   /** Covers the probe interval of 1,000 writers. */
   private static final long WRITER_TIMEOUT_NANOS = Duration.ofMillis(1200).toNanos();
 
-  /** A source whose backlog is full gets six requests a second. */
-  private static final long REQUEST_INTERVAL_NANOS_PER_BACKLOG_PERCENT = 1_600_000;
-
   /** A peer's last two summaries. Batches newer than {@code previous} are probably in transit. */
   private record PeerLengths(
-      StreamCounts previous, StreamCounts latest, int backlogPercentage, long receiveNanos) {}
+      StreamCounts previous,
+      StreamCounts latest,
+      long previousTotal,
+      int fetchIntervalMillis,
+      long receiveNanos) {}
 
   private final List<? extends Endpoint> recorders;
   private final Storage storage;
@@ -45,6 +48,7 @@ final class CatchUp {
   private final Map<Integer, PeerLengths> peers = new TreeMap<>();
   private final Int2LongMap deliveryNanosByStream = new Int2LongOpenHashMap();
   private boolean fetching;
+  private boolean segmentsOnly;
   private boolean installing;
 
   /** Whether a request awaits the end of its source's request interval. */
@@ -82,7 +86,8 @@ final class CatchUp {
         new PeerLengths(
             previous,
             summary.lengths(),
-            summary.backlogPercentage(),
+            known == null ? 0 : known.latest().getTotal(),
+            summary.fetchIntervalMillis(),
             environment.readTimerNanos()));
     requestMissingBatches();
   }
@@ -109,7 +114,13 @@ final class CatchUp {
     }
     timeoutNanos = MIN_TIMEOUT_NANOS;
     if (reply.batches().isEmpty() && reply.segment().length == 0) {
-      abandonSource();
+      if (segmentsOnly) {
+        // The source has yet to compact the next log, so the next tick asks again.
+        fetching = false;
+        throttled = true;
+      } else {
+        abandonSource();
+      }
       return;
     }
     fetching = false;
@@ -174,25 +185,57 @@ final class CatchUp {
 
   private void requestBatchesAfter(IntToLongFunction localLengths) {
     throttled = false;
-    for (int i = 0; i < recorders.size() && !fetching; i++) {
-      int candidate = (source + i) % recorders.size();
+    PeerLengths peer = fetching ? null : selectSource(localLengths);
+    if (peer == null) {
+      return;
+    }
+    throttled =
+        environment.readTimerNanos() - requestNanos
+            < TimeUnit.MILLISECONDS.toNanos(peer.fetchIntervalMillis());
+    if (!throttled) {
+      fetching = true;
+      requestId = environment.random().nextLong();
+      requestNanos = environment.readTimerNanos();
+      Fetch fetch = createFetch(findMissing(localLengths, peer.latest()), peer);
+      segmentsOnly = fetch.segmentsOnly();
+      recorders.get(source).send(fetch);
+    }
+  }
+
+  /** Moves on to the first peer that has missing batches, if possible to one that does not lag. */
+  private @Nullable PeerLengths selectSource(IntToLongFunction localLengths) {
+    PeerLengths selected = null;
+    int firstCandidate = source;
+    for (int i = 0; i < recorders.size() && (selected == null || isLagging(selected)); i++) {
+      int candidate = (firstCandidate + i) % recorders.size();
       PeerLengths peer = peers.get(candidate);
       if (peer != null
           && isReachable(peer)
+          && (selected == null || !isLagging(peer))
           && findMissing(localLengths, peer.previous()).size() > 0) {
+        selected = peer;
         source = candidate;
-        throttled =
-            environment.readTimerNanos() - requestNanos
-                < peer.backlogPercentage() * REQUEST_INTERVAL_NANOS_PER_BACKLOG_PERCENT;
-        if (throttled) {
-          return;
-        }
-        fetching = true;
-        requestId = environment.random().nextLong();
-        requestNanos = environment.readTimerNanos();
-        recorders.get(source).send(new Fetch(requestId, findMissing(localLengths, peer.latest())));
       }
     }
+    return selected;
+  }
+
+  /** Returns whether {@code peer} holds fewer batches than another did one summary earlier. */
+  private boolean isLagging(PeerLengths peer) {
+    long total = peer.latest().getTotal();
+    return peers.values().stream().anyMatch(other -> other.previousTotal() > total);
+  }
+
+  /**
+   * Control streams go first, because a peer serves its open logs only after its closed files. A
+   * peer whose compaction lags is not asked for worker logs, which cost both ends far more.
+   */
+  private Fetch createFetch(StreamCounts firstSequences, PeerLengths peer) {
+    Map<Integer, Long> controlSequences = firstSequences.toMap();
+    controlSequences.keySet().removeIf(stream -> !StreamIds.isControl(stream));
+    return controlSequences.isEmpty()
+        ? new Fetch(requestId, peer.fetchIntervalMillis() > 0, firstSequences)
+        : new Fetch(requestId, StreamCounts.copyOf(controlSequences));
   }
 
   private boolean isWriterDelivering(int stream) {

@@ -88,9 +88,7 @@ public final class Replica implements StateMachine {
     recovery = new Recovery(index, recorders.size(), storage);
     catchUp = new CatchUp(index, recorders, storage, environment);
     writers = new WriterCounter(environment.readTimerNanos());
-    admission =
-        new AdmissionControl(
-            () -> storage.getCompactionBacklog().getHeadroom(), environment.timer());
+    admission = new AdmissionControl(storage::getCompactionBacklog, environment.timer());
     group = storage.getState().group();
     // The directory of an earlier placement lacks what the machines in between acknowledged.
     complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
@@ -369,7 +367,7 @@ public final class Replica implements StateMachine {
         complete,
         isActive(),
         isSealStored(),
-        storage.getCompactionBacklog().getPercentage(),
+        storage.getCompactionBacklog().computeFetchIntervalMillis(),
         storage.getLengths(),
         invocations.getCounts());
   }

@@ -45,7 +45,7 @@ final class Compactor {
 
   CompactionBacklog getBacklog(long weightPerLog) {
     return new CompactionBacklog(
-        weightPerLog * queuedLogs.size(), weightPerLog * MAX_QUEUED_LOGS_PER_THREAD * parallelism);
+        queuedLogs.size(), MAX_QUEUED_LOGS_PER_THREAD * parallelism, weightPerLog);
   }
 
   void runWhenIdle(Runnable action) {

@@ -76,8 +76,8 @@ final class OneCoreRecorder {
     return disk.listFiles().stream().filter(name -> name.endsWith(RunLayout.LOG_SUFFIX)).count();
   }
 
-  void halveSpeed() {
-    sliceCpuMicros /= 2;
+  void setSpeed(double factor) {
+    sliceCpuMicros = (long) (factor * SLICE_MICROS);
   }
 
   void destroy() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.simulation.OverloadSimulation.Measurement;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,18 +33,32 @@ final class OverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 10, 40})
   void slowMinorityNeitherLowersTheRateNorFallsEverFurtherBehind(int writerCount) {
-    double rate = 0.7 * BEST_RATE;
-    OverloadSimulation simulation = new OverloadSimulation(SEED, writerCount, rate);
-    simulation.getRecorder(0).halveSpeed();
-    simulation.getRecorder(1).halveSpeed();
+    double rate = 2 * BEST_RATE;
+    OverloadSimulation simulation = new OverloadSimulation(SEED, writerCount, 2 * rate);
+    IntStream.range(2, 5).forEach(index -> simulation.getRecorder(index).setSpeed(2));
+    simulation.runFor(10);
 
-    for (int period = 0; period < 8; period++) {
+    for (int period = 0; period < 5; period++) {
       Measurement measurement = simulation.runFor(10);
-      assertThat(measurement.batchCounts()).allMatch(count -> count > 0.9 * rate);
-      assertThat(measurement.copiesPerBatch()).isLessThan(1.02);
-      assertThat(simulation.getRecorder(0).getReplica().getStatus().missingBatchCount())
-          .isLessThan((long) (6 * rate));
+      long missingCount = simulation.getRecorder(0).getReplica().getStatus().missingBatchCount();
+      assertThat(measurement.longestStallMillis()).isLessThan(1000);
+      assertThat(measurement.computeRate()).isGreaterThan(0.8 * rate);
+      assertThat(missingCount).isLessThan((long) (6 * rate));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 26, 32})
+  void laggingRecorderSoonServesAllWritersOnceTheMajorityNeedsIt(int failureSecond) {
+    OverloadSimulation simulation = new OverloadSimulation(SEED, 10, 0.7 * BEST_RATE);
+    simulation.getRecorder(2).setSpeed(0.5);
+    simulation.runFor(failureSecond);
+    simulation.getRecorder(0).destroy();
+    simulation.getRecorder(1).destroy();
+
+    simulation.runFor(8);
+
+    assertThat(simulation.runFor(10).longestStallMillis()).isLessThan(1000);
   }
 
   @ParameterizedTest

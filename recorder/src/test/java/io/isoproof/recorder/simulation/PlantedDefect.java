@@ -88,7 +88,7 @@ enum PlantedDefect {
           summary.complete(),
           summary.active(),
           summary.sealStored(),
-          summary.backlogPercentage(),
+          summary.fetchIntervalMillis(),
           summary.lengths(),
           summary.invocationCounts());
     }

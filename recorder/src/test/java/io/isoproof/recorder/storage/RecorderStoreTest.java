@@ -204,7 +204,7 @@ final class RecorderStoreTest {
   void reportsAFullBacklogUntilCompactionCatchesUp() throws IOException {
     RecorderStore store = openStore("a");
     for (int sequence = 0;
-        sequence < 10_000 && store.getCompactionBacklog().getHeadroom() > 0;
+        sequence < 10_000 && store.getCompactionBacklog().countFreeLogs() > 0;
         sequence++) {
       store.append(TestBatches.createBatch(0, sequence));
     }
@@ -214,7 +214,7 @@ final class RecorderStoreTest {
         .filteredOn(name -> name.endsWith(".log"))
         .hasSize(Compactor.MAX_QUEUED_LOGS_PER_THREAD + 2);
     executor.runAllTasks();
-    assertThat(store.getCompactionBacklog().weight()).isZero();
+    assertThat(store.getCompactionBacklog().logCount()).isZero();
   }
 
   @Test
