@@ -12,7 +12,28 @@ A fenced coordinator can leave unacknowledged records. Its successor may not see
 |---|---|
 | Put the epoch in fault IDs | Rejected on paper: it avoids collisions, but the orphan intent still reads as stuck |
 | The successor lists the open faults' IDs | Rejected on paper: a heal that only the successor saw can be missing from the sealed history |
-| The successor's first record holds every fault that it read, and replaces all earlier fault records | Chosen. Replay needs two lines. An intent that it did not see was never acknowledged, so it was never applied |
+| The successor's first record holds every fault that it read, and replaces all earlier fault records | Built first. An intent that it did not see was never acknowledged, so it was never applied. After two hours of ten clusters the record had 6.3 MB, and it would exceed a batch near 65,000 faults |
+| It omits the faults below the first open one | Rejected on paper: one fault on a lost machine stays open all night |
+| It omits the heals that precede an applied fault's intent, which must have been durable | Rejected on paper: it needs the intents, which a takeover does not decode |
+| It omits the heals before the last checkpoint but one. A coordinator logs a checkpoint every 1,000 records, once the previous one is acknowledged | Chosen: 128 kB in the same run. Replay keeps healed faults and replaces the others, which also reads the earlier format |
+
+## A takeover after two hours
+
+`LongRunScenarioTest` with 7,200 s simulates ten three-node clusters, whose coordinator crashes 20 s before the end. Of 11,990 faults none was skipped, and 4 were late or without effect. Its log had 61,000 records and 34 MB, which take 8 MB on a recorder. Nine-node clusters have more targets, so their logs are larger.
+
+That log was then written to three real recorders without worker streams, and read by a new JVM on one core of a loaded machine:
+
+| Step | Three runs |
+|---|---|
+| Acquire the epoch and read the log | 1.9 to 2.2 s |
+| Decode it | 2.9 to 4.0 s |
+| Decode every record of a file | 3.3 to 4.0 s |
+| Decode only the last sample of a phase and the last record of a fault, alternately with the above | 2.2 to 2.9 s, of which loading Jackson takes about 2 s |
+| Heap with the text, and after it is released | 93 and 17 MB |
+
+Skipping only consecutive samples had gained 0.3 to 0.6 s, because fault records lie between them. The log repeated eight times, with 96,000 faults, took 7.1 s and 395 MB. One coordinator therefore keeps the limit of 100,000 faults, and a run may have 1,000,000.
+
+Each appended record also left its timeout of a day in the control client's timer queue. That timer is now cancelled.
 
 ## Results
 
