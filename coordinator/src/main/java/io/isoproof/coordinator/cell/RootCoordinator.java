@@ -44,7 +44,7 @@ public final class RootCoordinator {
   private final List<CellFollower> cells = new ArrayList<>();
   private int pollCount;
   private int lastAnsweredPoll;
-  private long lastAnswerMillis;
+  private long lastAnswerRunningMillis;
 
   /** The manifest of {@code host} has the cells. */
   public RootCoordinator(EventLoop loop, Fleet fleet, CoordinatorHost host) throws IOException {
@@ -56,7 +56,7 @@ public final class RootCoordinator {
     for (Cell cell : manifest.listCells()) {
       cells.add(new CellFollower(loop, fleet, host, cell, section.joinTimeout()));
     }
-    lastAnswerMillis = loop.getClockMillis();
+    lastAnswerRunningMillis = loop.getRunningMillis();
   }
 
   static Map<String, String> readSecrets(RunManifest manifest) {
@@ -114,7 +114,7 @@ public final class RootCoordinator {
               .get((pollCount * PROBED_AGENT_COUNT + index) % agents.size())
               .sendRequest(new AgentRequest.Ping()),
           _ -> {
-            lastAnswerMillis = loop.getClockMillis();
+            lastAnswerRunningMillis = loop.getRunningMillis();
             if (pollCount > lastAnsweredPoll) {
               lastAnsweredPoll = pollCount;
               cells.forEach(cell -> cell.addObservedTime(POLL_INTERVAL.toMillis()));
@@ -125,7 +125,7 @@ public final class RootCoordinator {
   }
 
   private boolean isCutOff() {
-    return loop.getClockMillis() - lastAnswerMillis
+    return loop.getRunningMillis() - lastAnswerRunningMillis
         > manifest.configuration().timeouts().recorderMajority().toMillis();
   }
 

@@ -55,6 +55,8 @@ class RootCoordinatorTest {
   private static final class VirtualScheduler implements Scheduler {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long clockMillis;
+    private long pauseStartMillis = Long.MAX_VALUE;
+    private long pauseEndMillis;
 
     @Override
     public long getClockMillis() {
@@ -72,6 +74,9 @@ class RootCoordinatorTest {
         tasks.remove().run();
       }
       clockMillis += durationMillis;
+      if (clockMillis >= pauseStartMillis) {
+        clockMillis = Math.max(clockMillis, pauseEndMillis);
+      }
       assertThat(clockMillis).as("the time at which the root still runs").isLessThan(1_000_000);
     }
 
@@ -270,6 +275,16 @@ class RootCoordinatorTest {
 
     assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
     assertThat(getCoordinator(0, 0).startCount).isEqualTo(1);
+  }
+
+  @Test
+  void pauseOfTheRootDoesNotCountAsBeingCutOff() throws IOException {
+    formCells();
+    scheduler.pauseStartMillis = 70_000;
+    scheduler.pauseEndMillis =
+        70_000 + 2 * manifest.configuration().timeouts().recorderMajority().toMillis();
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
   }
 
   @Test
