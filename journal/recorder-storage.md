@@ -68,3 +68,33 @@ segment of the night. Separate logs cost one more sync a second.
 Worker batches are refused while 64 MiB are still free. At first that also stopped catch-up. With a
 real file system filled by another program, a recorder that restarted on `ENOSPC` then stayed in
 `CATCHING_UP`, and a majority in that state could not have sealed. Catch-up may now use the reserve.
+
+## Stream ranges in memory
+
+The catalog held each file's range of each stream, at 34 bytes. Older files are now packed in groups of 128, and a search scans the groups' bounds and then one
+group. With 52,000 files, or 3.6 billion transactions; the heap is the whole JVM's, and a search is the fastest of 300, for a file in the middle and for the last:
+
+| Streams | Heap before, MiB | After | Search before, µs | After |
+|---|---|---|---|---|
+| 20 | 75 | 25 | 4 / 1 | 60 / 38 |
+| 250 | 468 | 43 | 12 / 10 | 766 / 300 |
+| 1,000 | 1,803 | 103 | 55 / 16 | 2,095 / 799 |
+
+A search precedes the transfer of a whole segment, which takes about 8 ms, so the slower search was accepted.
+
+## The scrubber
+
+It verified two files a second, and a rotation ended only at the newest file. Above 130,000 transactions a second it never ended, so no old file was verified again.
+A rotation now covers the files that exist at its start, and verifies one more file for each that is added. That reads a transaction's bytes in a segment once more.
+
+## Fetching
+
+A night's 6.8 GiB took 270 s. Each chunk was base64 in JSON, which an agent encodes without the optimizing compiler, and the next was requested only after it was written. Now bytes travel
+as they are, for four files at once. The two changes were not timed separately. For 1 GiB over loopback with TLS, with each side confined to one core of an overloaded machine, in three alternating runs:
+
+| | Wall, s | CPU of `fetch`, s | CPU of the agent, s |
+|---|---|---|---|
+| Before | 75, 70, 70 | 21.0, 18.9, 21.9 | 8.9, 8.6, 8.4 |
+| After | 44, 35, 31 | 16.6, 15.1, 13.3 | 4.0, 4.0, 3.9 |
+
+About 9 s of the CPU time of `fetch` is start-up, compilation and opening the history, and about 4 s is in the threads that copy. It was not measured on separate machines.
