@@ -71,4 +71,10 @@ The reused encoder hid it. A test now bounds both.
 Not built. If each recorder compacted a fifth and sent its segments to the others, it would send and receive 26 (A) or 42 (B) bytes for a transaction, which is 290 to 460 ns at the
 estimate above, and compact for 150 to 200. That saves about 300 ns, or 6% of a core at 200,000 a second. In exchange the recorders would have to agree on where
 segments end, keep each log until other recorders' segments cover it, and take over the share of one that is slow. Compaction would also stop being five independent
-copies. If real profiles show compaction above a quarter of the core, this is the next step.
+copies.
+
+## On one-core machines
+
+One run of 130 s with 6 clusters, TLS, the default faults and no rate limit reached 317,700 a second (f7209e18), against 70,000 before. That includes the changes of
+[the overload entry](recorder-overload.md), and lacks the prefetching. The storage threads took about 41% of the core, or 1.3 µs a transaction, where they had taken
+about 4 µs at 50,000 a second. They are still the largest cost, so compacting once is the next step if a higher rate is needed.

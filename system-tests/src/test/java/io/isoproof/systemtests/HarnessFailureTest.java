@@ -79,7 +79,7 @@ class HarnessFailureTest {
         new TestRun(
             directory.resolve("run"),
             ENDLESS_RUN + ENDLESS_PAUSE,
-            "--set=recording.max-size=8m",
+            "--set=recording.max-size=4m",
             "--rate=3000")) {
       assertThat(run.awaitExit(2).standardError()).contains("out of disk space");
       run.verifyOnlyDurationFallsShort();
