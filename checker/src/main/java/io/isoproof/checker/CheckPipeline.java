@@ -176,8 +176,8 @@ final class CheckPipeline implements AutoCloseable {
     return inference.listIncompleteKeys(firstKeyByCluster, pageSize);
   }
 
-  void archiveCompleteKeys() {
-    inference.archiveCompleteKeys();
+  void prepareForEnd() {
+    inference.prepareForEnd();
   }
 
   List<ListDigest> computeDigests(LongStream recentKeys) {

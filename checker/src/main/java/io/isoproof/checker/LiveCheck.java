@@ -32,7 +32,7 @@ public final class LiveCheck implements AutoCloseable {
   private final Set<Claim> reportedClaims = new HashSet<>();
   private boolean hasUnsearchedBlocks;
   private boolean hasComputedDigests;
-  private boolean hasArchivedKeys;
+  private boolean isPreparedForEnd;
   private long nextSearchNanos = System.nanoTime();
 
   public LiveCheck(HistorySource history, CheckOptions options) {
@@ -52,9 +52,9 @@ public final class LiveCheck implements AutoCloseable {
    */
   public Duration analyzeNewBlocks() {
     hasUnsearchedBlocks |= pipeline.consumeBlocks();
-    if (hasComputedDigests && !hasArchivedKeys) {
-      hasArchivedKeys = true;
-      pipeline.archiveCompleteKeys();
+    if (hasComputedDigests && !isPreparedForEnd) {
+      isPreparedForEnd = true;
+      pipeline.prepareForEnd();
     }
     long startNanos = System.nanoTime();
     boolean isSearchDue =

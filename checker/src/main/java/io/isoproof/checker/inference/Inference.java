@@ -24,6 +24,7 @@ import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.storage.HeapLimiter;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.MicroOperation;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.history.digest.ReleasedDigests;
@@ -269,9 +270,17 @@ public final class Inference {
     return context.firstSweepRank().get() < getAnalyzedCount();
   }
 
-  /** Call this when the workload has ended, so that no later step visits its last keys. */
-  public void archiveCompleteKeys() {
+  /**
+   * Call this when the workload has ended. It archives the last keys, so that no later step visits
+   * them, and reads those of dead workers' open invocations into the page cache.
+   */
+  public void prepareForEnd() {
     keys.visitPartitions((worker, partition) -> partition.archiveCompleteKeys(worker.archive));
+    history.listOpenInvocations().stream()
+        .flatMap(invocation -> invocation.microOperations().stream())
+        .mapToLong(MicroOperation::key)
+        .distinct()
+        .forEach(key -> keys.loadState(0, key));
   }
 
   /** See {@link SweepPlanner#computeDigests}. */
