@@ -84,7 +84,6 @@ Rejected on paper:
   also shared the machine with five other checkers. Agents do not enable them, because their effect on a recorder that shares the
   core is not measured.
 - Wrong predictions still cost a page each. With 10% stale snapshots, they took 2 s after the seal at only 10 million transactions.
-- Pages that exceed their search budget are searched in groups only at the end.
 - A checker that restarts late in the run needs over 3 minutes of one core to catch up.
 
 ## The final check of a night takes 87 s
@@ -97,5 +96,44 @@ Four stack samples from the two checkers, 60 to 80 s into the check, were in `vi
 key. `CheckPipeline.collectFinalProofs` runs it if any reported model permits dirty reads and `mayHaveWriteCycles()` holds, although the run asked
 only for snapshot isolation. No profile covers the first minute.
 
-Not yet tried: restrict the pass to the keys of components with a ww cycle, or derive the verdicts of weaker models from a valid stronger one.
 Settling also took 6.9 s instead of 2 s, probably waiting for the checker's digests.
+
+## Work lists for the end of a night
+
+A valid night reaches that pass only through pages that exceed their search budget. No replay had such a page. The benchmark also had
+no digests, and its page cache held every scratch file, while a 4 GiB machine keeps about 70% of a night's key summaries on disk.
+
+| Work at the end | Change | Its own gain |
+|---|---|---|
+| Two visits of every key | They visit the list of irregular keys: those with a version whose writer is not ok, or without an order | Most of the verdict's 5 s in the first table row |
+| A disk read for each key that a digest leaves out | The records of listed keys have a pool of their own, a twentieth of the off-heap state | Major faults while computing digests, with 100 million transactions: 3,108 before, with some catch-up, and 0 after |
+| Group searches of pages over their budget, once for each type | They run during the night, widest type first, and are kept until a visited page changes. An acyclic group also rules out the pass above | Not timed: no replay has such pages |
+| The sweep's blocks waited 2 s for a segment and 3.5 s for clock samples | After the first request, the reader waits 0.2 s, and blocks are analyzed without times | With the next row, most of the 1 s in the second table row |
+| Three passes over the active keys, and two decodings of all digests | Complete keys are archived during the sweep. Digests are decoded as they arrive, and matched again only after a new transaction | |
+| A late record on a digested key read the history from the key's first use | It reads the block of the key's longest workload read, and the sweep | Not timed |
+| A disk read for each key of a dead worker's open invocations | Those keys are loaded during the sweep | Major faults while listing incomplete keys, with 100 dead workers and `-XX:MaxRAM=900m`: 92 before, 1 after |
+| Counting a set of ranks scanned its bits | A running count | Not timed |
+
+`bin/benchmark live`, with the checker on one core of a loaded machine, `-XX:MaxRAM=4g`, and its scratch files evicted from the page
+cache before the digests. Old and new alternated. The last change but one is not included. Times are CPU seconds; wall time was up to twice that.
+
+| History | Version | Digests | Incomplete keys | Verdict and report |
+|---|---|---|---|---|
+| `--transactions 6m --appends-per-key 2 --timeout-fraction 0.004 --plant G1c,lost-update` | Old | 1.6; 1.5; 1.9 | 2.3; 3.0; 2.6 | 7.6; 5.9; 6.4 |
+| | New | 1.1; 1.3; 1.1 | 0.9; 0.6; 0.6 | 1.8; 1.2; 1.4 |
+| A recorded run with 26 faults: 9 million transactions, 1.4 million keys | Old | 1.0; 1.1; 1.2 | 1.5; 1.5; 1.7 | 1.6; 1.7; 1.5 |
+| | New | 1.0; 1.0; 1.0 | 0.5; 0.4; 0.6 | 1.1; 0.8; 1.2 |
+
+The checker's CPU time during the sweep rose by 1 to 2 s. A replay of 360 million was abandoned, because generating it was too slow.
+
+A fleet night of 452 million, without the shorter wait of the reader and the early loading of keys, settled in 3.6 s, listed its
+incomplete keys in 5.5 s and had its verdict 4.1 s after the seal. All its workers had been restarted 10 minutes earlier. It was not profiled.
+
+Wrong guesses:
+- Archiving the complete keys at the sweep's first block put that work after the last read, because the block itself came late. The
+  request for digests is the earlier signal.
+- Keys that expect their retirement read might have filled the new pool. In the recorded run they are 0.2% of all keys.
+
+What still grows after the last read: matching the digests costs about 2 µs for each key that they leave out, so it grows with the
+committed indeterminate transactions. A dead worker's open invocations rebuild old pages at the seal. A late workload read that
+extends a digested key still reads the history from that key's first use.
