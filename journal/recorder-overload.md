@@ -48,7 +48,9 @@ The first spacing allowed six requests a second at a full backlog, but 320,000 t
 | The spacing follows the writers' permitted rate, and a busy peer is asked for no logs | 910 / 950 / 900 | 0.2 | Unbounded in one case: it copied from the other slow recorder |
 | A peer that lags is the last choice | 980 / 990 / 940 | 0.5 | 1 to 5 s |
 
-**Limit:** if the majority comes to need a recorder that has been too slow for the load, writers wait until it has caught up: 3.6 to 4.8 s in the simulation. **Wrong guess:** that writers should then retain their batches for longer. That stalled them for up to 7.4 s, because a peer's segments need no compaction.
+Afterwards three pinned runs at 450,000 stalled for 180, 216 and 229 ms, and had no second under 441,000. The machine's load was 28 instead of 115, so they do not prove that the long stall is gone.
+
+**Limit:** if the majority comes to need a recorder that has been too slow for the load, writers wait until it has caught up: 3.6 to 4.8 s in the simulation. **Wrong guess:** that writers should then retain their batches for longer. Together with the second change, that stalled them for up to 7.4 s, probably because a peer's segments need no compaction.
 
 ## Each change's gain
 
