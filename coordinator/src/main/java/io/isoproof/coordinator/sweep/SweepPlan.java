@@ -89,6 +89,21 @@ public final class SweepPlan {
             : checker.startQuery(
                 (requestId, batchCounts) ->
                     new ListDigests(requestId, batchCounts, retiredTotal, invocationTotal));
+    var _ = digests.thenAccept(answer -> answer.ifPresent(this::printDigestCounts));
+  }
+
+  /** Keys outside the digests are recorded as lists, which explains a slow sweep. */
+  private void printDigestCounts(CheckerMessage answer) {
+    if (answer instanceof CheckerMessage.DigestsListed(_, var expected) && expected != null) {
+      context.printMessage(
+          "the checker has digests for %d of %d key ranges, which exclude %d keys"
+              .formatted(
+                  expected.digests().size(),
+                  context.countClusters() * listOlderRanges().size(),
+                  expected.digests().stream()
+                      .mapToLong(digest -> digest.excludedKeys().size())
+                      .sum()));
+    }
   }
 
   KeySelection selectRecentKeys(long invocationTotal, int shareIndex, int shareCount) {
