@@ -46,6 +46,14 @@ These are the longest times from the planned end to the results, in seconds. The
 
 A node's machine costs `timeouts.agent`, because only a lost one is exempt. A successor repeats the whole sweep, so each second of reads beyond the assumed five counts twice there.
 
+## A resumed night
+
+A night of 17.5 million keys, which was stopped and resumed 10 minutes before its end, took 28.9 s on a fleet at `f7209e18`: heal 0.3, settle 3.6, sweep 14.7, rereads 5.5, stop 0.6, seal 0.1 and check 4.1.
+It had 12,081 sweep transactions where about 8,400 were expected, so some millions of keys were probably recorded as lists.
+
+The suspected cause is the stop. It cancels about 20,000 invocations, so the hottest keys retire unused, and the next process skipped their retirement reads. A key that the checker has never seen makes its whole range differ.
+A process now starts its retirement reads earlier. The cause is not proven, and the gain is not measured. The other candidate is the limit of 400,000 excluded keys, which the coordinator's message about the digests now shows.
+
 ## What was rejected
 
 - **Recording the next range's invocation while a range is read.** On paper, the wait for an acknowledgement is 40% of a range's time on a fleet. In six alternating pairs it won three and lost three. With 10 ms of injected delay, it took 8.4, 7.0 and 8.0 s against 9.0, 12.0 and 5.8 s. The machine's load hid any gain, so it was not kept. It needs a quiet fleet.

@@ -54,13 +54,17 @@ final class Worker {
     random = context.createRandom(session.getProcessId());
     pacer = new Pacer(parameters.totalRate() / totalWorkerCount, random, originNanos);
     long openInvocationCount = (long) totalWorkerCount * (lookaheadRange.maximum() + 1);
+    long readDelay = 2 * openInvocationCount;
+    // A predecessor has not read the keys that were not yet due, or whose reads it had only queued.
+    // A key that no transaction has used makes the digest of its whole range differ.
+    long firstTotal = Math.max(0, context.log.getInvocationTotal() - 2 * readDelay);
     retiredKeys =
         new RetiredKeys(
             context.keySpace,
             session.getWorkerIndex() - parameters.clusterShare().firstWorkerIndex(),
             parameters.clusterShare().workerCount(),
-            2 * openInvocationCount,
-            context.log.getInvocationTotal());
+            readDelay,
+            firstTotal);
   }
 
   /**

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -562,6 +563,28 @@ class WorkerProcessTest {
 
     assertThat(writer.digests).isEmpty();
     assertThat(getRecordedLists()).isEqualTo(storedLists);
+  }
+
+  @Test
+  void successorReadsAKeyThatRetiredJustBeforeItsStart() throws Exception {
+    // Without other reads, each one is a retirement read.
+    var options =
+        new WorkloadOptions(1, 4, 0, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4, 2, 200);
+    KeySpace keySpace = new KeySpace(options, WORKER_COUNT);
+    while (!keySpace.hasRetired(0, writer.invocationCount.get())) {
+      writer.invocationCount.incrementAndGet();
+    }
+    Set<Long> readKeys = ConcurrentHashMap.newKeySet();
+    plugin.interceptor =
+        transaction ->
+            transaction.getOperations().stream()
+                .filter(MicroOperation.Read.class::isInstance)
+                .forEach(read -> readKeys.add(read.key()));
+
+    startWorkload(options, 1);
+
+    waitUntil(() -> readKeys.contains(0L));
+    assertThat(readKeys).contains(0L);
   }
 
   @Test
