@@ -59,3 +59,29 @@ Together these cut the builds after the last block from 3.1 to 0.5 s at 60 milli
 
 The tests with small pages and short idle periods had all run as live checks, which expect a sweep. So they did not reach the
 finalization of a history without one. They now run cold on a complete history, and with batches of 1 to 4 blocks.
+
+After both changes and the key order, that run took 186 s at a lower load, with 200 s of CPU and 1,214 major faults. It spent 2 s
+on builds after the last block. Both runs were single ones, on one thread that was not pinned, with part of the history cached.
+
+## The start-up cache
+
+On 32 threads, `standard` at first became slower: 4.2 to 4.3 s against 4.0 s, in four alternating runs. The cache's training
+history of 700,000 transactions was a single batch, so it never found a key active or archived. With 2.5 million, `standard` takes
+3.8 to 4.2 s. Training under `--memory 512m`, for smaller batches, gave 4.1 to 4.5 s and was dropped. On a machine with more than
+about 45 processors, the training history is still one batch.
+
+## Result
+
+Three alternating runs on 32 threads under `--memory 8g`, with the start-up cache, on the shared machine with a load of 25 to 30
+that includes the check.
+
+| Scenario | Before, s | After, s | CPU before, s | CPU after, s |
+|---|---|---|---|---|
+| `standard`, 60 million | 4.1, 3.7, 3.9 | 4.2, 3.9, 3.8 | 76, 68, 71 | 79, 74, 72 |
+| `night`, 60 million | 4.9, 4.5, 3.9 | 4.4, 4.5, 3.9 | 99, 85, 76 | 80, 80, 73 |
+| `no-final-reads`, 60 million | 4.5, 4.6, 4.4 | 4.3, 4.4, 4.5 | 90, 93, 86 | 85, 83, 84 |
+| `many-keys`, 60 million | 6.8, 6.8, 7.2 | 5.6, 5.9, 10.5 | 116, 118, 97 | 103, 115, 80 |
+| `no-final-reads`, 360 million | 14.6, 16.9, 16.3 | 16.2, 15.2, 12.9 | 261, 278, 270 | 226, 230, 242 |
+
+`many-keys` still misses a ratio of 1.3. It was not timed at 360 million: on a dedicated machine, generating the four histories
+concurrently, with heaps of 10 GiB, had finished none after 15 minutes. The cause is unknown.
