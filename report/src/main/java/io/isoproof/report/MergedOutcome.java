@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of a run with cells.
@@ -20,12 +19,12 @@ record MergedOutcome(Kind kind, String reason) {
    * result, so that is bad input only if no cell has one.
    *
    * @param lostMachineCount the lost node machines of all cells
-   * @param maxLostCount the test's {@code fleet.max-lost}. Its default holds in each cell
+   * @param maxLostCount {@code fleet.max-lost} for the node machines of all cells
    */
   static MergedOutcome decideOutcome(
-      List<CellResult> cells, long lostMachineCount, @Nullable Integer maxLostCount) {
+      List<CellResult> cells, long lostMachineCount, long maxLostCount) {
     List<MergedOutcome> findings = new ArrayList<>();
-    if (maxLostCount != null && lostMachineCount > maxLostCount) {
+    if (lostMachineCount > maxLostCount) {
       findings.add(
           new MergedOutcome(
               Kind.UNKNOWN,

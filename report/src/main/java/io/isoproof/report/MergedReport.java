@@ -71,7 +71,9 @@ public final class MergedReport implements Report {
         MergedOutcome.decideOutcome(
             cells,
             runFields.path(ResultsMerger.LOST_MACHINE_COUNT_FIELD).asLong(),
-            manifest.configuration().maxLostCount());
+            manifest
+                .configuration()
+                .resolveMaxLostCount(runFields.path(ResultsMerger.MACHINE_COUNT_FIELD).asLong()));
     result = mergeCheckResults();
   }
 

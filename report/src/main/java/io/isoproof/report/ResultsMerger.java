@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 
 /** Merges the fields that only a run has in results.json, over the cells that have a result. */
 record ResultsMerger(RunManifest manifest, List<CellResult> cells) {
+  static final String MACHINE_COUNT_FIELD = "node-machine-count";
   static final String LOST_MACHINE_COUNT_FIELD = "lost-node-machine-count";
 
   /** The arrays that are concatenated. Each element gets the name of its {@code cell}. */
@@ -50,9 +51,9 @@ record ResultsMerger(RunManifest manifest, List<CellResult> cells) {
         .reduce(Coverage::addCoverage)
         .ifPresent(coverage -> root.set("coverage", MAPPER.valueToTree(coverage)));
     root.set("health", MAPPER.valueToTree(mergeHealthChecks()));
-    root.put(
-        LOST_MACHINE_COUNT_FIELD,
-        streamValues(LOST_MACHINE_COUNT_FIELD).mapToLong(JsonNode::asLong).sum());
+    for (String field : List.of(MACHINE_COUNT_FIELD, LOST_MACHINE_COUNT_FIELD)) {
+      root.put(field, streamValues(field).mapToLong(JsonNode::asLong).sum());
+    }
     root.putObject("rate")
         .put("planned", Math.round(manifest.configuration().workload().rate()))
         .put("actual", sumCounts("rate").path("actual").asLong());

@@ -176,9 +176,8 @@ class MergedReportTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, UNKNOWN", "2, VALID", ", VALID"})
-  void explicitMaxLostLimitsTheSumOverTheCells(Integer limit, Kind expectedKind)
-      throws IOException {
+  @CsvSource({"1, UNKNOWN", "2, VALID", ", UNKNOWN"})
+  void maxLostLimitsTheSumOverTheCells(Integer limit, Kind expectedKind) throws IOException {
     maxLostCount = limit;
 
     MergedReport report = mergeCells(CellState.LOST_MACHINE, CellState.LOST_MACHINE);

@@ -19,6 +19,7 @@ public record RunEvidence(
     RunDuration duration,
     Coverage coverage,
     List<HealthCheck> health,
+    long nodeMachineCount,
     long lostNodeMachineCount,
     List<ClusterOutcome> clusters) {
   private static final int MAX_DESCRIBED_CLUSTER_COUNT = 3;
@@ -36,6 +37,7 @@ public record RunEvidence(
         duration,
         coverage,
         HealthChecks.evaluateChecks(configuration.health(), log, _ -> true, coverage),
+        log.findRunStart().orElseThrow().placement().countNodeMachines(),
         NodeLoss.countLostMachines(log),
         clusters);
   }
