@@ -95,11 +95,12 @@ public final class SweepPlan {
   /** Keys outside the digests are recorded as lists, which explains a slow sweep. */
   private void printDigestCounts(CheckerMessage answer) {
     if (answer instanceof CheckerMessage.DigestsListed(_, var expected) && expected != null) {
+      List<Integer> ranges = listOlderRanges();
       context.printMessage(
           "the checker has digests for %d of %d key ranges, which exclude %d keys"
               .formatted(
-                  expected.digests().size(),
-                  context.countClusters() * listOlderRanges().size(),
+                  expected.selectRanges(Set.copyOf(ranges)).digests().size(),
+                  context.countClusters() * ranges.size(),
                   expected.digests().stream()
                       .mapToLong(digest -> digest.excludedKeys().size())
                       .sum()));
