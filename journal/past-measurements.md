@@ -146,3 +146,9 @@ One unattended run on untuned kernels: `examples/fleet.yaml` with 800 workers an
 | History on one recorder | 6.8 GB, or 17 bytes a transaction | |
 | Disk traffic of each checker's machine, with 4 GiB and `read_ahead_kb` at 8,192 | 1.3 GB read and 24.1 GB written: 3.7 times the history | 5 times |
 | Skew bound | Median 3.3 ms, widest 70 ms | |
+
+## Six clusters on 60 machines, before cells
+
+| Run | Transactions a second | To the verdict | Other figures | Commit |
+|---|---|---|---|---|
+| Six [clusters](clusters.md) of 9 nodes and 600 workers on 60 machines, for 150 s | **19,400** of 30,000, with the busiest node's machine 98% busy | 6.2 s | The workload starts after 35 s (target 60). Faults are applied at most 256 ms late (target 1 s) | `a49d916` |

@@ -86,3 +86,15 @@ With two recorders killed at 200,000 a second and restarted empty, the longest s
 | Decoding batches straight into the log's buffer | At 200,000 a second, allocating and copying payloads takes 0.007 cores, and the whole collector 0.009. The receive path allocates one array for each batch. Relays and writers would have needed reference-counted buffers |
 | Only the first compiler tier | The event loop took 0.22 cores instead of 0.19, and compaction 0.15 instead of 0.09 (one run each, the latter after a longer warm-up) |
 | Sending promptly to a majority only | It would save a third of the frames, but every failure would cost a timeout |
+
+## On real one-core machines
+
+The layout is that of docs/performance.md. One run of each, not alternated.
+
+| Case | `ac34763` | After (`f7209e1`, and `e3e2ab4` at 50,000) |
+|---|---|---|
+| No rate limit | 70,000 a second over 80 s, with samples from 20,000 to 206,000 | 318,000 over 130 s |
+| Collector threads, no rate limit | 0.35 to 0.38 cores on three of five recorders | Each under 0.015 |
+| 50,000 a second, mean cores of a JVM over the run, with its compilers | 0.55 over 80 s | 0.27 over 200 s |
+
+A transaction took 20.5 bytes on disk with 6 clusters, and 26 with 20. The check of disk space before a run assumes 20.
