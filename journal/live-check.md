@@ -129,6 +129,20 @@ The checker's CPU time during the sweep rose by 1 to 2 s. A replay of 360 millio
 A fleet night of 452 million, without the shorter wait of the reader and the early loading of keys, settled in 3.6 s, listed its
 incomplete keys in 5.5 s and had its verdict 4.1 s after the seal. All its workers had been restarted 10 minutes earlier. It was not profiled.
 
+A repeat with 462 million listed its incomplete keys in 15.9 s and had its verdict after 4.9 s more, with 60,000 major page faults. A
+flight recording of the checker that answered shows where:
+
+| Seconds | Work |
+|---|---|
+| About 25 | Sweep reads of old keys, recorded as lists. 13 s of it are page faults on their summaries, taken one at a time |
+| 2 | Matching the digests, and loading the keys of open invocations |
+| 2 | Retiming, matching again and finishing keys, after the seal |
+| 2 | Rebuilding and searching pages again, probably those that the open invocations change |
+
+So many ranges had no matching digest, which would also explain the sweep's 15 s. The likely cause is the restart of all workers: a key
+that only an open invocation names is unknown to the checker, and makes its whole range differ. Digests now leave out the keys of open
+invocations. Neither the cause nor the gain is confirmed on a fleet. Requesting a batch's summaries from the disk together is not tried.
+
 Wrong guesses:
 - Archiving the complete keys at the sweep's first block put that work after the last read, because the block itself came late. The
   request for digests is the earlier signal.

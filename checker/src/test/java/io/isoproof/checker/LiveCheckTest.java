@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +89,17 @@ class LiveCheckTest {
 
     try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
       assertThat(listAllPages(check)).containsExactlyInAnyOrder((long) 'x', (long) 'y');
+    }
+  }
+
+  @Test
+  void digestLeavesOutTheKeysOfOpenInvocations() {
+    HistorySource history = revealRowByRow("rw rx", "info ax1 ry");
+    history.refresh();
+
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
+      assertThat(check.computeDigests(LongStream.empty()).orElseThrow().getFirst().excludedKeys())
+          .containsExactly((long) 'x', (long) 'y');
     }
   }
 

@@ -276,16 +276,22 @@ public final class Inference {
    */
   public void prepareForEnd() {
     keys.visitPartitions((worker, partition) -> partition.archiveCompleteKeys(worker.archive));
-    history.listOpenInvocations().stream()
-        .flatMap(invocation -> invocation.microOperations().stream())
-        .mapToLong(MicroOperation::key)
-        .distinct()
-        .forEach(key -> keys.loadState(0, key));
+    streamOpenKeys().forEach(key -> keys.loadState(0, key));
   }
 
-  /** See {@link SweepPlanner#computeDigests}. */
+  private LongStream streamOpenKeys() {
+    return history.listOpenInvocations().stream()
+        .flatMap(invocation -> invocation.microOperations().stream())
+        .mapToLong(MicroOperation::key)
+        .distinct();
+  }
+
+  /**
+   * See {@link SweepPlanner#computeDigests}. The keys of open invocations are left out too: no
+   * block has their appends, so one of them would make its whole range differ.
+   */
   public List<ListDigest> computeDigests(LongStream recentKeys) {
-    return sweepPlanner.computeDigests(recentKeys);
+    return sweepPlanner.computeDigests(LongStream.concat(recentKeys, streamOpenKeys()));
   }
 
   /** See {@link SweepPlanner#listIncompleteKeys}. */
