@@ -54,6 +54,10 @@ final class Histories {
         return pipeline.finishCheck();
       }
     }
+    return checkLive(history, options, tuning);
+  }
+
+  private static CheckResult checkLive(HistorySource history, CheckOptions options, Tuning tuning) {
     try (LiveCheck check = new LiveCheck(history, options, tuning)) {
       return check.awaitResult();
     } catch (InterruptedException e) {
@@ -66,6 +70,7 @@ final class Histories {
     Set<AnomalyType> types = Checker.check(parseHistory(lines), options).proofs().keySet();
     HistorySource split = new InMemoryHistory(parseTransactions(lines), 1, List.of());
     assertThat(checkWithTuning(split, options, MINIMAL_TUNING).proofs().keySet()).isEqualTo(types);
+    assertThat(checkLive(split, options, MINIMAL_TUNING).proofs().keySet()).isEqualTo(types);
     return types;
   }
 

@@ -189,6 +189,16 @@ class MergedReportTest {
   }
 
   @Test
+  void defaultMaxLostIsAFifthOfTheNodeMachinesOfAllCells() throws IOException {
+    CellState[] states = Stream.generate(() -> CellState.VALID).limit(10).toArray(CellState[]::new);
+    states[0] = CellState.LOST_MACHINE;
+    states[1] = CellState.LOST_MACHINE;
+
+    assertThat(mergeCells(states).getKind()).isEqualTo(Kind.VALID);
+    assertThat(readResults(directory).get("node-machine-count").asInt()).isEqualTo(10);
+  }
+
+  @Test
   void everyMissingCellIsNamed() throws IOException {
     CellState[] states =
         Stream.generate(() -> CellState.DESTROYED).limit(12).toArray(CellState[]::new);

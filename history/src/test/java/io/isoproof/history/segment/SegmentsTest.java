@@ -164,7 +164,11 @@ class SegmentsTest {
             () -> {},
             () -> request.addAppend(1, 2),
             () -> request.addAppend(2, 1),
-            () -> request.addRead(1));
+            () -> request.addRead(1),
+            () -> {
+              request.addAppend(1, 1);
+              request.addAppend(1, 2);
+            });
     for (Runnable addOperation : differentOperations) {
       request.reset(SweepKind.NONE);
       request.addAppend(1, 1);

@@ -33,6 +33,23 @@ final class OverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 10, 40})
   void slowMinorityNeitherLowersTheRateNorFallsEverFurtherBehind(int writerCount) {
+    double rate = 0.7 * BEST_RATE;
+    OverloadSimulation simulation = new OverloadSimulation(SEED, writerCount, rate);
+    simulation.getRecorder(0).setSpeed(0.5);
+    simulation.getRecorder(1).setSpeed(0.5);
+
+    for (int period = 0; period < 8; period++) {
+      Measurement measurement = simulation.runFor(10);
+      assertThat(measurement.batchCounts()).allMatch(count -> count > 0.9 * rate);
+      assertThat(measurement.copiesPerBatch()).isLessThan(1.02);
+      assertThat(simulation.getRecorder(0).getReplica().getStatus().missingBatchCount())
+          .isLessThan((long) (6 * rate));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10, 40})
+  void slowMinorityKeepsUpWithAnOverloadedMajority(int writerCount) {
     double rate = 2 * BEST_RATE;
     OverloadSimulation simulation = new OverloadSimulation(SEED, writerCount, 2 * rate);
     IntStream.range(2, 5).forEach(index -> simulation.getRecorder(index).setSpeed(2));
