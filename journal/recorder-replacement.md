@@ -26,7 +26,7 @@ recorders needed no change for it, and recorders do not store them.
 
 The price of needing no majority: two coordinators with different views could together replace a
 majority. The recorders then refuse to vote, and the verdict is `unknown`. Each coordinator replaces
-only on statuses, at most 2 s old, that show a majority of complete disks. A reused directory of an
+only on statuses, less than 6 s old, that show a majority of complete disks. A reused directory of an
 earlier epoch does not count as complete.
 
 ## What the simulators found
@@ -46,6 +46,11 @@ machine is destroyed, restarts, or keeps serving the clients that reach it. 100,
   handing the placement to any process that knows no current peer.
 - In the whole-run simulator, the first trigger waited for the dead agent's connection to close, which
   takes 15 s whatever `timeouts.agent` says. It now measures the silence of recorder and agent.
+- **Wrong guess:** that a request's timeout bounds the age of its reply. In whole-run seed 559676 a
+  coordinator was suspended during the first start, and its standby took over and recorded. It resumed
+  with statuses 26.7 s old, counted the suspension as a recorder's failure, and gave up one of the last
+  two complete disks. Now the age of a poll is measured, failures are timed by the running clock, and
+  an epoch in any status ends the first start.
 
 ## On real machines
 

@@ -46,7 +46,7 @@ final class RecorderReplacer {
   private final RunContext context;
   private final boolean hasPredecessor;
 
-  /** When each recorder was placed, or was last seen not to be failing. */
+  /** When each recorder was placed, or was last seen not to be failing, by the running clock. */
   private final long[] workingMillis;
 
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
@@ -61,7 +61,7 @@ final class RecorderReplacer {
     this.context = context;
     this.hasPredecessor = hasPredecessor;
     workingMillis = new long[getLocations().size()];
-    Arrays.fill(workingMillis, context.getClockMillis());
+    Arrays.fill(workingMillis, context.loop().getRunningMillis());
     stopThrottle = context.createThrottle(STOP_TIMEOUT);
   }
 
@@ -90,7 +90,7 @@ final class RecorderReplacer {
     guestsSuspended =
         isMajority(
             statuses, status -> RecorderSupervisor.isActive(status) && !isGuest(status.index()));
-    long nowMillis = context.getClockMillis();
+    long nowMillis = context.loop().getRunningMillis();
     boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
       if (!isFailing(status, statuses, firstStart)) {
@@ -150,6 +150,7 @@ final class RecorderReplacer {
   private boolean isFirstStart(List<RecorderStatus> statuses) {
     // A broken route between two recorders lets only the others complete their first start.
     if (context.log().getEpoch() > 0
+        || statuses.stream().anyMatch(status -> status.epoch() > 0)
         || isMajority(statuses, RecorderStatus::complete)
         || (hasPredecessor && statuses.stream().anyMatch(RecorderStatus::complete))) {
       return false;
@@ -253,7 +254,7 @@ final class RecorderReplacer {
     for (int index = 0; index < workingMillis.length; index++) {
       Location location = getLocations().get(index);
       if (!location.equals(previous.recorders().get(index))) {
-        workingMillis[index] = context.getClockMillis();
+        workingMillis[index] = context.loop().getRunningMillis();
         context.printMessage(
             "recorder %s moves from %s to %s, in placement epoch %d"
                 .formatted(

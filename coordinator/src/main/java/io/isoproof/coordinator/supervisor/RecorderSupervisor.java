@@ -151,7 +151,10 @@ public final class RecorderSupervisor {
     if (hasMajority()) {
       lastMajorityMillis = context.getClockMillis();
     }
-    replacer.replaceFailedRecorders(statuses);
+    // After a longer poll, a successor may have recorded and replaced recorders since the replies.
+    if (context.getClockMillis() - startMillis < EPOCH_LEASE_MILLIS) {
+      replacer.replaceFailedRecorders(statuses);
+    }
   }
 
   private RecorderStatus discardIfReplaced(RecorderStatus status) {

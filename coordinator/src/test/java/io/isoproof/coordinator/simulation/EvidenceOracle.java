@@ -72,6 +72,25 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     return run.getStartMillis(RunPhase.RUNNING) + elapsedMillis;
   }
 
+  /** Returns for how long a hang of its machine kept the agent from detecting the node's exit. */
+  private long measureDetectionDelayMillis(Node node) {
+    return truth.failures.stream()
+        .filter(
+            failure ->
+                node.database().hasNodeExited
+                    && failure.victim() == FailureInjector.Victim.MACHINE
+                    && failure.kind() == FailureInjector.FailureKind.HANG
+                    && failure.machine().equals(node.machine())
+                    && !truth
+                        .getSamples(node)
+                        .running()
+                        .containsAll(
+                            failure.startMillis(),
+                            failure.startMillis() + failure.durationMillis()))
+        .mapToLong(InjectedFailure::durationMillis)
+        .sum();
+  }
+
   private void checkTimeline(Node node) {
     List<NodeInterval> intervals = truth.log.getNodeTimeline().listIntervals(node.name());
     // An agent that hangs cannot know when its node exited meanwhile, nor a coordinator that hangs
@@ -106,7 +125,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                       .running()
                       .measureLongestMillis(
                           toVirtualMillis(interval.startMillis()), endMillis, false)
-                  <= TOLERANCE_MILLIS,
+                  <= TOLERANCE_MILLIS + measureDetectionDelayMillis(node),
           "the node did not run during %s",
           interval);
     }
