@@ -56,6 +56,7 @@ public final class Fleet {
   private final Set<String> printedRefusals = new HashSet<>();
   private final List<BiConsumer<AgentSession, CoordinatorRequest.Report>> reportListeners =
       new ArrayList<>();
+  private final List<Consumer<AgentSession>> connectionListeners = new ArrayList<>();
   private @Nullable RunAssignment run;
   private int epoch;
 
@@ -111,6 +112,14 @@ public final class Fleet {
       messageSink.accept("agent " + agent.getName() + " reconnected from " + description.host());
     }
     agentsByConnection.put(connection, agent);
+    for (Consumer<AgentSession> listener : connectionListeners) {
+      listener.accept(agent);
+    }
+  }
+
+  /** Passes each agent that connects to {@code listener}, before the run is opened on it. */
+  public void addConnectionListener(Consumer<AgentSession> listener) {
+    connectionListeners.add(listener);
   }
 
   private void processReport(AgentConnection connection, CoordinatorRequest.Report report) {

@@ -53,6 +53,7 @@ final class ActiveCoordinator {
   private final Throttle progressThrottle;
   private @Nullable RunPhases phases;
   private @Nullable RootCoordinator root;
+  private boolean wasStandby;
   private boolean outcomeShared;
   private boolean outcomePublished;
 
@@ -73,9 +74,10 @@ final class ActiveCoordinator {
    *
    * @param wasStandby whether another coordinator may have finished the run unnoticed
    * @throws FencedException if another coordinator takes over
+   * @throws PartitionGuard.PartitionEndedException if the takeover has to start again
    */
   void finishRun(boolean wasStandby) throws IOException {
-
+    this.wasStandby = wasStandby;
     try (server) {
       if (wasStandby
           && manifest.listCells().isEmpty()
@@ -150,6 +152,9 @@ final class ActiveCoordinator {
 
   private RunOutcome runOnAgents(RunContext context, ControlClient client) {
     try {
+      if (wasStandby) {
+        fleet.addConnectionListener(new PartitionGuard(context)::checkAgent);
+      }
       boolean hasPredecessor = manifest.placement() != null;
       ExitMonitor exitMonitor = new ExitMonitor(context);
       fleet.addReportListener(new HangDetector(context)::processReport);
@@ -161,6 +166,9 @@ final class ActiveCoordinator {
             "The recorders did not start (" + recorders.formatStates() + "). Read their logs.");
       }
       RunLog predecessorLog = fencePredecessors(context);
+      if (context.log().getEpoch() > 0) {
+        recorders.recordMajorityContact();
+      }
       recorders.startLogging(predecessorLog);
       context.machines().startLogging(predecessorLog.getMachines());
       context.clusters().restoreStates(predecessorLog);

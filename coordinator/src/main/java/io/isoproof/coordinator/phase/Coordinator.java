@@ -15,8 +15,10 @@ public final class Coordinator {
    * @throws ConfigurationException if the run cannot be placed
    */
   public static void coordinateRun(CoordinatorHost host) throws IOException {
-    for (boolean fenced = false; ; fenced = true) {
-      Standby standby = new Standby(host);
+    boolean fenced = false;
+    boolean sawCoordinator = false;
+    while (true) {
+      Standby standby = new Standby(host, sawCoordinator);
       if (!standby.awaitTakeover(fenced)) {
         return;
       }
@@ -25,6 +27,11 @@ public final class Coordinator {
         return;
       } catch (FencedException e) {
         host.printMessage("another coordinator has taken over: " + e.getMessage());
+        fenced = true;
+        sawCoordinator = false;
+      } catch (PartitionGuard.PartitionEndedException e) {
+        host.printMessage("standing by again: " + e.getMessage());
+        sawCoordinator = true;
       }
     }
   }

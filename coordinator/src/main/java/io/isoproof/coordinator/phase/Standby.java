@@ -57,8 +57,10 @@ final class Standby {
   /** When the silence of {@link #activeAddress} ends the wait, while it has one. */
   private long silenceDeadlineMillis = Long.MAX_VALUE;
 
-  Standby(CoordinatorHost host) {
+  /** {@code sawCoordinator} is true if this process resumes its wait after a failed takeover. */
+  Standby(CoordinatorHost host, boolean sawCoordinator) {
     this.host = host;
+    this.sawCoordinator = sawCoordinator;
     loop = new EventLoop(host.createScheduler());
     placementThrottle = loop.createThrottle(PLACEMENT_INTERVAL);
     manifest = host.getManifest();
@@ -77,8 +79,10 @@ final class Standby {
    */
   boolean awaitTakeover(boolean fenced) throws IOException {
     boolean needsContact = fenced || manifest.standby();
+    Duration contactTimeout = needsContact ? computeContactTimeout() : Duration.ZERO;
     long deadlineMillis =
-        loop.getClockMillis() + (needsContact ? computeContactTimeout().toMillis() : 0);
+        loop.getClockMillis()
+            + (sawCoordinator ? computeTakeoverDelay() : contactTimeout).toMillis();
     while (true) {
       boolean knewRun = runId != null;
       Optional<RunStatus> status = pollCoordinators();

@@ -83,6 +83,11 @@ public final class RecorderSupervisor {
     replacer.startLogging(predecessorLog.getRecorderReplacements());
   }
 
+  /** Notes that a majority has just answered, which the next status poll may not show yet. */
+  public void recordMajorityContact() {
+    lastMajorityMillis = context.getClockMillis();
+  }
+
   /** Stops the workload also in processes that no agent reaches. */
   public void announceWorkloadEnd() {
     client.announceWorkloadEnd();
