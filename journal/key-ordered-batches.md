@@ -85,3 +85,11 @@ that includes the check.
 
 `many-keys` still misses a ratio of 1.3. It was not timed at 360 million: on a dedicated machine, generating the four histories
 concurrently, with heaps of 10 GiB, had finished none after 15 minutes. The cause is unknown.
+
+## On real one-core machines
+
+One run of each at 360 million, old (`ac34763`) and then new, on the same machine: `night` 250 and 214 s, `many-keys` 398 and 345 s, `no-final-reads` 189 and 208 s.
+So the last one got slower, and its 588 s on the shared machine was that machine's load.
+
+A live checker that catches up on a real night of 402 million from the recorders analyzed 0.85 million a second on `f7209e1`, and 0.65 to 0.7 on `c8d477a` and `a2531e5`, one run each.
+This change is between those commits. Nobody has profiled the difference.

@@ -152,3 +152,15 @@ One unattended run on untuned kernels: `examples/fleet.yaml` with 800 workers an
 | Run | Transactions a second | To the verdict | Other figures | Commit |
 |---|---|---|---|---|
 | Six [clusters](clusters.md) of 9 nodes and 600 workers on 60 machines, for 150 s | **19,400** of 30,000, with the busiest node's machine 98% busy | 6.2 s | The workload starts after 35 s (target 60). Faults are applied at most 256 ms late (target 1 s) | `a49d916` |
+
+## Cold checks on one core, before key-ordered batches
+
+360 million transactions with a cold page cache, one run each. On the shared machine, which was heavily loaded, the check ran in a memory cgroup, with `read_ahead_kb` at 8,192.
+
+| Scenario | Hardware | Time (target 5 minutes) | CPU time | Disk traffic | Commit |
+|---|---|---|---|---|---|
+| `standard` | Fleet | 197 s | | | `052ded1` |
+| A recorded night of 404 million, with `--no-all-models` and its page cache as the run left it | Fleet | 257 s | 239 s | | `3bdc73d` |
+| `night` | Shared | 187 s | 158 s | 11 GB | `eec73da` |
+| `no-final-reads`, on one thread that is not pinned to a core, with part of the history cached | Shared | 186 s | 200 s | 9 GB | `41d9d52` |
+| `many-keys` | Shared | **329 s** | 293 s | 22 GB | `eec73da` |
