@@ -10,6 +10,7 @@ Each of these runs lacks evidence, and says so. All but the first were found by 
 |---|---|---|
 | A node's agent is absent through the final stop, and returns while the logs are still awaited (simulator seed 216891) | 0 | The timeline and `LogMonitor` should share one deadline |
 | Every node fails a whole page of at least 2,000 keys, or two consecutive keys hang, and later keys lost writes | 1 | [A node that fails that much is given up](unreadable-keys.md) |
+| A standby that is still partitioned when it finishes reports `unknown`, whatever the active coordinator found | The run's exit code | It cannot know the outcome |
 | A stuck node heals after the last sweep, and its plugin only routes its reads elsewhere | 0 | The plugin should declare the node unreadable |
 | The sweep left a node not checked, and its machine is lost afterwards | 0 | Exempting that status could hide an unconfirmed missing append |
 
@@ -23,6 +24,10 @@ Each of these runs lacks evidence, and says so. All but the first were found by 
 
 - A machine that is found lost after the results are written is named only in the progress log.
 - An indeterminate confirming append of another worker process can delay a proof.
+- An `OpenRun` without an epoch, from a standby that was cut off, appears to divert an agent's reports from the active coordinator.
+- Simulator seed 577008 exceeds the oracle's 10 s for a prompt sweep, because pages of 3 keys need 12 queries. Its outcome is right.
+- `CatchUp` can keep asking a source whose log stays uncompacted for segments, instead of trying another peer. It resumes when that backlog drains.
+- The root has no deadline for a cell of one agent whose coordinator and supervisor are both stopped.
 - `heal` says "its data is not this run's" also of a replica that stalled before it applied the marker.
 - `heal` of a run on the machine's network does not reserve its ports again.
 - `WriteProbes.confirmKeys` returns `UNREAD` when it is cancelled. That is safe only because `TaskQueue` discards such results.

@@ -65,3 +65,26 @@ A process now starts its retirement reads earlier. The cause is not proven, and 
 **Wrong guess:** that the sweep was limited by the store or the network. The workers' total CPU time looked harmless, and only the time of each thread showed the limit.
 
 One scenario test failed after its random draws had shifted. The simulated worker counted its own indeterminate attempt as a revealed append, which the real worker does not. The model was corrected, and the test is unchanged.
+
+## Four ends of one preloaded night
+
+A real night on `67d96ba` was killed at 402 million transactions, and each agent's directory was copied with hard links. For each attempt, the copies were restored, new agents started, and
+`isoproof coordinator RUN` took the run over with a longer `duration` in `run.json`. When the checkers had caught up, `isoproof stop` ended it. An attempt takes 12 minutes, nearly all for that catch-up.
+These runs have 452 to 462 million transactions and an outage of all processes, so they are harder than a plain night.
+
+| Commit | Total | Settle | Sweep | Rereads | Check | Note |
+|---|---|---|---|---|---|---|
+| `f7209e1` | 28.9 s | 3.6 | 14.7 | 5.5 | 4.1 | |
+| `c8d477a` | 42.2 s | 4.5 | 15.9 | 15.9 | 4.9 | With a profiler on the checkers |
+| `a2531e5` | 27.7 s | 3.6 | 15.7 | 5.0 | 2.5 | Digests for 7,538 of 7,853 ranges, with 116,004 excluded keys |
+| `fe0d54c` | 33.1 s | 4.1 | 15.8 | 8.7 | 3.5 | A node's machine had vanished 10 minutes earlier |
+
+**Neither guess about the lists was confirmed.** Reading the keys that retired before a restart, and leaving out the keys of open invocations, each left the sweep at 15.7 s and about 12,000 transactions. The limit on excluded keys is not reached.
+
+In the last attempt, `vmstat` showed nodes and workers busy for the sweep's first 3 s and then 80 to 95% idle. Meanwhile the recorders were 50 to 100% busy and each read about 20 MB/s from disk, and both checkers were saturated.
+So the recording of lists, not the database, paces the other 12 s. Next: count the ranges that differ from their digests, and print why the first few do.
+
+## Above the checker's rate
+
+With six clusters and no rate limit, the verdict took 12.7 s at 318,000 a second on `f7209e1`, 188 s at 350,000 on `e3e2ab4`, and 21.6 s at 250,000 on `fe0d54c`, where another job shared a node's machine.
+In the slow run the checker fell 61 s behind. It then spent 69 s on the rereads and 45 s on the last check, which the backlog does not explain. That is not profiled.
