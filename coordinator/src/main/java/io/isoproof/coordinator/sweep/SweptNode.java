@@ -19,7 +19,7 @@ final class SweptNode {
   final int index;
   final String name;
 
-  /** The hosts that got no answer in the last two passes, and none since. */
+  /** The hosts that have got no answer since the node last answered all reads of a pass. */
   final Set<String> unansweredHosts = new TreeSet<>();
 
   /** Those that failed in the last pass. The next avoids only them, so the others try again. */
@@ -101,16 +101,12 @@ final class SweptNode {
    * and it stays active only while it answers for other keys.
    */
   void finishPass(long passStartMillis, WorkerTasks tasks) {
-    List<String> previousFailedHosts = lastFailedHosts;
     lastFailedHosts =
         answeredByHost.keySet().stream()
             .filter(host -> !answeredByHost.getOrDefault(host, true))
             .toList();
     if (!lastFailedHosts.isEmpty()) {
-      // Hosts take turns, so one that has stopped trying is no evidence of the node's present
-      // state.
-      unansweredHosts.removeIf(
-          host -> answeredByHost.getOrDefault(host, !previousFailedHosts.contains(host)));
+      unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
       // It is not to blame if the harness may keep it down, or if only one route to it failed.
       boolean isConfirmed =
           !supervisor.isInterrupted(name)
