@@ -2,6 +2,21 @@
 
 No case is known in which a broken database or an empty test exits with 0, or a correct database with 1. Remove a row when a test shows its fix.
 
+## Simulator seeds that fail
+
+These are from the fresh seeds 600,000 to 701,999 on `91143a8`, of which two shards of 17,000 were read before they ended. None is diagnosed.
+
+| Seeds | Violation |
+|---|---|
+| 619357, 629239 | **Exit code 3**, where the oracle expects 0 (or 2, for the first) |
+| 629186, 639589 | Nothing explains a stuck part of a fault |
+| 607489 | Nothing justifies a node's exemption as stuck |
+| 675608 | A prompt cluster's sweep takes 12.4 s |
+
+The fresh seeds from 500,000 had no violation about stuck faults on `fda7f77`, so `fbbdca1` and `09b7956` are suspects. Each fresh 100,000 so far has had about six violations, most of them defects of the product.
+
+For seed 567901, counting only the hosts of the last two passes against a silent node was tried first. About one schedule in 400 then failed, because a node that refuses all reads stayed not checked. A host now counts once it has failed in two passes.
+
 ## Exit code 2 where more effort could decide
 
 Each of these runs lacks evidence, and says so. All but the first were found by reading, and are not reproduced.

@@ -37,6 +37,9 @@ final class SweptNode {
   /** For each host that read in this pass, whether it got every answer. */
   private final Map<String, Boolean> answeredByHost = new TreeMap<>();
 
+  /** The hosts that failed again in a later pass. One failure may be transient. */
+  private final Set<String> repeatedlyFailedHosts = new TreeSet<>();
+
   private Status status = Status.NOT_CHECKED;
   private String detail = "was not checked to the end";
   private boolean active = true;
@@ -90,7 +93,11 @@ final class SweptNode {
     }
     firstUnansweredMillis = hasUnansweredRead() ? firstUnansweredMillis : context.getClockMillis();
     failedKey = result.failedKey() == null && hasUnansweredRead() ? failedKey : result.failedKey();
-    unansweredHosts.add(host);
+    if (unansweredHosts.add(host)) {
+      repeatedlyFailedHosts.remove(host);
+    } else if (answeredByHost.getOrDefault(host, true)) {
+      repeatedlyFailedHosts.add(host);
+    }
     lastError = Objects.requireNonNullElse(result.error(), "not ready");
     answeredByHost.put(host, false);
     return false;
@@ -111,7 +118,7 @@ final class SweptNode {
       boolean isConfirmed =
           !supervisor.isInterrupted(name)
               && (!context.host().getManifest().usesFleet()
-                  || unansweredHosts.size() > 1
+                  || unansweredHosts.stream().filter(repeatedlyFailedHosts::contains).count() > 1
                   || !supervisor.pollReadiness(name, firstUnansweredMillis));
       // It takes more than timeouts.agent to find that the node's machine is lost.
       long timeoutMillis =

@@ -108,6 +108,12 @@ class RunSimulationTest {
     return result.labels().contains(label);
   }
 
+  /** One host fails a read and then loses its worker process, and the other has a broken route. */
+  @Test
+  void transientReadFailureIsNoEvidenceAgainstANode() {
+    assertThat(runSchedule(567_901, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
