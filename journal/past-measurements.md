@@ -164,3 +164,22 @@ One unattended run on untuned kernels: `examples/fleet.yaml` with 800 workers an
 | `night` | Shared | 187 s | 158 s | 11 GB | `eec73da` |
 | `no-final-reads`, on one thread that is not pinned to a core, with part of the history cached | Shared | 186 s | 200 s | 9 GB | `41d9d52` |
 | `many-keys` | Shared | **329 s** | 293 s | 22 GB | `eec73da` |
+
+## To the verdict, before the checker's work lists
+
+| Run | Transactions | Keys | Total | Sweep | After the sweep | Commit |
+|---|---|---|---|---|---|---|
+| A full night, 1,600 workers | 367 million | 14.2 million | **104 s** | 6.5 s | **91 s** | `eb35478` |
+| 7 minutes, 800 workers, `appends-per-key: 2` | 24 million | 13.3 million | 13.8 s | 4.5 s | **5.2 s** | `eb35478` |
+
+One unattended run on untuned kernels: `examples/fleet.yaml` with `--seed 1 --duration 73m --workers 1600 --rate 84000`. Two recorders crashed at minute 20, and a worker process at minute 50.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Workload | 367.2 million transactions, 83,800 a second | 360 million |
+| Outcome | Valid, with all 148 faults healed | |
+| Phases before the verdict | Healing and settling 7.1 s, sweep 6.5 s, rereads 2.6 s, shutdown and seal 0.9 s, **final check 87 s** | 15 s in total |
+| Skew bound | Median 4.2 ms, widest 46 ms | |
+| Disk traffic of each checker's machine, with `read_ahead_kb` at 8,192, in a night of 404 million on `2bde166` | 1.3 GB read and 24.1 GB written: 3.7 times the history of 6.8 GB | 5 times |
+
+Four stack samples of the final check were in a pass over every key, which orders the committed writers for the models that permit dirty reads.

@@ -88,3 +88,8 @@ So the recording of lists, not the database, paces the other 12 s. Next: count t
 
 With six clusters and no rate limit, the verdict took 12.7 s at 318,000 a second on `f7209e1`, 188 s at 350,000 on `e3e2ab4`, and 21.6 s at 250,000 on `fe0d54c`, where another job shared a node's machine.
 In the slow run the checker fell 61 s behind. It then spent 69 s on the rereads and 45 s on the last check, which the backlog does not explain. That is not profiled.
+
+## An uninterrupted night
+
+On `f7209e1`, a night of 364 million with an early anomaly took 11.9 s, with a sweep of 4.1 s. The same build took 14.7 s for the sweep of the resumed night.
+So the lists come from something in that history: the stop of all processes, the checkers' late start, or its 17.5 million keys.
