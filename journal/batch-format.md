@@ -48,12 +48,12 @@ Variants alternate in one JVM over 8 logs. Medians of 7 or 9 passes, with the ra
 
 | Encoder | A, ns | B, ns | Allocated bytes, A / B |
 |---|---|---|---|
-| First session: old | 1,571 (1,364 to 1,846) | 1,851 (1,424 to 2,172) | 1,606 / 2,212 |
+| First round: old | 1,571 (1,364 to 1,846) | 1,851 (1,424 to 2,172) | 1,606 / 2,212 |
 | From columns, in reused buffers (8ac09df2) | 928 (619 to 1,047) | 1,010 (808 to 1,277) | 51 / 230 |
 | Also prefetching the key dictionary | 877 (604 to 1,025) | 959 (761 to 1,228) | 51 / 233 |
 | Also prefetching lists | 854 (621 to 956) | 898 (727 to 1,210) | 51 / 233 |
 | Also prefetching invocations: no clear gain, never committed | 810 (583 to 960) | 933 (713 to 1,217) | 51 / 233 |
-| Second session: old | 1,454 (1,221 to 1,810) | 1,765 (1,367 to 2,169) | 1,606 / 2,212 |
+| Second round: old | 1,454 (1,221 to 1,810) | 1,765 (1,367 to 2,169) | 1,606 / 2,212 |
 | Final, with a new encoder for each log | 1,052 (767 to 1,228) | 1,210 (1,058 to 1,349) | 1,353 / 1,887 |
 | **Final, reused** (a22d0518) | **735** (698 to 909) | **996** (795 to 1,266) | **50 / 233** |
 
