@@ -104,7 +104,8 @@ final class LinuxRunHost implements RunHost {
       case AgentRequest.ProbeMachine(String host, int port) -> probeMachine(host, port);
       case AgentRequest.CheckReadiness(String name) ->
           new PluginCalls(settings).checkReadiness(name);
-      case AgentRequest.SetUpCluster(int index) -> new PluginCalls(settings).setUpCluster(index);
+      case AgentRequest.SetUpCluster(int index, boolean requiresOnePrimary) ->
+          new PluginCalls(settings).setUpCluster(index, requiresOnePrimary);
     };
   }
 

@@ -33,7 +33,9 @@ public interface DatabasePlugin {
   }
 
   /**
-   * Like {@link #getDefaultConsistencyModel(Map)}, for guarantees that depend on the node count.
+   * Like {@link #getDefaultConsistencyModel(Map)}, for guarantees that depend on how many nodes
+   * accept writes. A run on attached nodes takes the model of one node. If that differs from the
+   * model of all nodes, it is refused unless {@link Database#findPrimaries} returns at most one.
    */
   default String getDefaultConsistencyModel(Map<String, String> options, int nodeCount) {
     return getDefaultConsistencyModel(options);
@@ -48,7 +50,7 @@ public interface DatabasePlugin {
    * Returns whether a correct node may exit like this without being asked to, for example because
    * it lost its quorum. Any other such exit fails a health check. The node is restarted either way.
    *
-   * @param options the test file's options of scope {@code TEST}
+   * @param options the cluster's options of scope {@code TEST}
    * @param exitCode 128 plus the number for a signal, or -1 if the code is unknown
    * @param description the last 4,000 characters of the node's output since its latest start
    */
@@ -60,7 +62,7 @@ public interface DatabasePlugin {
    * Returns regular expressions for the log lines that report a crash which the server survives,
    * such as that of a child process. A match counts as an exit that is not normal.
    *
-   * @param options the test file's options of scope {@code TEST}
+   * @param options the cluster's options of scope {@code TEST}
    */
   default List<String> getCrashLogPatterns(Map<String, String> options) {
     return List.of();
@@ -70,7 +72,7 @@ public interface DatabasePlugin {
    * Returns how long a node may take to exit after a requested stop. It is then killed, which fails
    * a health check.
    *
-   * @param options the test file's options of scope {@code TEST}
+   * @param options the cluster's options of scope {@code TEST}
    */
   default Duration getStopTimeout(Map<String, String> options) {
     return Duration.ofSeconds(20);

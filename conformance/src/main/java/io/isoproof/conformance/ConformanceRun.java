@@ -46,7 +46,7 @@ public final class ConformanceRun {
             test.configuration().database().plugin(),
             settings.pluginJars().stream().map(Path::of).toList());
     options = new HashMap<>(settings.pluginOptions());
-    options.putAll(test.configuration().database().options());
+    options.putAll(test.configuration().database().resolveOptions(0));
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
     for (PluginOption option : plugin.getOptions()) {
       options.computeIfAbsent(option.name(), _ -> option.defaultValue());

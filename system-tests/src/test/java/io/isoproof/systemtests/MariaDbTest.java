@@ -151,6 +151,33 @@ class MariaDbTest {
     }
   }
 
+  @Test
+  @ExtendedTest
+  void singleWriterHasNoSubstituteWhileItIsReadOnly() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 2, directory)) {
+      cluster.setOption("connect-to", "first");
+      cluster.setOption("server-arguments", "--read-only");
+      cluster.startSelectedNodes(List.of(cluster.getNode(0)));
+      cluster.setOption("server-arguments", "--skip-read-only");
+      cluster.startSelectedNodes(List.of(cluster.getNode(1)));
+      cluster.awaitReadiness();
+
+      assertThat(catchException(cluster.getDatabase()::setUp)).hasMessage("no primary among [n1]");
+      assertThat(catchException(() -> cluster.commitTransaction(1, new Append(1, 1))))
+          .hasMessage("no primary among [n1]");
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void runOnAttachedGaleraNodesNeedsAnExplicitModel() throws Exception {
+    try (var cluster = startGalera();
+        TestRun run = cluster.startRun()) {
+      assertThat(run.awaitExit(254).standardError())
+          .contains("[n1, n2] all accept writes", "Set 'consistency-models'");
+    }
+  }
+
   private LoopbackCluster startGalera() throws Exception {
     var cluster = new LoopbackCluster("mariadb", 2, directory);
     cluster.setOption("isolation", "repeatable-read");

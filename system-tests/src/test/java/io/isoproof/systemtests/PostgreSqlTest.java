@@ -1,6 +1,7 @@
 package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchException;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
@@ -84,6 +85,23 @@ class PostgreSqlTest {
       cluster.executeSql(0, "ALTER DATABASE isoproof SET default_transaction_read_only = on");
       assertThat(cluster.commitTransaction(1, new Append(2, 7)).getNode().name()).isEqualTo("n2");
       assertThat(cluster.getDatabase().findPrimaries()).containsExactly(cluster.getNode(1));
+    }
+  }
+
+  @Test
+  void clientOfADemotedPrimaryDisconnects() throws Exception {
+    try (var server = startServer(1);
+        Client client =
+            server.getDatabase().openClient(server.getNode(0), LoopbackCluster.TIMEOUT)) {
+      server.executeSql(0, "ALTER SYSTEM SET default_transaction_read_only = on");
+      server.executeSql(0, "SELECT pg_reload_conf()");
+      Transaction transaction = new Transaction(List.of(new Append(1, 1)), server.getNode(0));
+      // The session reloads its settings before the first statement after the postmaster's signal.
+      IsoproofProcess.waitUntil(
+          "the server refuses the append",
+          () -> catchException(() -> client.executeTransaction(transaction)) != null);
+
+      assertThat(client.isConnected()).isFalse();
     }
   }
 

@@ -3,8 +3,10 @@ package io.isoproof.workload;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Node;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,21 @@ public final class DatabaseHandles {
                     "two calls of the plugin's openDatabase did not return within "
                         + timeout.toSeconds()
                         + " s"));
+  }
+
+  /**
+   * Calls {@link Database#setUp}. The caller limits its duration.
+   *
+   * @throws IllegalArgumentException if {@code requiresOnePrimary}, and there are several
+   */
+  public static void setUpDatabase(Database database, boolean requiresOnePrimary) throws Exception {
+    List<Node> primaries = requiresOnePrimary ? database.findPrimaries() : List.of();
+    if (primaries.size() > 1) {
+      throw new IllegalArgumentException(
+          "the attached nodes %s all accept writes, so the default consistency model is ambiguous. Set 'consistency-models'."
+              .formatted(primaries.stream().map(Node::name).toList()));
+    }
+    database.setUp();
   }
 
   /** Closes {@code database}, and abandons the call if it hangs. */

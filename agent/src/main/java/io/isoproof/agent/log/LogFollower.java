@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** Follows the logs of a run's nodes on this machine, unless there is no pattern. Thread-safe. */
@@ -21,17 +22,20 @@ public final class LogFollower {
   private final LogSource source;
   private final Path stateDirectory;
   private final List<String> patterns;
-  private final List<String> crashPatterns;
+  private final Function<String, List<String>> crashPatternsOfNode;
   private final Map<String, NodeLogs> logsByNode = new ConcurrentSkipListMap<>();
 
   /** Continues with the nodes that an earlier agent incarnation followed. */
   public LogFollower(
-      LogSource source, Path stateDirectory, List<String> patterns, List<String> crashPatterns)
+      LogSource source,
+      Path stateDirectory,
+      List<String> patterns,
+      Function<String, List<String>> crashPatternsOfNode)
       throws IOException {
     this.source = source;
     this.stateDirectory = stateDirectory;
     this.patterns = patterns;
-    this.crashPatterns = crashPatterns;
+    this.crashPatternsOfNode = crashPatternsOfNode;
     for (Path file : DurableFiles.listDirectory(stateDirectory)) {
       String name = String.valueOf(file.getFileName());
       if (name.endsWith(STATE_SUFFIX)) {
@@ -43,7 +47,11 @@ public final class LogFollower {
 
   private NodeLogs openNode(String node) throws IOException {
     return new NodeLogs(
-        node, source, stateDirectory.resolve(node + STATE_SUFFIX), patterns, crashPatterns);
+        node,
+        source,
+        stateDirectory.resolve(node + STATE_SUFFIX),
+        patterns,
+        crashPatternsOfNode.apply(node));
   }
 
   /**
@@ -52,7 +60,7 @@ public final class LogFollower {
    * @param firstStart whether their content is from before the run
    */
   public void prepareStart(String node, boolean firstStart) throws IOException {
-    if (patterns.isEmpty() && crashPatterns.isEmpty()) {
+    if (patterns.isEmpty() && crashPatternsOfNode.apply(node).isEmpty()) {
       return;
     }
     NodeLogs logs = logsByNode.get(node);

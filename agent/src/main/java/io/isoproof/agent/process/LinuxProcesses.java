@@ -45,7 +45,7 @@ public final class LinuxProcesses {
             logFiles,
             stateDirectory.resolve("log-cursors"),
             settings.getPublicAssignment().logPatterns(),
-            settings.getCrashLogPatterns());
+            settings::getCrashLogPatterns);
     NodePlanner nodePlanner =
         new NodePlanner(configuration, settings, network, clockOffsets, logFollower);
     planner = new LaunchPlanner(configuration, settings, network, nodePlanner);

@@ -24,11 +24,11 @@ public record PluginCalls(PluginSettings settings) {
         database -> database.isReady(assignment.toClusterNode(node)));
   }
 
-  public boolean setUpCluster(int clusterIndex) throws IOException {
+  public boolean setUpCluster(int clusterIndex, boolean requiresOnePrimary) throws IOException {
     return callCluster(
         clusterIndex,
         database -> {
-          database.setUp();
+          DatabaseHandles.setUpDatabase(database, requiresOnePrimary);
           return true;
         });
   }

@@ -130,14 +130,11 @@ public final class PluginSettings {
 
   /** Returns the plugin's limit, with the options of the cluster if {@code name} is a node. */
   Duration getStopTimeout(String name) {
-    RunAssignment run = publicAssignment;
-    int clusterIndex = run.findNode(name).map(run::computeClusterIndex).orElse(0);
-    return plugin.getStopTimeout(
-        run.createCluster(clusterIndex, run.cluster().options()).options());
+    return plugin.getStopTimeout(publicAssignment.resolveNodeOptions(name));
   }
 
-  List<String> getCrashLogPatterns() {
-    return plugin.getCrashLogPatterns(publicAssignment.cluster().options());
+  List<String> getCrashLogPatterns(String node) {
+    return plugin.getCrashLogPatterns(publicAssignment.resolveNodeOptions(node));
   }
 
   public boolean usesSecrets() {

@@ -198,7 +198,7 @@ public sealed interface AgentRequest<R> extends Request<R> {
   record CheckReadiness(String name) implements DelegatedCall {}
 
   /** Has the plugin set up one cluster. Returns true, or fails. */
-  record SetUpCluster(int clusterIndex) implements DelegatedCall {}
+  record SetUpCluster(int clusterIndex, boolean requiresOnePrimary) implements DelegatedCall {}
 
   /** Stops a process cleanly, and kills it after {@code timeout}. It is not restarted. */
   record StopProcess(String name, Duration timeout) implements RunRequest<Void> {}

@@ -57,6 +57,12 @@ public record RunAssignment(
         options);
   }
 
+  /** Returns the options of the cluster that has the node {@code name}, or else of the first. */
+  public Map<String, String> resolveNodeOptions(String name) {
+    int clusterIndex = findNode(name).map(this::computeClusterIndex).orElse(0);
+    return createCluster(clusterIndex, cluster.options()).options();
+  }
+
   /** Returns the nodes of one cluster, with their run-wide indexes. */
   public List<Node> listNodes(int clusterIndex) {
     return cluster

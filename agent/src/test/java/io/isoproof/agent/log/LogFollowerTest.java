@@ -43,7 +43,8 @@ class LogFollowerTest implements LogSource {
   }
 
   private void startAgent() throws IOException {
-    follower = new LogFollower(this, directory.resolve("state"), patterns, List.of("signal 11"));
+    follower =
+        new LogFollower(this, directory.resolve("state"), patterns, _ -> List.of("signal 11"));
   }
 
   private void startRun() throws IOException {

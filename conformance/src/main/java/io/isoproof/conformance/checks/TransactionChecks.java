@@ -4,11 +4,15 @@ import io.isoproof.api.MicroOperation.Append;
 import io.isoproof.api.MicroOperation.Read;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Checks of transactions without faults or concurrency. Each returns its evidence. */
 record TransactionChecks(ListAccess lists) {
   /** No 32-bit integer and no double-precision number represents an odd offset from this value. */
   private static final long LARGE_NUMBER = 1L << 60;
+
+  /** The appends of each transaction that writes the keys of the bulk read. */
+  private static final int BULK_APPEND_COUNT = 20;
 
   String checkReadResults() throws Exception {
     lists.requireLists(
@@ -63,16 +67,28 @@ record TransactionChecks(ListAccess lists) {
 
   String checkBulkRead() throws Exception {
     List<Long> keys = new ArrayList<>();
-    List<List<Long>> expected = new ArrayList<>();
-    for (long index = 0; index < ListAccess.MAX_READ_COUNT; index++) {
-      boolean written = index % 333 == 0;
-      keys.add(written ? lists.appendToNewKey(index) : lists.allocateKey());
-      expected.add(written ? List.of(index) : List.of());
+    while (keys.size() < ListAccess.MAX_READ_COUNT) {
+      lists
+          .commitTransaction(_ -> createAppendsToNewKeys())
+          .forEach(append -> keys.add(append.key()));
     }
-    lists.requireLists(
-        keys.reversed(),
-        expected.reversed(),
-        "Fetch every page of a bulk query, and match its rows to the reads by key.");
+    List<List<Long>> expected = new ArrayList<>(keys.stream().map(List::of).toList());
+    String remedy = "Fetch every page of a bulk query, and match its rows to the reads by key.";
+    lists.requireLists(keys.reversed(), expected.reversed(), remedy);
+    // A missing key has no row, which shifts the later rows.
+    for (int index = 0; index < keys.size(); index += 3) {
+      keys.set(index, lists.allocateKey());
+      expected.set(index, List.of());
+    }
+    lists.requireLists(keys, expected, remedy);
     return "one transaction reads " + keys.size() + " keys, as in the final sweep";
+  }
+
+  /** Each element equals its key. */
+  private List<Append> createAppendsToNewKeys() {
+    return LongStream.generate(lists::allocateKey)
+        .limit(BULK_APPEND_COUNT)
+        .mapToObj(key -> new Append(key, key))
+        .toList();
   }
 }

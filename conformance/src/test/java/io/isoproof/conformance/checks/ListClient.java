@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 /** A client of {@link ListServer} that is correct except for one defect. Owned by one thread. */
 final class ListClient implements Client {
   private static final int PAGE_SIZE = 100;
+  private static final int MAX_ROW_COUNT = 999;
 
   private final PluginDefect defect;
   private final Node node;
@@ -75,6 +76,7 @@ final class ListClient implements Client {
 
   private void sendTransaction(Transaction transaction) throws IOException {
     int readCount = 0;
+    int rowCount = 0;
     for (MicroOperation operation : transaction.getOperations()) {
       switch (operation) {
         case MicroOperation.Append(long key, long value) -> {
@@ -83,7 +85,14 @@ final class ListClient implements Client {
             sendCommit(transaction);
           }
         }
-        case MicroOperation.Read read -> executeRead(read, readCount++);
+        case MicroOperation.Read read -> {
+          executeRead(read, readCount++);
+          if (defect == PluginDefect.FIRST_ROWS_ONLY
+              && read.getResult().length > 0
+              && ++rowCount > MAX_ROW_COUNT) {
+            read.setResult();
+          }
+        }
       }
     }
     if (defect != PluginDefect.NO_COMMIT) {

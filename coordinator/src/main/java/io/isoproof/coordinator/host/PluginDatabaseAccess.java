@@ -23,7 +23,11 @@ import java.util.stream.IntStream;
 /** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
 final class PluginDatabaseAccess implements DatabaseAccess {
   private final DatabasePlugin plugin;
-  private final Map<String, String> testOptions;
+
+  /** Has only the options of scope TEST. */
+  private final RunAssignment publicAssignment;
+
+  private final boolean requiresOnePrimary;
   private final RunAssignment assignment;
   private final List<Database> databases = new ArrayList<>();
   private final List<List<List<String>>> voterGroupsByCluster = new ArrayList<>();
@@ -31,7 +35,9 @@ final class PluginDatabaseAccess implements DatabaseAccess {
 
   PluginDatabaseAccess(DatabasePlugin plugin, RunDescription run, LocalSettings settings) {
     this.plugin = plugin;
-    testOptions = run.configuration().database().options();
+    Map<String, String> testOptions = run.configuration().database().options();
+    publicAssignment = run.createAssignment(testOptions);
+    requiresOnePrimary = run.configuration().database().requiresOnePrimary();
     Map<String, String> options = new HashMap<>(testOptions);
 
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
@@ -70,22 +76,22 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   }
 
   @Override
-  public boolean isNormalExit(int exitCode, String description) {
+  public boolean isNormalExit(String node, int exitCode, String description) {
     try {
-      return plugin.isNormalExit(testOptions, exitCode, description);
+      return plugin.isNormalExit(publicAssignment.resolveNodeOptions(node), exitCode, description);
     } catch (RuntimeException _) {
       return false; // The exit is then reported with its description, and the run goes on.
     }
   }
 
   @Override
-  public List<String> getCrashLogPatterns() {
-    return plugin.getCrashLogPatterns(testOptions);
+  public List<String> getCrashLogPatterns(String node) {
+    return plugin.getCrashLogPatterns(publicAssignment.resolveNodeOptions(node));
   }
 
   @Override
-  public Duration getStopTimeout() {
-    return plugin.getStopTimeout(testOptions);
+  public Duration getStopTimeout(String node) {
+    return plugin.getStopTimeout(publicAssignment.resolveNodeOptions(node));
   }
 
   @Override
@@ -104,7 +110,9 @@ final class PluginDatabaseAccess implements DatabaseAccess {
 
   @Override
   public CompletableFuture<Boolean> setUpCluster(int clusterIndex) {
-    return startClusterCall(index -> databases.get(index).setUp(), clusterIndex);
+    return startClusterCall(
+        index -> DatabaseHandles.setUpDatabase(databases.get(index), requiresOnePrimary),
+        clusterIndex);
   }
 
   @Override

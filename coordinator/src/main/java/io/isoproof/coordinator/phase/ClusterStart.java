@@ -184,7 +184,11 @@ final class ClusterStart {
             _ ->
                 context.getClockMillis() - stepStartMillis
                     > ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS)
-        .map(session -> session.sendRequest(new AgentRequest.SetUpCluster(clusterIndex)));
+        .map(
+            session ->
+                session.sendRequest(
+                    new AgentRequest.SetUpCluster(
+                        clusterIndex, context.getConfiguration().database().requiresOnePrimary())));
   }
 
   /** A plugin reports a mistake such as a wrong password as an {@link IllegalArgumentException}. */

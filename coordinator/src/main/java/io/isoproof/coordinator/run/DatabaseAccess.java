@@ -14,13 +14,13 @@ public interface DatabaseAccess {
   String redactSecrets(String text);
 
   /** Returns whether the plugin declares a node's exit normal. */
-  boolean isNormalExit(int exitCode, String description);
+  boolean isNormalExit(String node, int exitCode, String description);
 
   /** Returns regular expressions for the log lines that report a crash which a server survives. */
-  List<String> getCrashLogPatterns();
+  List<String> getCrashLogPatterns(String node);
 
   /** Returns how long a node may take to exit after a requested stop. */
-  Duration getStopTimeout();
+  Duration getStopTimeout(String node);
 
   /** Returns the names of the nodes in each group that needs a majority of its members. */
   List<List<String>> getVoterGroups(int clusterIndex);

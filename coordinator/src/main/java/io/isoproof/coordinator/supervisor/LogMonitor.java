@@ -31,7 +31,6 @@ public final class LogMonitor {
   private record MatchKey(String node, boolean crash) {}
 
   private final RunContext context;
-  private final boolean hasCrashPatterns;
 
   /** Whether a predecessor read the logs to their end and began the seal. */
   private final boolean finished;
@@ -44,9 +43,6 @@ public final class LogMonitor {
   LogMonitor(RunContext context, RunLog predecessorLog) {
     this.context = context;
     finished = predecessorLog.findLogsRead().isPresent() && !context.log().canWorkersRecord();
-    hasCrashPatterns =
-        context.getConfiguration().health().nodeExits()
-            && !context.database().getCrashLogPatterns().isEmpty();
     predecessorLog
         .getLogMatches()
         .forEach(match -> loggedMatches.add(new MatchKey(match.node(), match.crash())));
@@ -72,11 +68,15 @@ public final class LogMonitor {
    * @param isNodeExempt whether a node is lost or stuck, so that its logs may remain unread
    */
   public void finishReading(Predicate<String> isNodeExempt) {
-    if (finished
-        || (!hasCrashPatterns && context.getConfiguration().health().logPatterns().isEmpty())) {
+    boolean hasLogPatterns = !context.getConfiguration().health().logPatterns().isEmpty();
+    List<Placement.Location> nodes =
+        context.getPlacement().nodes().stream()
+            .filter(node -> hasLogPatterns || hasCrashPatterns(node))
+            .toList();
+    if (finished || nodes.isEmpty()) {
       return;
     }
-    context.getPlacement().nodes().forEach(node -> pendingAgents.add(node.agent()));
+    nodes.forEach(node -> pendingAgents.add(node.agent()));
     Throttle requestThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
     context
         .loop()
@@ -88,7 +88,12 @@ public final class LogMonitor {
               return pendingAgents.stream().allMatch(context::isMachineLost);
             },
             READ_TIMEOUT.plus(context.getTimeouts().agent().multipliedBy(2)));
-    context.log().appendRecord(summarizeStatuses(isNodeExempt));
+    context.log().appendRecord(summarizeStatuses(nodes, isNodeExempt));
+  }
+
+  private boolean hasCrashPatterns(Placement.Location node) {
+    return context.getConfiguration().health().nodeExits()
+        && !context.database().getCrashLogPatterns(node.name()).isEmpty();
   }
 
   private void requestStatuses(String agentName) {
@@ -112,12 +117,13 @@ public final class LogMonitor {
                         _ -> requestedAgents.remove(agentName)));
   }
 
-  private LogsRead summarizeStatuses(Predicate<String> isNodeExempt) {
+  private LogsRead summarizeStatuses(
+      List<Placement.Location> nodes, Predicate<String> isNodeExempt) {
     int nodeCount = 0;
     long lineCount = 0;
     List<String> exemptNodes = new ArrayList<>();
     SortedMap<String, String> problems = new TreeMap<>();
-    for (Placement.Location node : context.getPlacement().nodes()) {
+    for (Placement.Location node : nodes) {
       LogStatus status = statusesByNode.get(node.name());
       if (status != null && status.problem() == null) {
         nodeCount++;
@@ -133,6 +139,11 @@ public final class LogMonitor {
       }
     }
     return new LogsRead(
-        context.getWallTimeMillis(), hasCrashPatterns, nodeCount, lineCount, exemptNodes, problems);
+        context.getWallTimeMillis(),
+        nodes.stream().anyMatch(this::hasCrashPatterns),
+        nodeCount,
+        lineCount,
+        exemptNodes,
+        problems);
   }
 }

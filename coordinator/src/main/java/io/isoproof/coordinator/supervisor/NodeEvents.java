@@ -25,6 +25,7 @@ final class NodeEvents {
   private NodeEvents() {}
 
   static Meaning interpretEvent(
+      String node,
       ProcessEvent event,
       long elapsedMillis,
       Optional<NodeState> previousState,
@@ -54,7 +55,7 @@ final class NodeEvents {
     boolean declaredNormal =
         meaning.failed()
             && event.kind() != ProcessEvent.Kind.STOP_TIMED_OUT
-            && database.isNormalExit(exitCode, event.output());
+            && database.isNormalExit(node, exitCode, event.output());
     return declaredNormal ? new Meaning(meaning.state(), meaning.reason(), false) : meaning;
   }
 }

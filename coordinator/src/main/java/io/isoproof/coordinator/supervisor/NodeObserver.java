@@ -188,7 +188,11 @@ final class NodeObserver {
             : observation.seenElapsedMillis;
     NodeEvents.Meaning meaning =
         NodeEvents.interpretEvent(
-            event, eventMillis, timeline.findObservedState(observation.node), context.database());
+            observation.node,
+            event,
+            eventMillis,
+            timeline.findObservedState(observation.node),
+            context.database());
     NodeChanged change =
         new NodeChanged(
             context.getWallTimeMillis(),

@@ -12,6 +12,7 @@ import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -64,7 +65,11 @@ public final class NodeSupervisor {
         .loop()
         .runUntil(
             () -> nodesByName.values().stream().noneMatch(ManagedNode::awaitsStop),
-            context.database().getStopTimeout().plus(observer.getAbsenceTimeout()));
+            nodesByName.keySet().stream()
+                .map(context.database()::getStopTimeout)
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO)
+                .plus(observer.getAbsenceTimeout()));
     nodesByName.values().stream()
         .filter(node -> !node.stopConfirmed)
         .forEach(node -> observer.markStopUnconfirmed(node.name));
@@ -173,7 +178,7 @@ public final class NodeSupervisor {
           .loop()
           .handleCompletion(
               agent.sendRequest(
-                  new AgentRequest.StopProcess(name, context.database().getStopTimeout())),
+                  new AgentRequest.StopProcess(name, context.database().getStopTimeout(name))),
               _ -> {
                 stopInFlight = false;
                 stopConfirmed = true;

@@ -22,19 +22,19 @@ record SimulatedDatabaseAccess(
   }
 
   @Override
-  public boolean isNormalExit(int exitCode, String description) {
+  public boolean isNormalExit(String node, int exitCode, String description) {
     return exitCode == SimulatedDatabase.NORMAL_EXIT_CODE;
   }
 
   @Override
-  public List<String> getCrashLogPatterns() {
+  public List<String> getCrashLogPatterns(String node) {
     return coordinator.machine.fleet.runsById.get(assignment.runId()).hasCrashPatterns
         ? List.of("signal 11")
         : List.of();
   }
 
   @Override
-  public Duration getStopTimeout() {
+  public Duration getStopTimeout(String node) {
     return Duration.ofSeconds(20);
   }
 

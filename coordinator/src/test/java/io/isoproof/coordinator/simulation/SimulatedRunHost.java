@@ -166,7 +166,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
           run.getDatabase(name)
               .checkReadiness(
                   machine.getAgent(), assignment.toClusterNode(assignment.getNode(name)).index());
-      case AgentRequest.SetUpCluster(int clusterIndex) -> {
+      case AgentRequest.SetUpCluster(int clusterIndex, boolean _) -> {
         if (!run.databases.get(clusterIndex).setUpTables(machine.getAgent())) {
           throw new IOException("no node commits");
         }

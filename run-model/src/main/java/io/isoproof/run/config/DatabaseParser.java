@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.support.EmbeddedSecret;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.schedule.ClusterNames;
 import java.nio.file.Path;
@@ -62,8 +63,22 @@ final class DatabaseParser {
             "options", plugin.getOptions().stream().map(PluginOption::name).toList());
   }
 
-  DatabasePlugin getPlugin() {
-    return plugin;
+  /** Returns the plugin's default model, on which all clusters must agree. */
+  ConsistencyModel selectDefaultModel(DatabaseSection database, int nodeCount) {
+    List<ConsistencyModel> models =
+        IntStream.range(0, database.countClusters())
+            .mapToObj(database::resolveOptions)
+            .map(values -> plugin.getDefaultConsistencyModel(values, nodeCount))
+            .map(ConsistencyModel::parseName)
+            .distinct()
+            .toList();
+    if (models.size() > 1) {
+      throw section.createError(
+          "cluster-options",
+          "the clusters have the different default models %s, and a run checks all clusters alike. Set 'consistency-models'."
+              .formatted(models));
+    }
+    return models.getFirst();
   }
 
   List<String> getPluginJars() {

@@ -14,6 +14,7 @@ import io.isoproof.workload.ClusterShare;
 import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -61,6 +62,8 @@ public record TestConfiguration(
    * @param options the plugin's options of scope TEST
    * @param clusterOptions for each cluster, the options that override {@code options}
    * @param firstClusterIndex in a cell, the run-wide index of its first cluster; otherwise null
+   * @param requiresOnePrimary whether the run's model is a default that holds only if one of the
+   *     attached nodes accepts writes
    */
   public record DatabaseSection(
       String plugin,
@@ -70,7 +73,8 @@ public record TestConfiguration(
       Map<String, String> options,
       boolean leaveRunning,
       List<Map<String, String>> clusterOptions,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer firstClusterIndex) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer firstClusterIndex,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean requiresOnePrimary) {
     public DatabaseSection {
       clusterOptions = requireNonNullElse(clusterOptions, List.of(Map.of())); // Absent from 0.1.0.
     }
@@ -92,7 +96,28 @@ public record TestConfiguration(
           options,
           leaveRunning,
           clusterOptions,
-          null);
+          null,
+          false);
+    }
+
+    DatabaseSection requireOnePrimary() {
+      return new DatabaseSection(
+          plugin,
+          nodeCount,
+          attachedAddresses,
+          firstPort,
+          options,
+          leaveRunning,
+          clusterOptions,
+          firstClusterIndex,
+          true);
+    }
+
+    /** Returns {@code options} with the overrides of one cluster. */
+    public Map<String, String> resolveOptions(int clusterIndex) {
+      Map<String, String> resolved = new HashMap<>(options);
+      resolved.putAll(clusterOptions.get(clusterIndex));
+      return resolved;
     }
 
     public boolean belongsToCell() {

@@ -191,19 +191,21 @@ public final class TestFileParser {
     Duration duration = root.getDuration("duration", Duration.ofSeconds(60));
     List<ConsistencyModel> models =
         root.getList("consistency-models").stream().map(TestFileParser::parseModel).toList();
+    if (models.isEmpty()) {
+      // Only the running servers show how many of the attached nodes accept writes.
+      int primaryCount = database.managesNodes() ? database.nodeCount() : 1;
+      models = List.of(databaseParser.selectDefaultModel(database, primaryCount));
+      if (!models.contains(databaseParser.selectDefaultModel(database, database.nodeCount()))) {
+        database = database.requireOnePrimary();
+      }
+    }
     return new TestConfiguration(
         root.findValue("name").map(YamlValue::asText).orElse(defaultName),
         duration,
         root.findValue("seed")
             .map(TestFileParser::parseSeed)
             .orElseGet(() -> ThreadLocalRandom.current().nextLong(1_000_000_000)),
-        models.isEmpty()
-            ? List.of(
-                ConsistencyModel.parseName(
-                    databaseParser
-                        .getPlugin()
-                        .getDefaultConsistencyModel(database.options(), database.nodeCount())))
-            : models,
+        models,
         root.getBoolean("durability", true),
         // Off, because it multiplies the sweep's time by the node count. Set it to find a replica
         // that lost only a few old keys (journal/durability.md).

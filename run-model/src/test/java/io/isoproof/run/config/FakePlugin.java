@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Stands in for the default plugin, with one option of each scope. */
@@ -22,6 +23,15 @@ public final class FakePlugin implements DatabasePlugin {
         PluginOption.ofText("settings", "", null),
         PluginOption.ofSecret("password", ""),
         PluginOption.ofLocal("program", "", null));
+  }
+
+  /** The option {@code settings} names the model of one node. Several nodes do not serialize. */
+  @Override
+  public String getDefaultConsistencyModel(Map<String, String> options, int nodeCount) {
+    String model = options.getOrDefault("settings", "");
+    return model.equals("read-committed") || (model.equals("serializable") && nodeCount == 1)
+        ? model
+        : "snapshot-isolation";
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -280,5 +281,39 @@ class TestFileParserTest {
     assertThatThrownBy(() -> parseText(text))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {clusters: 2, cluster-options: {c1: {settings: read-committed}, c2: {settings: read-committed}}} | read-committed | false
+      {nodes: 2, options: {settings: serializable}} | snapshot-isolation | false
+      {attach: ['a:1'], options: {settings: serializable}} | serializable | false
+      {attach: ['a:1', 'b:1'], options: {settings: serializable}} | serializable | true
+      {attach: ['a:1', 'b:1'], options: {settings: read-committed}} | read-committed | false
+      """)
+  void defaultModelFollowsTheClustersOptionsAndPrimaries(
+      String database, String expectedModel, boolean requiresOnePrimary) throws IOException {
+    TestConfiguration configuration = parseText("database: " + database).configuration();
+
+    assertThat(configuration.consistencyModels())
+        .containsExactly(ConsistencyModel.parseName(expectedModel));
+    assertThat(configuration.database().requiresOnePrimary()).isEqualTo(requiresOnePrimary);
+  }
+
+  @Test
+  void clustersWithDifferentDefaultModelsNeedAnExplicitModel() throws IOException {
+    String text = "database: {clusters: 2, cluster-options: {c2: {settings: read-committed}}}\n";
+
+    assertThatThrownBy(() -> parseText(text))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("Set 'consistency-models'");
+    assertThat(
+            parseText(text + "consistency-models: [read-committed]")
+                .configuration()
+                .consistencyModels())
+        .containsExactly(ConsistencyModel.READ_COMMITTED);
   }
 }

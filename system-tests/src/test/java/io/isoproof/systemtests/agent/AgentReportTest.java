@@ -47,7 +47,7 @@ class AgentReportTest {
 
       assertThat(agent.call(new AgentRequest.ProbeMachine(own.host(), own.firstPort()))).isTrue();
       assertThat(agent.call(new AgentRequest.CheckReadiness("n1"))).isTrue();
-      assertThat(agent.call(new AgentRequest.SetUpCluster(0))).isTrue();
+      assertThat(agent.call(new AgentRequest.SetUpCluster(0, false))).isTrue();
       assertThatThrownBy(() -> agent.call(new AgentRequest.CheckReadiness("n2")))
           .hasMessageContaining("has no node named n2");
     }

@@ -11,7 +11,15 @@ record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSes
     implements Client {
   @Override
   public void executeTransaction(Transaction transaction) throws SQLException {
-    selectSession(transaction).executeTransaction(transaction);
+    SqlSession session = selectSession(transaction);
+    try {
+      session.executeTransaction(transaction);
+    } catch (SQLException e) {
+      if (dialect.isReadOnlyRejection(e)) {
+        session.close(); // The server's role has changed. The worker's next client finds a primary.
+      }
+      throw e;
+    }
   }
 
   private SqlSession selectSession(Transaction transaction) {

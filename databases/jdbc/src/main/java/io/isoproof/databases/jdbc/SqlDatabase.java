@@ -24,7 +24,7 @@ public final class SqlDatabase implements Database {
 
   /** Which node runs a transaction. Bulk reads go where writes go, so they see no replica lag. */
   public enum Routing {
-    /** Like {@link #PRIMARIES}, as if each worker were assigned the first node. */
+    /** The first node runs every transaction. While it is down or a replica, none runs. */
     FIRST_NODE,
     /** A worker's assigned node runs its transactions. If that is a replica, a primary does. */
     PRIMARIES,
@@ -33,6 +33,10 @@ public final class SqlDatabase implements Database {
   }
 
   private final List<Node> nodes;
+
+  /** The nodes that may get writes while they are primaries. */
+  private final List<Node> writableNodes;
+
   private final SqlDialect dialect;
   private final Routing routing;
   private final String tableName;
@@ -52,13 +56,13 @@ public final class SqlDatabase implements Database {
     this.dialect = dialect;
     this.routing = routing;
     nodes = cluster.nodes();
+    writableNodes = routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes;
     tableName = CommonOptions.getTableName(cluster);
   }
 
   @Override
   public Client openClient(Node node, Duration timeout) throws SQLException {
-    SqlSession writeSession =
-        openWriteSession(routing == Routing.FIRST_NODE ? nodes.getFirst() : node, timeout);
+    SqlSession writeSession = openWriteSession(node, timeout);
     try {
       boolean splitsReads = routing == Routing.SPLIT_READS && !writeSession.getNode().equals(node);
       return new SqlClient(
@@ -80,12 +84,12 @@ public final class SqlDatabase implements Database {
    * workers of a primary that is down wait for it, so that it has clients again after a fault.
    */
   private SqlSession openWriteSession(Node assignedNode, Duration timeout) throws SQLException {
-    List<Node> candidates = new ArrayList<>(nodes);
+    List<Node> candidates = new ArrayList<>(writableNodes);
     Collections.rotate(candidates, -assignedNode.index());
     return connectToPrimary(
         switch (getRole(assignedNode)) {
-          case PRIMARY -> List.of(assignedNode);
-          case UNKNOWN -> routing == Routing.FIRST_NODE ? List.of(assignedNode) : candidates;
+          case PRIMARY -> List.of(candidates.getFirst());
+          case UNKNOWN -> candidates;
           case REPLICA -> candidates.stream().sorted(Comparator.comparing(this::getRole)).toList();
         },
         timeout);
@@ -134,7 +138,7 @@ public final class SqlDatabase implements Database {
   @Override
   public void setUp() throws SQLException {
     executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
-    for (Node node : findReachableNodes()) {
+    for (Node node : findReachableNodes(nodes)) {
       // Fails, so that setUp is repeated, until replication has delivered the table.
       executeStatement(node, "SELECT COUNT(*) FROM " + tableName);
     }
@@ -148,14 +152,13 @@ public final class SqlDatabase implements Database {
   @Override
   public List<Node> findPrimaries() {
     return NodeProbe.selectNodes(
-        routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes,
-        node -> isReady(node) && getRole(node) == Role.PRIMARY);
+        writableNodes, node -> isReady(node) && getRole(node) == Role.PRIMARY);
   }
 
   /** Leaves out the nodes of lost machines, so that nothing waits for them. */
-  private List<Node> findReachableNodes() {
+  private List<Node> findReachableNodes(List<Node> candidates) {
     return NodeProbe.selectNodes(
-        nodes,
+        candidates,
         node -> {
           dialect.openConnection(node, NodeProbe.TIMEOUT).close();
           return true;
@@ -163,7 +166,7 @@ public final class SqlDatabase implements Database {
   }
 
   private Node findFirstPrimary() throws SQLException {
-    try (SqlSession session = connectToPrimary(findReachableNodes(), DDL_TIMEOUT)) {
+    try (SqlSession session = connectToPrimary(findReachableNodes(writableNodes), DDL_TIMEOUT)) {
       return session.getNode();
     }
   }

@@ -34,6 +34,9 @@ public interface SqlDialect {
   /** Returns whether {@code error} means that the user, password or database is wrong. */
   boolean isLoginRejection(SQLException error);
 
+  /** Returns whether {@code error} means that the server is a replica or otherwise read-only. */
+  boolean isReadOnlyRejection(SQLException error);
+
   /** Returns the error's code and, for a common one, its name. */
   String describeError(SQLException error);
 }

@@ -25,6 +25,9 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   private static final int ER_ACCESS_DENIED_ERROR = 1045;
   private static final int ER_BAD_DB_ERROR = 1049;
   private static final int ER_LOCK_DEADLOCK = 1213;
+  private static final int ER_OPTION_PREVENTS_STATEMENT = 1290;
+  private static final int ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION = 1792;
+  private static final int ER_READ_ONLY_MODE = 1836;
 
   /** The bits of {@code wsrep_sync_wait} for reads and BEGIN (1), updates (2) and inserts (4). */
   private static final int SYNC_WAIT_MASK = 1 | 2 | 4;
@@ -162,6 +165,15 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   @Override
   public boolean isLoginRejection(SQLException error) {
     return Set.of(ER_DBACCESS_DENIED_ERROR, ER_ACCESS_DENIED_ERROR, ER_BAD_DB_ERROR)
+        .contains(error.getErrorCode());
+  }
+
+  @Override
+  public boolean isReadOnlyRejection(SQLException error) {
+    return Set.of(
+            ER_OPTION_PREVENTS_STATEMENT,
+            ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION,
+            ER_READ_ONLY_MODE)
         .contains(error.getErrorCode());
   }
 

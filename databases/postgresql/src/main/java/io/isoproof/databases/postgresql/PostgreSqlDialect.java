@@ -24,6 +24,10 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   private static final String DEADLOCK_DETECTED = "40P01";
   private static final String INVALID_AUTHORIZATION_CLASS = "28";
   private static final String INVALID_CATALOG_NAME = "3D000";
+  private static final String READ_ONLY_SQL_TRANSACTION = "25006";
+
+  /** A replica's reply to SERIALIZABLE. */
+  private static final String FEATURE_NOT_SUPPORTED = "0A000";
 
   /**
    * PostgreSQL's own {@code version()}. Compatible servers differ: YugabyteDB has "15.12-YB-2.25"
@@ -137,6 +141,11 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   public boolean isLoginRejection(SQLException error) {
     return getState(error).startsWith(INVALID_AUTHORIZATION_CLASS)
         || getState(error).equals(INVALID_CATALOG_NAME);
+  }
+
+  @Override
+  public boolean isReadOnlyRejection(SQLException error) {
+    return Set.of(READ_ONLY_SQL_TRANSACTION, FEATURE_NOT_SUPPORTED).contains(getState(error));
   }
 
   @Override
