@@ -201,8 +201,11 @@ public final class TestRun implements AutoCloseable {
               .filter(
                   coverage ->
                       (coverage.plannedFaultCount() + coverage.skippedFaultCount() == 0
-                              || 2 * coverage.effectiveFaultCount()
-                                  > coverage.plannedFaultCount() + 1)
+                              || (2 * coverage.effectiveFaultCount()
+                                      > coverage.plannedFaultCount() + 1
+                                  && 4 * coverage.effectiveFaultCount()
+                                      > coverage.plannedFaultCount()
+                                          + coverage.skippedFaultCount()))
                           && !coverage.effectiveFaultCountByKind().containsValue(0L)
                           && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1)
               .isPresent();

@@ -58,6 +58,7 @@ public final class FaultScheduler {
   private final FaultResolver resolver;
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
   private final Throttle planningThrottle;
+  private final SkippedKinds skippedKinds = new SkippedKinds();
 
   /** The faults that were started, skipped or missed. */
   private final BitSet handledIndexes = new BitSet();
@@ -97,8 +98,14 @@ public final class FaultScheduler {
       } else {
         handledIndexes.set(fault.id() - 1);
       }
+      if (fault.effective()) {
+        skippedKinds.recordStart(fault.specification());
+      }
     }
-    predecessorLog.getSkippedFaults().forEach(skip -> handledIndexes.set(skip.faultId() - 1));
+    for (FaultSkipped skip : predecessorLog.getSkippedFaults()) {
+      handledIndexes.set(skip.faultId() - 1);
+      skippedKinds.recordSkip(schedule.get(skip.faultId() - 1).specification());
+    }
     context.loop().addPeriodicTask(Duration.ZERO, faultLog::processTimers);
   }
 
@@ -194,6 +201,7 @@ public final class FaultScheduler {
       Map<String, Fault> parts = resolver.splitFault(inherited.get().specification());
       if (skipReason.isEmpty() && parts.keySet().containsAll(inherited.get().agents())) {
         effects.addParts(faultId, parts);
+        skippedKinds.recordStart(inherited.get().specification());
         faultLog.resumeFault(faultId, scheduledMillis, durationMillis);
         return true;
       }
@@ -207,9 +215,9 @@ public final class FaultScheduler {
       return false;
     }
     ResolvedFault fault =
-        resolver.resolveFault(
-            faultId, scheduled.specification(), primaries.orElse(List.of()), List.of());
+        resolver.resolveFault(faultId, selectFault(index), primaries.orElse(List.of()), List.of());
     if (skipReason.isPresent()) {
+      skippedKinds.recordSkip(scheduled.specification());
       skipFault(fault.intent(), skipReason.get());
     } else if (fault.partsByAgent().isEmpty()
         && scheduled.specification().role() == TargetRole.DATABASE
@@ -229,7 +237,15 @@ public final class FaultScheduler {
       return;
     }
     effects.addParts(fault.intent().id(), fault.partsByAgent());
+    skippedKinds.recordStart(fault.intent().specification());
     faultLog.startFault(fault.intent(), scheduledMillis, durationMillis);
+  }
+
+  private FaultSpecification selectFault(int index) {
+    ScheduledFault fault = schedule.get(index);
+    return isSkippable(fault)
+        ? skippedKinds.selectFault(fault.specification())
+        : fault.specification();
   }
 
   private static boolean isSkippable(ScheduledFault fault) {
@@ -326,7 +342,7 @@ public final class FaultScheduler {
                   fault.specification().computeClusterIndex(), scheduledMillis)
               : List.of();
       ResolvedFault resolved =
-          resolver.resolveFault(index + 1, fault.specification(), primaries.get(), endingFaults);
+          resolver.resolveFault(index + 1, selectFault(index), primaries.get(), endingFaults);
       if (faultLog.planFault(resolved.intent())) {
         effects.prepareAgents(resolved.partsByAgent());
       }
@@ -335,7 +351,7 @@ public final class FaultScheduler {
 
   /** Returns empty while the fault at {@code index} waits for an answer about the primaries. */
   private Optional<List<String>> pollPrimaries(int index) {
-    return schedule.get(index).specification().selector() == TargetSelector.PRIMARIES
+    return selectFault(index).selector() == TargetSelector.PRIMARIES
         ? primarySearchByIndex
             .computeIfAbsent(
                 index,

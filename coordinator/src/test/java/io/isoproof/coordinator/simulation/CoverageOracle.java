@@ -170,9 +170,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
     if (verdict == Verdict.UNKNOWN || hasTestedTooLittle(evidence) || hasUnfinishedStep(evidence)) {
       return RunOutcome.Kind.UNKNOWN;
     }
-    if (truth.log.getStuckFaults().stream()
-        .flatMap(fault -> fault.stuckParts().stream())
-        .anyMatch(part -> !part.lost())) {
+    if (new ExpectedCoverage(truth).hasFailingStuckFault()) {
       return RunOutcome.Kind.STUCK_FAULT;
     }
     return evidence.health().stream().anyMatch(check -> check.status() == HealthCheck.Status.FAILED)
@@ -190,6 +188,9 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
                 coverage -> lacksWindows(coverage) || coverage.appendOkCount() < MIN_APPEND_COUNT)
         || (total.plannedFaultCount() + total.skippedFaultCount() > 0
             && 2 * total.effectiveFaultCount() <= total.plannedFaultCount())
+        || (!new ExpectedCoverage(truth).hasFailingStuckFault()
+            && ExpectedCoverage.isBelowFloor(
+                total.effectiveFaultCount(), total.plannedFaultCount() + total.skippedFaultCount()))
         || total.effectiveFaultCountByKind().containsValue(0L)
         || truth.log.findRunStart().orElseThrow().placement().nodes().stream()
                 .filter(

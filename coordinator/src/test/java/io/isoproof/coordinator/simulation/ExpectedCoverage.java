@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -94,7 +95,10 @@ record ExpectedCoverage(RunTruth truth) {
         || fault.specification().computeClusterIndex() == database.clusterIndex;
   }
 
-  /** Returns whether most planned faults, or all of one planned kind, had no effect. */
+  /**
+   * Returns whether most planned faults, or all of one planned kind, had no effect, or skips left
+   * too few.
+   */
   Certainty lacksFaults() {
     List<PlannedFault> faults = listPlannedFaults();
     if (faults.isEmpty()) {
@@ -103,12 +107,45 @@ record ExpectedCoverage(RunTruth truth) {
     Map<FaultKind, Certainty> effectByKind =
         faults.stream()
             .collect(Collectors.toMap(PlannedFault::kind, PlannedFault::effective, Certainty::or));
+    Certainty skipsTooMany = Certainty.NO;
+    if (!hasFailingStuckFault()) {
+      for (FaultSkipped skip : truth.log.getSkippedFaults()) {
+        effectByKind.putIfAbsent(
+            truth.schedule.get(skip.faultId() - 1).specification().kind(), Certainty.NO);
+      }
+      int scheduledCount = faults.size() + truth.log.getSkippedFaults().size();
+      skipsTooMany =
+          Certainty.of(
+              isBelowFloor(countFaults(faults, Certainty.MAYBE), scheduledCount),
+              isBelowFloor(countFaults(faults, Certainty.YES), scheduledCount));
+    }
     Certainty shortfall =
         Certainty.of(
                 2 * countFaults(faults, Certainty.MAYBE) <= faults.size(),
                 2 * countFaults(faults, Certainty.YES) <= faults.size())
+            .or(skipsTooMany)
             .or(Certainty.matchAny(effectByKind.values().stream(), Certainty::negate));
     return truth.run.isStoppedByUser() ? shortfall.and(Certainty.MAYBE) : shortfall;
+  }
+
+  static boolean isBelowFloor(long effectiveCount, long scheduledCount) {
+    return effectiveCount < Math.min(10, Math.ceilDiv(scheduledCount, 4));
+  }
+
+  /** A skipped kind can take the place of the scheduled one. */
+  private FaultKind findKind(int faultId) {
+    return truth.log.getFaults().stream()
+        .filter(logged -> logged.id() == faultId)
+        .map(FaultRecord::specification)
+        .findFirst()
+        .orElse(truth.schedule.get(faultId - 1).specification())
+        .kind();
+  }
+
+  boolean hasFailingStuckFault() {
+    return truth.log.getStuckFaults().stream()
+        .flatMap(fault -> fault.stuckParts().stream())
+        .anyMatch(part -> !part.lost());
   }
 
   static long countFaults(List<PlannedFault> faults, Certainty minimum) {
@@ -125,9 +162,7 @@ record ExpectedCoverage(RunTruth truth) {
         .filter(id -> !skippedIds.contains(id))
         .filter(id -> truth.schedule.get(id - 1).specification().role() == TargetRole.DATABASE)
         .filter(id -> getStartMillis() + truth.schedule.get(id - 1).startMillis() <= getEndMillis())
-        .mapToObj(
-            id ->
-                new PlannedFault(truth.schedule.get(id - 1).specification().kind(), tookEffect(id)))
+        .mapToObj(id -> new PlannedFault(findKind(id), tookEffect(id)))
         .toList();
   }
 

@@ -120,6 +120,24 @@ class FaultScenarioTest {
   }
 
   @Test
+  void skippedKindReplacesTheNextFaultThatWouldRepeatAKind() {
+    startRun(
+        1,
+        createFault(2, 4, FaultKind.CRASH, true, "n1"),
+        createFault(6, 8, FaultKind.PAUSE, true, "n2"),
+        createFault(20, 22, FaultKind.CRASH, true, "n3"),
+        createFault(40, 42, FaultKind.CRASH, true, "n3"));
+    run.database.recoveryMillis = 8_000;
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(log.getSkippedFaults()).extracting(FaultSkipped::faultId).containsExactly(2);
+    assertThat(log.getFaults())
+        .extracting(fault -> fault.specification().kind())
+        .containsExactly(FaultKind.CRASH, FaultKind.PAUSE, FaultKind.CRASH);
+  }
+
+  @Test
   void nodeThatRecoversOnlyAfterTheLastFaultDoesNotEmptyThePlan() {
     ScheduledFault[] faults =
         IntStream.range(0, 20)

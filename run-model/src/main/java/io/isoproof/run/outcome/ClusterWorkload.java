@@ -6,6 +6,7 @@ import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerActivity;
@@ -37,9 +38,11 @@ record ClusterWorkload(
   /**
    * A fault of the schedule, and what became of it.
    *
+   * @param kind the kind that was applied, which after a skip can differ from the scheduled one
    * @param skipped whether it left the plan
    */
-  record PlannedFault(int id, ScheduledFault schedule, boolean effective, boolean skipped) {}
+  record PlannedFault(
+      int id, ScheduledFault schedule, FaultKind kind, boolean effective, boolean skipped) {}
 
   static List<ClusterWorkload> listWorkloads(
       TestConfiguration configuration, RunLog log, RunDuration duration) {
@@ -92,7 +95,8 @@ record ClusterWorkload(
           skippedIds.contains(id)
               && fault.startMillis()
                   <= recoveryEndByClusterNumber.getOrDefault(number, timeoutMillis);
-      faults.add(new PlannedFault(id, fault, record != null && record.effective(), skipped));
+      FaultKind kind = (record == null ? fault.specification() : record.specification()).kind();
+      faults.add(new PlannedFault(id, fault, kind, record != null && record.effective(), skipped));
     }
     return faults;
   }
@@ -160,7 +164,7 @@ record ClusterWorkload(
                 "after fault %d (%s at %s)"
                     .formatted(
                         fault.id,
-                        fault.schedule.specification().kind(),
+                        fault.kind,
                         Quantities.formatMillis(fault.schedule.startMillis())));
   }
 }

@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * @param committingWindowCount the windows in which appends and reads committed
  * @param plannedFaultCount the planned faults of database nodes, without the skipped ones
  * @param effectiveFaultCount those that took effect while workers ran
- * @param effectiveFaultCountByKind the same for each kind that was planned
+ * @param effectiveFaultCountByKind the same for each kind that was planned, skipped or not
  * @param appendOkCount the committed transactions of the workload that have an append
  * @param longestOutageMillis the longest time for which workers ran and no append committed
  */
@@ -34,6 +34,9 @@ public record Coverage(
     long longestOutageMillis) {
   private static final long MIN_APPEND_OK_COUNT = 10;
 
+  /** This many effective faults suffice, however many others were skipped. */
+  private static final long SUFFICIENT_EFFECTIVE_FAULT_COUNT = 10;
+
   static Coverage measureCoverage(ClusterWorkload workload) {
     RunDuration duration = workload.duration();
     WorkloadTimeline timeline = workload.timeline();
@@ -42,6 +45,7 @@ public record Coverage(
     long dueMillis =
         duration.computeJudgedMillis()
             - (duration.stoppedByUser() ? WorkloadTimeline.MIN_OBSERVED_MILLIS : 0);
+    boolean hasStuckFault = RunEvidence.hasFailingFault(workload.log());
     long plannedCount = 0;
     SortedMap<String, Long> effectiveCountByKind = new TreeMap<>();
     for (PlannedFault fault : workload.faults()) {
@@ -50,11 +54,10 @@ public record Coverage(
           fault.effective()
               && isUnderLoad(schedule, timeline, duration.actualMillis(), options.timeoutMillis());
       if (schedule.specification().role() == TargetRole.DATABASE
-          && !fault.skipped()
+          && !(fault.skipped() && hasStuckFault)
           && (effective || schedule.startMillis() < dueMillis)) {
-        plannedCount++;
-        effectiveCountByKind.merge(
-            schedule.specification().kind().toString(), effective ? 1L : 0L, Long::sum);
+        plannedCount += fault.skipped() ? 0 : 1;
+        effectiveCountByKind.merge(fault.kind().toString(), effective ? 1L : 0L, Long::sum);
       }
     }
     CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);
@@ -139,12 +142,23 @@ public record Coverage(
                 .formatted(subject, appendOkCount, MIN_APPEND_OK_COUNT));
   }
 
-  /** Returns how too few of the whole run's faults took effect, if so. */
-  Optional<String> findInsufficientFaults() {
+  /**
+   * Returns how too few of the whole run's faults took effect, if so.
+   *
+   * @param hasStuckFault whether the run fails for a stuck fault, which explains the skips
+   */
+  Optional<String> findInsufficientFaults(boolean hasStuckFault) {
     String advice = ". Read each fault's detail in results.json, and run 'isoproof doctor'.";
-    if (plannedFaultCount + skippedFaultCount > 0
-        && !isMajority(effectiveFaultCount, plannedFaultCount)) {
+    long scheduledCount = plannedFaultCount + skippedFaultCount;
+    if (scheduledCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
       return Optional.of("Only " + formatFaults() + advice);
+    }
+    if (!hasStuckFault
+        && 4 * effectiveFaultCount < scheduledCount
+        && effectiveFaultCount < SUFFICIENT_EFFECTIVE_FAULT_COUNT) {
+      return Optional.of(
+          "Only %s. A run needs a quarter of all %d, or %d. Raise faults.interval or duration."
+              .formatted(formatFaults(), scheduledCount, SUFFICIENT_EFFECTIVE_FAULT_COUNT));
     }
     List<String> ineffectiveKinds =
         effectiveFaultCountByKind.entrySet().stream()

@@ -41,7 +41,10 @@ final class CoverageWindows {
       count = Math.min(count, Math.max(countByCycles, totalMillis / recoveryMillis));
     }
     // With an odd count, commits that end before half of the plan could reach a majority.
-    count = Math.max(1, count - count % 2);
+    // Only a plan that is too short for a report in each half has a single window.
+    count =
+        Math.max(
+            durationMillis < 2 * WorkloadTimeline.MIN_OBSERVED_MILLIS ? 1 : 2, count - count % 2);
 
     // Each fault is excused in the same proportion.
     double faultWeight = 1 - (double) excusedMillis / Math.max(1, faultMillis);

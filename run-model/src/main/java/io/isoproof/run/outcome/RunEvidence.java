@@ -56,7 +56,10 @@ public record RunEvidence(
               "In all, %d of %d clusters were tested too little; results.json has each."
                   .formatted(untested.size(), clusters.size())));
     }
-    coverage.findInsufficientFaults().map(Finding::createUnknown).ifPresent(findings::add);
+    coverage
+        .findInsufficientFaults(hasFailingFault(log))
+        .map(Finding::createUnknown)
+        .ifPresent(findings::add);
     findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
     health.forEach(check -> check.toFinding().ifPresent(findings::add));
     return findings;
@@ -65,6 +68,10 @@ public record RunEvidence(
   /** Returns whether {@code fault} ends stuck on a machine that is not lost. */
   static boolean failsRun(FaultRecord fault) {
     return fault.state() == FaultState.STUCK && !fault.isStuckOnlyOnLostMachines();
+  }
+
+  static boolean hasFailingFault(RunLog log) {
+    return log.getStuckFaults().stream().anyMatch(RunEvidence::failsRun);
   }
 
   static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults) {

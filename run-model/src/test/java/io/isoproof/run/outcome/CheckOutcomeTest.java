@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +112,15 @@ class CheckOutcomeTest {
     run.coordinatorRuns = second -> second < 10;
 
     verifyPass(run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4s", "7s"})
+  void shortRunThatCommitsOnlyAtItsStartIsNoPass(String duration) {
+    LoggedRun run = new LoggedRun("faults=none", "duration=" + duration);
+    verifyPass(run);
+    run.appendsCommit = second -> second < 1;
+    verifyOutcome(run, 2, "in only 1 of the plan's 2 windows");
   }
 
   @Test
@@ -284,7 +294,7 @@ class CheckOutcomeTest {
     run.takesEffect = fault -> fault.specification().kind() != FaultKind.PARTITION;
     verifyOutcome(run, 2, "No planned partition fault took effect");
     run.isSkipped = run.takesEffect.negate();
-    assertThat(verifyPass(run).run().coverage().formatSummary()).contains("more were skipped");
+    verifyOutcome(run, 2, "No planned partition fault took effect");
   }
 
   @Test
@@ -295,11 +305,23 @@ class CheckOutcomeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7m, 0", "10m, 2", "2h, 2"})
+  @CsvSource({"8m, 0", "12m, 2", "2h, 2"})
   void faultsLeaveThePlanOnlyUntilTheTimeoutsOfARecovery(String duration, int exitCode) {
     LoggedRun run = new LoggedRun("duration=" + duration);
-    run.isSkipped = fault -> fault.startMillis() > 5_000;
+    run.isSkipped = fault -> fault.startMillis() > 80_000;
     verifyOutcome(run, exitCode, "Checked.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 3, 0", "13, 3, 2", "50, 9, 2", "50, 10, 0"})
+  void skipsMustLeaveAQuarterOfTheFaultsOrTen(int faultCount, int effectiveCount, int exitCode) {
+    List<String> faults =
+        IntStream.rangeClosed(1, faultCount)
+            .mapToObj("{at: %ds, duration: 100ms, kind: pause}"::formatted)
+            .toList();
+    LoggedRun run = new LoggedRun("faults={schedule: " + faults + "}");
+    run.isSkipped = fault -> fault.startMillis() > 1_000L * effectiveCount;
+    verifyOutcome(run, exitCode, exitCode == 0 ? "Checked." : "A run needs a quarter");
   }
 
   @Test

@@ -1,0 +1,45 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.TargetRole;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps skips from removing a kind of database fault from a run, which could then not pass. Owned
+ * by the event loop.
+ */
+final class SkippedKinds {
+  private final Set<FaultKind> startedKinds = EnumSet.noneOf(FaultKind.class);
+
+  /** The skipped faults of the other kinds, oldest first. */
+  private final List<FaultSpecification> skippedFaults = new ArrayList<>();
+
+  void recordStart(FaultSpecification fault) {
+    if (fault.role() == TargetRole.DATABASE && startedKinds.add(fault.kind())) {
+      skippedFaults.removeIf(skipped -> skipped.kind() == fault.kind());
+    }
+  }
+
+  void recordSkip(FaultSpecification fault) {
+    if (!startedKinds.contains(fault.kind())) {
+      skippedFaults.add(fault);
+    }
+  }
+
+  /**
+   * Returns the fault to start in place of the random fault {@code scheduled}. If that would repeat
+   * a kind, it is a skipped fault of the same cluster whose kind has never started.
+   */
+  FaultSpecification selectFault(FaultSpecification scheduled) {
+    return skippedFaults.stream()
+        .filter(
+            skipped ->
+                skipped.cluster() == scheduled.cluster() && startedKinds.contains(scheduled.kind()))
+        .findFirst()
+        .orElse(scheduled);
+  }
+}
