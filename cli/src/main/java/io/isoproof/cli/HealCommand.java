@@ -9,8 +9,6 @@ import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestFileParser;
-import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.placement.Cell;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import java.io.IOException;
@@ -42,7 +40,7 @@ final class HealCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "DIR",
       description =
-          "A run directory, or the directory of a dead agent. Default: the latest run under runs/ that started.")
+          "A run directory, or the directory of a dead agent. Default: the active run under runs/, or else the latest that started.")
   @Nullable Path directory;
 
   @Option(
@@ -77,15 +75,27 @@ final class HealCommand implements Callable<Integer> {
     if (!manifest.usesFleet()) {
       LocalAgent.killOrphanedAgent(files.directory());
     }
-    boolean finishesRun = !cleanUpOnly && manifest.placement() != null && lacksSealedHistory(files);
+    boolean finishesRun =
+        !cleanUpOnly && manifest.placement() != null && files.lacksSealedHistory();
     Map<String, String> localOptions = restoreLocalOptions(manifest, finishesRun);
     int finishExitCode = finishesRun ? finishRun(files, localOptions) : 0;
-    return Math.max(
-        finishExitCode,
-        reportProblems(
-            manifest.usesFleet()
-                ? releaseAgents(files)
-                : cleanUpMachine(files.directory(), localOptions)));
+    List<String> problems =
+        manifest.usesFleet()
+            ? releaseAgents(files)
+            : cleanUpMachine(files.directory(), localOptions);
+    if (manifest.usesFleet() && problems.isEmpty()) {
+      markHealed(files);
+    }
+    return Math.max(finishExitCode, reportProblems(problems));
+  }
+
+  /** Healing must succeed on a full disk too. */
+  private static void markHealed(RunFiles files) {
+    try {
+      files.markHealed();
+    } catch (IOException e) {
+      System.err.println("isoproof: warning: cannot mark the run as healed for keep-runs: " + e);
+    }
   }
 
   /** Command text is not stored with a run, so it is read from the test file again. */
@@ -115,21 +125,11 @@ final class HealCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     files.requestFinish();
     int exitCode = RunLauncher.launchRun(files, localOptions);
-    if (exitCode == ExitCode.UNKNOWN && lacksSealedHistory(files)) {
+    if (exitCode == ExitCode.UNKNOWN && files.lacksSealedHistory()) {
       System.out.println(
           "The history is not sealed. Run this command again when the recorders are back.");
     }
     return exitCode == ExitCode.BAD_INPUT || exitCode == ExitCode.INTERNAL_ERROR ? exitCode : 0;
-  }
-
-  private static boolean lacksSealedHistory(RunFiles files) throws IOException {
-    for (Cell cell : files.readManifest().listCells()) {
-      RunFiles cellFiles = files.resolveCell(cell);
-      if (!cellFiles.hasManifest() || lacksSealedHistory(cellFiles)) {
-        return true;
-      }
-    }
-    return files.readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
   }
 
   private static int reportProblems(List<String> problems) {

@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenImporter;
 import io.isoproof.history.jepsen.JepsenOptions;
@@ -45,7 +46,7 @@ final class ImportCommand implements Runnable {
       System.err.printf(
           "Imported %,d transactions and %,d gaps into %s.%n",
           history.getTransactionCount(), history.getGaps().size(), directory);
-    } catch (UncheckedIOException exception) {
+    } catch (HistoryFormatException | UncheckedIOException exception) {
       throw FileErrors.createBadInput(directory, exception);
     }
   }

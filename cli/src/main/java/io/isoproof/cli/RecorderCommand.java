@@ -1,6 +1,7 @@
 package io.isoproof.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.isoproof.history.run.RunIdentity;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.CpuPriority;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -83,6 +84,7 @@ public final class RecorderCommand implements Callable<Integer> {
   private RecorderServer startServer() {
     try {
       RecorderGroup group = groupOptions.createGroup();
+      rejectOtherRun(group.runId());
       ClockFault fault = new ObjectMapper().readValue(clockFault, ClockFault.class);
       return RecorderServer.start(
           new RecorderConfiguration(group, index, directory, maxBytes, fault));
@@ -92,6 +94,15 @@ public final class RecorderCommand implements Callable<Integer> {
         | RecorderReplacedException e) {
       throw new BadInputException(
           "cannot start the recorder in " + directory + ": " + e.getMessage());
+    }
+  }
+
+  /** The recorder itself checks only its state file, which may be lost. */
+  private void rejectOtherRun(String runId) {
+    String storedRunId = RunIdentity.findCopyRunId(directory).orElse(runId);
+    if (!storedRunId.equals(runId)) {
+      throw new IllegalArgumentException(
+          "the directory belongs to run '%s', not to run '%s'".formatted(storedRunId, runId));
     }
   }
 }

@@ -152,7 +152,7 @@ final class RunCommand implements Callable<Integer> {
             return 0;
           }
           return RunLauncher.launchRun(
-              RunPreparation.createRun(test, directory, standbyNumber),
+              RunPreparation.createRun(test, testFile, directory, standbyNumber),
               test.localSettings().pluginOptions());
         });
   }

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.coordinator.launch.RunRetention;
 import io.isoproof.coordinator.launch.RunSupervisor;
 import io.isoproof.coordinator.launch.SupervisorProcess;
 import io.isoproof.coordinator.status.MetricsEndpoint;
+import io.isoproof.report.html.RunIndex;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
@@ -77,6 +79,7 @@ final class RunLauncher {
               namespacePrefix.isEmpty()
                   ? superviseRun(files, localOptions)
                   : superviseInNamespace(files, namespacePrefix, localOptions));
+      applyRetention(files);
     } finally {
       if (result != ExitCode.VALID) {
         OutputDirectories.ensureError(
@@ -86,6 +89,17 @@ final class RunLauncher {
       exitCode.complete(result);
     }
     return exitCode.join();
+  }
+
+  /** The run has its outcome, so a failure is only printed. */
+  private static void applyRetention(RunFiles files) {
+    try {
+      if (new RunRetention(files, System.err::println).deleteExpiredRuns()) {
+        RunIndex.refreshParentIndex(files.directory());
+      }
+    } catch (IOException | UncheckedIOException e) {
+      System.err.println("isoproof: warning: cannot apply keep-runs: " + e);
+    }
   }
 
   /** Returns the command prefix for a private network, or an empty list if the run has none. */

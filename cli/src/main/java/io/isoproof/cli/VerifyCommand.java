@@ -35,8 +35,8 @@ import picocli.CommandLine.Spec;
     footer = {
       "%nExit code: 0 every proof holds, 1 one is rejected, 254 a file is unreadable.",
       "%nExamples:",
-      "  isoproof verify runs/latest/proofs/*.json",
-      "  isoproof verify --explain --history runs/latest runs/latest/proofs"
+      "  isoproof verify runs/TIMESTAMP/proofs/*.json",
+      "  isoproof verify --explain --history runs/TIMESTAMP runs/TIMESTAMP/proofs"
     })
 @SuppressWarnings("NullAway.Init")
 final class VerifyCommand implements Callable<Integer> {

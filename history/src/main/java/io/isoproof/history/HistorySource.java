@@ -129,6 +129,14 @@ public interface HistorySource extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Returns whether this is the complete history of a run that was never sealed. If every copy of
+   * it has lost its end, {@link #getGaps} cannot tell.
+   */
+  default boolean lacksSeal() {
+    return false;
+  }
+
   /** Returns false while {@link #refresh} may still add blocks. */
   default boolean isComplete() {
     return true;

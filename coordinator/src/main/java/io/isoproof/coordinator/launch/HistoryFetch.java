@@ -78,9 +78,17 @@ record HistoryFetch(
           fleet
               .findConnectedAgent(recorder.agent())
               .orElseThrow(() -> new IOException("the agent is not connected"));
-      long byteCount =
-          loop.awaitResult(
-              agent.fetchFiles(runId, path, runDirectory.resolve(path)), TRANSFER_TIMEOUT);
+      StagedCopy copy = new StagedCopy(runDirectory, runId, recorder.name());
+      long byteCount;
+      try {
+        byteCount =
+            loop.awaitResult(
+                agent.fetchFiles(runId, path, copy.createDirectory()), TRANSFER_TIMEOUT);
+      } catch (ExecutionException e) {
+        copy.installFiles(false);
+        throw e;
+      }
+      copy.installFiles(true);
       if (byteCount == 0) {
         throw new IOException("the agent no longer has its files");
       }

@@ -1,14 +1,11 @@
 package io.isoproof.coordinator.launch;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
-import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFile;
-import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import java.io.IOException;
@@ -17,10 +14,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +25,14 @@ public final class RunPreparation {
   private RunPreparation() {}
 
   /**
-   * Writes the run's manifest, and applies the test's retention setting to the sibling runs.
+   * Writes the run's manifest.
    *
+   * @param testFile the file that {@code test} was read from, if any
    * @param directory null for a new directory under {@code runs}
    * @param standbyNumber this coordinator's index in the fleet's list; 0 for the one that starts
    */
-  public static RunFiles createRun(TestFile test, @Nullable Path directory, int standbyNumber)
+  public static RunFiles createRun(
+      TestFile test, @Nullable Path testFile, @Nullable Path directory, int standbyNumber)
       throws IOException {
     LocalSettings.FleetSection fleet = test.localSettings().fleet();
     if (standbyNumber < 0 || standbyNumber >= (fleet == null ? 1 : fleet.coordinators().size())) {
@@ -65,39 +60,7 @@ public final class RunPreparation {
             fleet == null ? null : fleet.coordinators().get(standbyNumber),
             null,
             standbyNumber > 0));
-    applyRetention(requireNonNull(files.directory().getParent()), test.configuration());
+    files.writeTestFilePath(testFile);
     return files;
-  }
-
-  /** Deletes the oldest finished runs of the same test, leaving room for the new one. */
-  private static void applyRetention(Path parent, TestConfiguration configuration)
-      throws IOException {
-    int retainedRunCount = configuration.recording().retainedRunCount();
-    if (retainedRunCount == 0) {
-      return;
-    }
-    SortedMap<String, RunFiles> newestFirst = new TreeMap<>(Comparator.reverseOrder());
-    for (RunFiles run : RunFiles.listRuns(parent)) {
-      findFinishedRunId(run, configuration.name()).ifPresent(runId -> newestFirst.put(runId, run));
-    }
-    for (RunFiles run : newestFirst.values().stream().skip(retainedRunCount - 1L).toList()) {
-      DurableFiles.deleteRecursively(run.directory());
-    }
-  }
-
-  /** A refused run does not count, or a few refusals would displace every history. */
-  private static Optional<String> findFinishedRunId(RunFiles run, String testName) {
-    try {
-      RunManifest manifest = run.readManifest();
-      return manifest.configuration().name().equals(testName)
-              && run.readOutcome()
-                  .filter(outcome -> outcome.kind() != RunOutcome.Kind.BAD_INPUT)
-                  .isPresent()
-              && !run.isActive()
-          ? Optional.of(manifest.runId())
-          : Optional.empty();
-    } catch (IOException _) {
-      return Optional.empty(); // A directory that cannot be identified is never deleted.
-    }
   }
 }

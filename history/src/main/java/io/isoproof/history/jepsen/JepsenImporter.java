@@ -1,8 +1,11 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.Gap;
+import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.run.HistoryWriter;
+import io.isoproof.history.run.RunHistory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +18,10 @@ public final class JepsenImporter {
 
   private JepsenImporter() {}
 
-  /** Writes {@code history} to {@code runDirectory}, which must not hold a history already. */
+  /**
+   * Writes {@code history} to {@code runDirectory}, which must not hold a history already, and
+   * verifies that it can be read.
+   */
   public static void importHistory(JepsenHistory history, Path runDirectory, int threadCount) {
     try (HistoryWriter writer = new HistoryWriter(runDirectory, threadCount)) {
       for (int index = 0; index < history.getBlockCount(); index += BLOCKS_PER_TASK) {
@@ -29,6 +35,11 @@ public final class JepsenImporter {
       history.getControlRecords().forEach(record -> writer.appendControlRecord(record.json()));
       writer.setDisplayNames(NameTable.FIRST_CODE, history.getNameTable().listNames());
       writer.seal();
+    }
+    List<Gap> storedGaps = RunHistory.findGaps(runDirectory);
+    if (storedGaps.size() > history.getGaps().size()) {
+      throw new HistoryFormatException(
+          "the imported history cannot be read back. " + storedGaps.getFirst().description());
     }
   }
 

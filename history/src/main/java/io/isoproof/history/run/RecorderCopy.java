@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One recorder's directory, which the recorder may still be writing. A file that cannot be read is
@@ -36,6 +37,8 @@ final class RecorderCopy {
   private final GapList gaps;
   private final Map<String, OpenedFile> openedFiles = new ConcurrentHashMap<>();
   private volatile boolean damaged;
+  private @Nullable String runId;
+  private boolean controlStreamsSearched;
 
   private record OpenedFile(long length, long modificationTime, Segment segment) {}
 
@@ -45,11 +48,39 @@ final class RecorderCopy {
   }
 
   Optional<Seal> readSeal() {
-    return readMetadata(RunLayout.SEAL_FILE, Seal::fromBytes);
+    return readMetadata(RunLayout.SEAL_FILE, Seal.MAX_FILE_BYTES, Seal::fromBytes);
   }
 
   Optional<Membership> readMembership() {
-    return readMetadata(RunLayout.MEMBERSHIP_FILE, Membership::fromBytes);
+    return readMetadata(RunLayout.MEMBERSHIP_FILE, MAX_METADATA_BYTES, Membership::fromBytes);
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the run that the state file names or, if that is lost, the control streams. */
+  Optional<String> findRunId() {
+    if (runId == null) {
+      runId = readStateRunId().orElse(null);
+    }
+    if (runId == null && !controlStreamsSearched) {
+      List<Segment> segments = scanFiles();
+      controlStreamsSearched = !segments.isEmpty();
+      runId = RunIdentity.findRecordedRunId(segments).orElse(null);
+    }
+    return Optional.ofNullable(runId);
+  }
+
+  /** The state file holds no batch, so its loss is no damage of the copy. */
+  private Optional<String> readStateRunId() {
+    try {
+      return Optional.of(
+          RunLayout.parseRunId(
+              readFile(directory.resolve(RunLayout.STATE_FILE), MAX_METADATA_BYTES)));
+    } catch (IOException | HistoryFormatException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns whether any file that was read so far was corrupt or unreadable. */
@@ -129,9 +160,9 @@ final class RecorderCopy {
     return groups.stream().map(Segments::encode).map(Segment::ofArray).toList();
   }
 
-  private <T> Optional<T> readMetadata(String name, Function<byte[], T> parser) {
+  private <T> Optional<T> readMetadata(String name, int maxLength, Function<byte[], T> parser) {
     Path path = directory.resolve(name);
-    return tryRead(path, () -> parser.apply(readFile(path, MAX_METADATA_BYTES)));
+    return tryRead(path, () -> parser.apply(readFile(path, maxLength)));
   }
 
   private Stream<String> listFileNames(String suffix) {

@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.StreamRange;
 import io.isoproof.history.storage.Membership;
@@ -18,12 +19,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The recorder directories of a run, any of which may be damaged or absent. Thread-safe. */
+/**
+ * The recorder directories of a run, any of which may be damaged, absent or of another run.
+ * Thread-safe.
+ */
 final class RunCopies {
+  private final Path runDirectory;
   private final Path recordersDirectory;
   private final GapList gaps;
+  private final @Nullable String manifestRunId;
   private final Set<Path> knownDirectories = new HashSet<>();
 
   /** The preferred copy comes first. The others are read only if it lacks something. */
@@ -40,7 +48,9 @@ final class RunCopies {
       List<List<Segment>> segmentsByCopy, boolean complete, Map<Integer, Long> expectedCounts) {}
 
   RunCopies(Path runDirectory, GapList gaps) {
+    this.runDirectory = runDirectory;
     this.gaps = gaps;
+    manifestRunId = RunIdentity.findManifestRunId(runDirectory).orElse(null);
     recordersDirectory = runDirectory.resolve(RunLayout.RECORDERS_DIRECTORY);
   }
 
@@ -56,7 +66,8 @@ final class RunCopies {
    * accepts.
    */
   synchronized List<Segment> listPreferredSegments(Predicate<Segment> isIgnored) {
-    return listCopies().isEmpty() ? List.of() : copies.getFirst().listSegments(isIgnored);
+    List<RecorderCopy> ownCopies = listCopies();
+    return ownCopies.isEmpty() ? List.of() : ownCopies.getFirst().listSegments(isIgnored);
   }
 
   /** Makes the copy that has the most batches in segment files the preferred one. */
@@ -72,7 +83,11 @@ final class RunCopies {
 
   /** Returns the segments and logs of every copy. */
   synchronized List<List<Segment>> scanAllCopies() {
-    return listCopies().parallelStream().map(RecorderCopy::scanFiles).toList();
+    return scanCopies(listCopies());
+  }
+
+  private static List<List<Segment>> scanCopies(List<RecorderCopy> copies) {
+    return copies.parallelStream().map(RecorderCopy::scanFiles).toList();
   }
 
   /** Returns the segment files of every copy, without reading logs. */
@@ -97,12 +112,13 @@ final class RunCopies {
    * copies of any majority hold all of them.
    */
   synchronized Scan scanUnsealedRun() {
-    List<List<Segment>> segmentsByCopy = scanAllCopies();
+    List<RecorderCopy> ownCopies = listCopies();
+    List<List<Segment>> segmentsByCopy = scanCopies(ownCopies);
     Set<Integer> intactRecorders = new HashSet<>();
     Map<Integer, Long> knownCounts = new HashMap<>();
     int recorderCount = 0;
     for (int index = 0; index < segmentsByCopy.size(); index++) {
-      RecorderCopy copy = copies.get(index);
+      RecorderCopy copy = ownCopies.get(index);
       Optional<Membership> membership = copy.readMembership();
       if (membership.isEmpty()) {
         continue;
@@ -122,9 +138,57 @@ final class RunCopies {
     return new Scan(segmentsByCopy, complete, complete ? Map.of() : knownCounts);
   }
 
+  /**
+   * Returns this run's copies. Those that name no run, such as an imported one, count only if none
+   * names this run.
+   *
+   * @throws HistoryFormatException if the copies are of several runs and nothing says which is
+   *     meant
+   */
   private List<RecorderCopy> listCopies() {
+    addNewCopies();
+    if (manifestRunId == null && copies.size() < 2) {
+      return List.copyOf(copies);
+    }
+    Map<Optional<String>, List<RecorderCopy>> copiesByRunId =
+        copies.stream().collect(Collectors.groupingBy(RecorderCopy::findRunId));
+    Optional<String> runId =
+        selectRunId(copiesByRunId.keySet().stream().flatMap(Optional::stream).sorted().toList());
+    List<RecorderCopy> ownCopies =
+        copiesByRunId.getOrDefault(runId, copiesByRunId.getOrDefault(Optional.empty(), List.of()));
+    for (RecorderCopy copy : copies) {
+      if (!ownCopies.contains(copy)) {
+        gaps.addReadFailure(
+            copy.getDirectory().toString(),
+            new HistoryFormatException(
+                "it belongs to %s, not to %s"
+                    .formatted(copy.findRunId().orElse("an unknown run"), runId.orElseThrow())));
+      }
+    }
+    return ownCopies;
+  }
+
+  /** An agent's run directory has no manifest, but is named after its run. */
+  private Optional<String> selectRunId(List<String> copyRunIds) {
+    if (manifestRunId != null) {
+      return Optional.of(manifestRunId);
+    }
+    String directoryName = String.valueOf(runDirectory.toAbsolutePath().normalize().getFileName());
+    if (copyRunIds.contains(directoryName)) {
+      return Optional.of(directoryName);
+    }
+    if (copyRunIds.size() > 1) {
+      throw new HistoryFormatException(
+          "%s has directories of the runs %s, and no %s says which run is meant. Move the other run's away."
+              .formatted(
+                  recordersDirectory, String.join(" and ", copyRunIds), RunLayout.MANIFEST_FILE));
+    }
+    return copyRunIds.stream().findFirst();
+  }
+
+  private void addNewCopies() {
     if (!Files.isDirectory(recordersDirectory)) {
-      return copies;
+      return;
     }
     try (Stream<Path> paths = Files.list(recordersDirectory)) {
       for (Path path : paths.filter(Files::isDirectory).sorted().toList()) {
@@ -132,7 +196,6 @@ final class RunCopies {
           copies.add(new RecorderCopy(path, gaps));
         }
       }
-      return copies;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot list " + recordersDirectory, exception);
     }

@@ -89,6 +89,11 @@ public final class RunHistory extends BlockHistory {
     }
   }
 
+  /** Returns the seal that applies to a run's history, if any copy has a readable one. */
+  public static Optional<Seal> findSeal(Path runDirectory) {
+    return new RunCopies(runDirectory, new GapList()).readSeal();
+  }
+
   /** Returns an empty history that {@link #refresh} extends until the run is sealed. */
   public static RunHistory follow(Path runDirectory) {
     return follow(runDirectory, DEFAULT_STALL_TIMEOUT);
@@ -131,6 +136,11 @@ public final class RunHistory extends BlockHistory {
   public boolean matchesColdReading() {
     return finalSeal == null
         || !ExcessBatches.hasRecordsPastSeal(blocks.getPlannedBlocks(), finalSeal);
+  }
+
+  @Override
+  public boolean lacksSeal() {
+    return isComplete() && finalSeal == null;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.isoproof.history.storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
+import io.isoproof.history.codec.Checksums;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,7 +37,13 @@ public record ImportMetadata(
     }
     writer.writeSigned(firstNameCode);
     writer.writeUnsigned(names.size());
-    names.forEach(writer::writeString);
+    for (String name : names) {
+      writer.writeString(name);
+      ByteReader.checkBound(
+          "the byte count of all keys, elements and processes that are not integers",
+          (long) writer.getSize() + Checksums.BYTES,
+          Seal.MAX_FILE_BYTES);
+    }
   }
 
   static ImportMetadata readFrom(ByteReader reader) {

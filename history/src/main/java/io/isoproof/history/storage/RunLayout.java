@@ -1,6 +1,13 @@
 package io.isoproof.history.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.codec.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The names of the history's files under a run directory. Readers ignore all other names, so a file
@@ -12,10 +19,49 @@ public final class RunLayout {
 
   public static final String SEAL_FILE = "seal";
   public static final String MEMBERSHIP_FILE = "membership";
+
+  /**
+   * Starts with a 4-byte length and the text of {@link #formatIdentity}, and ends with a checksum.
+   */
+  public static final String STATE_FILE = "state";
+
+  /** The JSON file in a run directory whose field {@code runId} identifies the run. */
+  public static final String MANIFEST_FILE = "run.json";
+
   public static final String LOG_SUFFIX = ".log";
   public static final String SEGMENT_SUFFIX = ".segment";
 
+  private static final Pattern IDENTITY =
+      Pattern.compile("recorder \\d+ of \\d+ of run '(.*)' \\(format \\d+\\)", Pattern.DOTALL);
+
   private RunLayout() {}
+
+  /** Returns the text that names the owner of a recorder's directory. */
+  public static String formatIdentity(Membership membership, String runId, int version) {
+    return String.format(
+        Locale.ROOT,
+        "recorder %d of %d of run '%s' (format %d)",
+        membership.recorderIndex(),
+        membership.recorderCount(),
+        runId,
+        version);
+  }
+
+  /** Returns the run ID in a state file, or throws {@link HistoryFormatException}. */
+  public static String parseRunId(byte[] stateFile) {
+    int contentLength = ByteReader.ofChecksummed(stateFile).getRemaining();
+    int length =
+        (int)
+            ByteReader.checkBound(
+                "identity length",
+                ByteBuffer.wrap(stateFile).getInt(),
+                contentLength - Integer.BYTES);
+    Matcher identity = IDENTITY.matcher(new String(stateFile, Integer.BYTES, length, UTF_8));
+    if (!identity.matches()) {
+      throw new HistoryFormatException("the state file names no run");
+    }
+    return identity.group(1);
+  }
 
   public static String getLogName(long fileNumber) {
     return formatFileNumber(fileNumber) + LOG_SUFFIX;

@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * @param batchCounts the number of batches in each stream, by stream ID
  */
 public record Seal(int epoch, Map<Integer, Long> batchCounts, ImportMetadata importMetadata) {
+  /** The limit of readers and writers. An imported history's seal holds all display names. */
+  public static final int MAX_FILE_BYTES = 2_000_000_000;
+
   private static final int VERSION = 1;
 
   public Seal {
@@ -23,7 +26,10 @@ public record Seal(int epoch, Map<Integer, Long> batchCounts, ImportMetadata imp
     this(epoch, batchCounts, ImportMetadata.NONE);
   }
 
-  /** Returns the contents of the seal file. */
+  /**
+   * Returns the contents of the seal file, or throws {@link
+   * io.isoproof.history.HistoryFormatException} if they exceed {@link #MAX_FILE_BYTES}.
+   */
   public byte[] toBytes() {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(VERSION);

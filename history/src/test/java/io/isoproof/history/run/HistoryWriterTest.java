@@ -18,6 +18,7 @@ import io.isoproof.history.simulation.SimulatedRun;
 import io.isoproof.history.simulation.TimedRow;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,20 @@ class HistoryWriterTest {
       assertThat(history.formatKey(Long.MIN_VALUE + 1)).isEqualTo(":y");
       assertThat(history.formatElement(1)).isEqualTo("1");
       assertThat(history.getControlRecords()).containsExactly(new ControlRecord(-1, 0, "{}"));
+    }
+  }
+
+  @Test
+  void displayNamesOfMoreThan64MibAreReadable() {
+    String name = "x".repeat(1 << 20);
+    try (HistoryWriter writer = new HistoryWriter(directory, 1)) {
+      writer.setDisplayNames(Long.MIN_VALUE, Collections.nCopies(65, name));
+      writer.seal();
+    }
+
+    try (RunHistory history = RunHistory.open(directory)) {
+      assertThat(history.getGaps()).isEmpty();
+      assertThat(history.formatElement(Long.MIN_VALUE + 64)).hasSameSizeAs(name);
     }
   }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Stores the {@link DurableState} with the directory's identity. Owned by the replica's thread. */
 final class StateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
-  private static final String NAME = "state";
+  private static final String NAME = RunLayout.STATE_FILE;
   private static final int VERSION = 1;
 
   private final Disk disk;
@@ -34,9 +34,7 @@ final class StateFile {
   StateFile(Disk disk, String runId, Membership membership) {
     this.disk = disk;
     this.membership = membership;
-    identity =
-        "recorder %d of %d of run '%s' (format %d)"
-            .formatted(membership.recorderIndex(), membership.recorderCount(), runId, VERSION);
+    identity = RunLayout.formatIdentity(membership, runId, VERSION);
     state =
         disk.readFile(NAME)
             .filter(StateFile::hasValidChecksum)

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.outcome.RunOutcome;
@@ -18,6 +19,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +34,13 @@ import org.jspecify.annotations.Nullable;
 public record RunFiles(Path directory) {
   public static final Path DEFAULT_PARENT = Path.of("runs");
   public static final String CELLS_DIRECTORY = "cells";
-  private static final String MANIFEST_FILE = "run.json";
+  private static final String MANIFEST_FILE = RunLayout.MANIFEST_FILE;
   private static final String RESULTS_FILE = "results.json";
   private static final String STATUS_FILE = "status.json";
   private static final String STOP_FILE = "stop-requested";
   private static final String FINISH_FILE = "finish-requested";
+  private static final String HEALED_FILE = "healed";
+  private static final String TEST_PATH_FILE = "test-file-path";
   private static final String LOCK_FILE = "run.lock";
 
   public RunFiles {
@@ -64,7 +69,7 @@ public record RunFiles(Path directory) {
   }
 
   static RunFiles selectRun(Path parent, boolean preferStarted) throws IOException {
-    List<RunFiles> runs = listRuns(parent).reversed();
+    List<RunFiles> runs = sortByStartTime(listRuns(parent)).reversed();
     if (runs.isEmpty()) {
       throw new ConfigurationException(
           "there is no run in " + parent.toAbsolutePath() + ". Name the run directory.");
@@ -82,7 +87,23 @@ public record RunFiles(Path directory) {
     return runs.getFirst();
   }
 
-  /** Returns the runs in {@code parent} in name order, which for default names is time order. */
+  /** A run ID starts with the run's start time, whereas a user may choose any directory name. */
+  private static List<RunFiles> sortByStartTime(List<RunFiles> runs) {
+    Map<RunFiles, String> runIdByRun = new HashMap<>();
+    for (RunFiles run : runs) {
+      try {
+        runIdByRun.put(run, run.readManifest().runId());
+      } catch (IOException e) {
+        throw new ConfigurationException(
+            "cannot tell the latest run, because %s is unreadable. Name the run directory."
+                .formatted(run.directory.resolve(MANIFEST_FILE)),
+            e);
+      }
+    }
+    return runs.stream().sorted(Comparator.comparing(runIdByRun::get)).toList();
+  }
+
+  /** Returns the runs in {@code parent} in name order. */
   public static List<RunFiles> listRuns(Path parent) throws IOException {
     if (!Files.isDirectory(parent)) {
       return List.of();
@@ -116,6 +137,47 @@ public record RunFiles(Path directory) {
 
   public Optional<RunOutcome> readOutcome() throws IOException {
     return readStatus().map(RunStatus::outcome);
+  }
+
+  /** Returns whether the run, or one of its cells, has neither a verdict nor a sealed history. */
+  public boolean lacksSealedHistory() throws IOException {
+    for (Cell cell : readManifest().listCells()) {
+      RunFiles cellFiles = resolveCell(cell);
+      if (!cellFiles.hasManifest() || cellFiles.lacksSealedHistory()) {
+        return true;
+      }
+    }
+    return readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
+  }
+
+  /**
+   * Records which test file the run has. The path is relative to the parent of the run directory,
+   * so it stays the same if a project moves together with its runs.
+   *
+   * @param testFile null if the run has none
+   */
+  public void writeTestFilePath(@Nullable Path testFile) throws IOException {
+    Files.writeString(
+        directory.resolve(TEST_PATH_FILE),
+        testFile == null
+            ? "\n"
+            : directory.resolve("..").normalize().relativize(testFile.toAbsolutePath().normalize())
+                + "\n");
+  }
+
+  /** Returns what {@link #writeTestFilePath} wrote, or empty if it was not called. */
+  public Optional<String> readTestFilePath() throws IOException {
+    Path file = directory.resolve(TEST_PATH_FILE);
+    return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
+  }
+
+  /** Records that {@code isoproof heal} left no fault, whatever the last status lists. */
+  public void markHealed() throws IOException {
+    Files.write(directory.resolve(HEALED_FILE), new byte[0]);
+  }
+
+  public boolean isHealed() {
+    return Files.exists(directory.resolve(HEALED_FILE));
   }
 
   public void writeStatus(RunStatus status) throws IOException {

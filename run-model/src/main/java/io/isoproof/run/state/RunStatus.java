@@ -1,5 +1,6 @@
 package io.isoproof.run.state;
 
+import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -87,6 +88,17 @@ public record RunStatus(
         List.of(),
         List.of(),
         outcome);
+  }
+
+  /** Returns how far the run got. */
+  public RunCompletion classifyCompletion() {
+    if (outcome == null || outcome.lacksSealedHistory()) {
+      return RunCompletion.UNFINISHED;
+    }
+    return outcome.kind() == RunOutcome.Kind.BAD_INPUT
+            || (outcome.kind() == RunOutcome.Kind.UNKNOWN && elapsedMillis == 0)
+        ? RunCompletion.FAILED_START
+        : RunCompletion.FINISHED;
   }
 
   /** Returns the progress line, followed by a line for each cell, recorder and role. */

@@ -32,4 +32,14 @@ class RunFilesTest {
     assertThat(RunFiles.selectRun(parent, true)).isEqualTo(started);
     assertThat(RunFiles.selectRun(parent, false)).isEqualTo(refused);
   }
+
+  @Test
+  void latestRunIsSelectedByStartTimeAndNotByName() throws IOException {
+    Placement placement = new Placement(List.of(), List.of());
+    Files.move(createRun("run_1", placement).directory(), parent.resolve("z-baseline"));
+    RunFiles latest = createRun("run_2", placement);
+
+    assertThat(RunFiles.selectRun(parent, false)).isEqualTo(latest);
+    assertThat(RunFiles.selectRun(parent, true)).isEqualTo(latest);
+  }
 }
