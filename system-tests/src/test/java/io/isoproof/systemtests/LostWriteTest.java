@@ -61,6 +61,8 @@ class LostWriteTest {
     try (TestRun run = startRun("1s")) {
       stopAndAwaitRereads(run);
       awaitProgress(run, "confirmed a loss in 0");
+      // Appends that appear before a later pass has missed them count as released by the write.
+      awaitProgress(run, "still lacks");
       endLag(NODE_NAMES);
 
       run.awaitExit(0);

@@ -115,7 +115,14 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
                   Collections.nCopies(
                       read.reads().size(),
                       new ReadResult(
-                          ReadResult.Status.ANSWERED, 0, List.of(0), List.of(), null, null)));
+                          ReadResult.Status.ANSWERED,
+                          0,
+                          0,
+                          List.of(0),
+                          List.of(0),
+                          List.of(),
+                          null,
+                          null)));
       default -> phase = WorkerStatus.Phase.IDLE;
     }
   }

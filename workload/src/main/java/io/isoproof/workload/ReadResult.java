@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
  * What one {@link NodeRead} found.
  *
  * @param keyCount the number of keys whose read completed
+ * @param routedKeyCount how many of those keys another node served
  * @param listLengths for each key of a {@link KeySelection.Marker} or {@link KeySelection.Listed},
  *     the length of its list, or {@link TaskResult#UNREAD}
+ * @param servingNodeIndexes for each of {@code listLengths}, the node that returned that list, or
+ *     the requested node if it is unread
  * @param unreadRanges the ranges of a {@link KeySelection.Older} that are not completely read
  * @param failedKey an unread key whose read failed in a transaction of its own, or null
  * @param error the plugin's last error, if the status is {@link Status#UNANSWERED}
@@ -16,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record ReadResult(
     Status status,
     long keyCount,
+    long routedKeyCount,
     List<Integer> listLengths,
+    List<Integer> servingNodeIndexes,
     List<Integer> unreadRanges,
     @Nullable Long failedKey,
     @Nullable String error) {

@@ -104,7 +104,8 @@ final class DigestCoverage {
     }
   }
 
-  private List<Entry> listEntries(long key) {
+  /** Returns the digests of the range of {@code key}. */
+  List<Entry> listEntries(long key) {
     return entriesByRange.getOrDefault(KeyRanges.findFirstKey(key), List.of());
   }
 }

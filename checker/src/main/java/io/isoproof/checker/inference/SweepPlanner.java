@@ -110,7 +110,7 @@ final class SweepPlanner {
     Map<Integer, KeyPage> pages = new TreeMap<>();
     lengthsByCluster.forEach(
         (cluster, lengths) ->
-            pages.put(cluster, createPage(lengths, nextKeys.get(cluster), pageSize)));
+            pages.put(cluster, createPage(lengths, nextKeys.get(cluster), pageSize, digests)));
     return pages;
   }
 
@@ -148,16 +148,22 @@ final class SweepPlanner {
     return page;
   }
 
-  private static KeyPage createPage(
-      NavigableMap<Long, Integer> lengths, @Nullable Long endKey, int pageSize) {
+  private KeyPage createPage(
+      NavigableMap<Long, Integer> lengths,
+      @Nullable Long endKey,
+      int pageSize,
+      DigestCoverage digests) {
     List<KeyPage.Entry> entries =
         (endKey == null ? lengths : lengths.headMap(endKey))
             .entrySet().stream()
                 .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
                 .toList();
-    return entries.size() > pageSize
-        ? new KeyPage(entries.subList(0, pageSize), entries.get(pageSize).key())
-        : new KeyPage(entries, endKey);
+    List<KeyPage.Entry> pageEntries = entries.subList(0, Math.min(pageSize, entries.size()));
+    return new KeyPage(
+        pageEntries,
+        new ServedLengths(context.history(), key -> keys.loadState(0, key), digests, pageEntries)
+            .findLengths(context.firstSweepRank().get()),
+        entries.size() > pageSize ? Long.valueOf(entries.get(pageSize).key()) : endKey);
   }
 
   private static NavigableMap<Long, Integer> getLengths(

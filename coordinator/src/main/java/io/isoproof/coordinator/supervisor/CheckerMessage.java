@@ -61,9 +61,14 @@ public sealed interface CheckerMessage {
      * Some of a cluster's keys, in ascending order.
      *
      * @param expectedLengths for each key, the length of its list on a node that lacks nothing
+     * @param lengthsByNode see {@link io.isoproof.checker.inference.KeyPage#lengthsByNode}
      * @param nextKey null on the last page
      */
-    public record Page(List<Long> keys, List<Integer> expectedLengths, @Nullable Long nextKey) {}
+    public record Page(
+        List<Long> keys,
+        List<Integer> expectedLengths,
+        Map<String, List<Integer>> lengthsByNode,
+        @Nullable Long nextKey) {}
   }
 
   /**

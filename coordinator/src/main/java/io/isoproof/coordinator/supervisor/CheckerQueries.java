@@ -60,7 +60,10 @@ public final class CheckerQueries {
                 pages.put(
                     cluster,
                     new IncompleteKeys.Page(
-                        page.listKeys(), page.listExpectedLengths(), page.nextKey())));
+                        page.listKeys(),
+                        page.listExpectedLengths(),
+                        page.lengthsByNode(),
+                        page.nextKey())));
     return new IncompleteKeys(request.requestId(), pages, listed.isEmpty());
   }
 

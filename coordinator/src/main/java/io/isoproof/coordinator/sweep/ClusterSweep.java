@@ -4,7 +4,7 @@ import static io.isoproof.run.config.Quantities.formatDuration;
 
 import io.isoproof.api.Node;
 import io.isoproof.coordinator.run.RunContext;
-import io.isoproof.coordinator.supervisor.CheckerMessage;
+import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.coordinator.supervisor.WorkerSlot;
 import io.isoproof.proof.AnomalyType;
@@ -18,6 +18,7 @@ import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -103,10 +104,20 @@ public final class ClusterSweep {
   private long nextPassMillis;
   private long keyCount;
   private int failoverCount;
-  private IncompleteLists lists = new IncompleteLists(List.of(), List.of(), 0);
+  private IncompleteLists lists =
+      new IncompleteLists(new Page(List.of(), List.of(), Map.of(), null), List.of());
   private long missingCount;
+
+  /** When the effects of the last confirming append have had the time to settle. */
+  private long settledMillis = Long.MIN_VALUE;
+
+  /** The appends that every node still lacked after that time, or 0 until all have answered. */
+  private long settledMissingCount;
+
   private long recoveryDeadlineMillis = Long.MAX_VALUE;
   private long rereadDeadlineMillis;
+  private @Nullable Long missingKey;
+  private @Nullable Long lostKey;
   private @Nullable Long revealedKey;
   private List<Status> loggedStatuses;
   private BooleanSupplier isLogDurable = () -> true;
@@ -145,10 +156,14 @@ public final class ClusterSweep {
   public void restoreEvidence(ClusterSwept logged) {
     for (int index = 0; index < logged.nodes().size(); index++) {
       NodeResult result = logged.nodes().get(index);
-      if (result.status() == Status.FAILED || result.status() == Status.LAGGING) {
+      if (result.status() == Status.FAILED) {
         nodes.get(index).setStatus(result.status(), result.detail());
+      } else if (result.status() == Status.LAGGING) {
+        nodes.get(index).recordLag(result.detail());
       }
     }
+    missingKey = logged.missingKey();
+    lostKey = logged.lostKey();
     revealedKey = logged.revealedKey();
   }
 
@@ -184,6 +199,7 @@ public final class ClusterSweep {
 
   private void restartSweep() {
     exemptions.listReturnedNodes().forEach(SweptNode::reactivate);
+    nodes.forEach(SweptNode::restartPages);
     tasks.cancelTasks();
     passStartMillis = OptionalLong.empty();
     recoveryDeadlineMillis = Long.MAX_VALUE;
@@ -251,22 +267,29 @@ public final class ClusterSweep {
             || getStateMillis() > abortMillis + STOP_TIMEOUT_MILLIS)) {
       plan.requestDigests();
       enterState(context.host().isFinishRequested() ? State.MARKER : State.PROBE);
-      reads.replaceReads(List.of(marker), List.of(), (_, _, length) -> length > 0);
+      reads.replaceReads(List.of(marker), List.of(), (_, _, _, length) -> length > 0);
     }
   }
 
   private void pollProbe() {
-    if (!tasks.hasTasks()) {
+    if (missingKey != null) {
+      // An earlier probe has committed, and another one could release the missing appends.
+      startSettling();
+    } else if (!tasks.hasTasks()) {
       tasks.addTask(
           taskId -> new WorkerRequest.AppendAndRead(taskId, List.of()),
           Set.of(),
           (_, _) -> {
-            enterState(State.SETTLE);
-            recordedTotal = supervisors.recorders().requestInvocationTotal();
+            startSettling();
             plan.printProgress(
                 "the database commits; waiting %s for it to settle", formatDuration(settleTime));
           });
     }
+  }
+
+  private void startSettling() {
+    enterState(State.SETTLE);
+    recordedTotal = supervisors.recorders().requestInvocationTotal();
   }
 
   private void pollSettling() {
@@ -282,7 +305,7 @@ public final class ClusterSweep {
     int shareCount = reads.getParallelism();
     IntStream.range(0, shareCount)
         .forEach(index -> keys.add(plan.selectRecentKeys(total, index, shareCount)));
-    reads.replaceReads(keys, plan.listOlderRanges(), (_, _, _) -> true);
+    reads.replaceReads(keys, plan.listOlderRanges(), (_, _, _, _) -> true);
     nodes.forEach(node -> node.readKeyCount = 0);
     keyCount = plan.keySpace.countKeys(total);
     enterState(State.READ);
@@ -297,16 +320,19 @@ public final class ClusterSweep {
     }
     if (passStartMillis.isEmpty()) {
       passStartMillis = OptionalLong.of(nowMillis);
+      lists.startPass();
       reads.startPass();
       return;
     }
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
     listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
+    boolean hadMissingKey = missingKey != null;
     if (state == State.CONVERGE) {
-      recordLag(startMillis >= recoveryDeadlineMillis);
+      nodes.forEach(node -> recordLag(node, startMillis >= recoveryDeadlineMillis));
+      recordMissingAppends(startMillis);
     }
-    if (!loggedStatuses.equals(listStatuses())) {
+    if (!loggedStatuses.equals(listStatuses()) || hadMissingKey != (missingKey != null)) {
       logEvidence();
     }
     nextPassMillis =
@@ -324,8 +350,11 @@ public final class ClusterSweep {
 
   private void evaluatePass(long startMillis) {
     List<SweptNode> pendingNodes = reads.listPendingNodes();
+    // After the deadline, a node that lags has failed, unless its reads are routed to another.
+    boolean awaitsLag = startMillis < recoveryDeadlineMillis;
     boolean awaitsNode =
-        pendingNodes.stream().anyMatch(node -> node.hasUnansweredRead() || node.isLagging());
+        pendingNodes.stream()
+            .anyMatch(node -> node.hasUnansweredRead() || (awaitsLag && node.canCatchUp()));
     // Older keys are pending on no particular node.
     boolean awaitsAnyNode =
         !reads.isFinished()
@@ -347,12 +376,12 @@ public final class ClusterSweep {
       enterState(State.LIST);
       readEndMillis = OptionalLong.of(stateStartMillis);
       listing.startListing();
-    } else if (state == State.CONVERGE && !awaitsNode && lists.listMissingKeys().isEmpty()) {
-      continueListing();
+    } else if (state == State.CONVERGE && !awaitsNode && missingKey == null) {
+      finishPage();
     } else if (state == State.CONVERGE && !awaitsNode && startMillis >= rereadDeadlineMillis) {
       // The append can repair a replica, so it waits for those that lag, and is logged first.
       enterState(State.CONFIRM);
-      revealedKey = lists.listMissingKeys().getFirst();
+      revealedKey = missingKey;
       logEvidence();
     }
   }
@@ -367,7 +396,7 @@ public final class ClusterSweep {
     }
   }
 
-  private void startRereads(CheckerMessage.IncompleteKeys.Page page) {
+  private void startRereads(Page page) {
     if (!listing.addPage(page)) {
       continueListing();
       return;
@@ -376,9 +405,10 @@ public final class ClusterSweep {
         "rereading up to %d keys for which a node lacks a committed append", page.keys().size());
     enterState(State.CONVERGE);
     missingCount = Long.MAX_VALUE;
+    settledMissingCount = 0;
     recoveryDeadlineMillis =
         Math.min(recoveryDeadlineMillis, stateStartMillis + timeouts.recovery().toMillis());
-    lists = new IncompleteLists(page.keys(), page.expectedLengths(), nodes.size());
+    lists = new IncompleteLists(page, nodes);
     reads.replaceReads(
         page.keys().stream()
             .gather(Gatherers.windowFixed(MAX_READ_KEY_COUNT))
@@ -386,6 +416,11 @@ public final class ClusterSweep {
             .toList(),
         List.of(),
         lists::recordRead);
+  }
+
+  private void finishPage() {
+    nodes.forEach(SweptNode::finishPage);
+    continueListing();
   }
 
   private void continueListing() {
@@ -401,20 +436,33 @@ public final class ClusterSweep {
     }
   }
 
-  private void recordLag(boolean isOverdue) {
-    for (SweptNode node : listActiveNodes()) {
-      List<Long> keys = lists.listLaggingKeys(node.index);
-      if (!keys.isEmpty()) {
-        boolean hasFailed = isOverdue && !node.hasUnansweredRead();
-        node.setStatus(hasFailed ? Status.FAILED : Status.LAGGING, describeLag(keys, hasFailed));
-      } else if (!node.hasUnansweredRead()) {
-        node.clearStatus();
-      }
+  /** Judges every node, because one that is no longer read may have served an earlier read. */
+  private void recordLag(SweptNode node, boolean isOverdue) {
+    List<Long> keys = lists.listLaggingKeys(node.index);
+    node.recordLag(keys.isEmpty() ? null : describeLag(keys, false));
+    if (isOverdue
+        && !keys.isEmpty()
+        && node.isActive()
+        && !node.hasUnansweredRead()
+        && lists.hasServedIncompleteList(node.index)) {
+      node.setStatus(Status.FAILED, describeLag(keys, true));
     }
+  }
+
+  private void recordMissingAppends(long passStartMillis) {
+    missingKey = lists.listMissingKeys().stream().findFirst().orElse(null);
     long count = lists.countMissingAppends();
+    if (count < settledMissingCount) {
+      revealedKey = null; // Appends have appeared on their own, and no write released them.
+    }
+    if (passStartMillis >= settledMillis
+        && nodes.stream().filter(SweptNode::isAwaited).noneMatch(SweptNode::hasUnansweredRead)) {
+      if (revealedKey != null && count > 0 && settledMissingCount == 0) {
+        plan.printProgress("every node still lacks %d appends after the confirmation", count);
+      }
+      settledMissingCount = count;
+    }
     if (count < missingCount) {
-      // Except in the first pass, appends have appeared on their own.
-      revealedKey = missingCount == Long.MAX_VALUE ? revealedKey : null;
       missingCount = count;
       rereadDeadlineMillis =
           readEndMillis.orElse(context.getClockMillis()) + timeouts.resolveReread().toMillis();
@@ -451,23 +499,30 @@ public final class ClusterSweep {
         (result, _) -> {
           int lostCount = 0;
           for (int index = 0; index < count; index++) {
-            lostCount +=
-                lists.recordConfirmation(keys.get(index), result.listLengths().get(index)) ? 1 : 0;
+            long key = keys.get(index);
+            listing.addConfirmedKey(key, lists.getExpectedLength(key));
+            if (lists.recordConfirmation(key, result.listLengths().get(index))) {
+              lostKey = key;
+              lostCount++;
+            }
           }
+          settledMillis = context.getClockMillis() + timeouts.settle().toMillis();
+          settledMissingCount = 0;
           context.printMessage(
               "appending to %d keys that are incomplete on every node confirmed a loss in %d"
                   .formatted(count, lostCount));
           if (lostCount > 0) {
-            // The checker proves the loss, so further keys cannot change the outcome.
+            // With or without a proof the run cannot pass, whatever further keys show.
             revealedKey = null;
             finishWithStatus(
                 listing.isOnLastPage() ? Status.PASSED : Status.NOT_CHECKED,
                 "lacks the same appends as the other nodes");
           } else if (isOverdue) {
+            nodes.forEach(node -> recordLag(node, false));
             listActiveNodes()
                 .forEach(node -> node.setStatus(Status.FAILED, describeLag(missingKeys, true)));
             logEvidence();
-            continueListing();
+            finishPage();
           } else {
             // The other keys now have all the remaining time to appear on their own.
             enterState(State.CONVERGE);
@@ -523,6 +578,9 @@ public final class ClusterSweep {
                 durationMillis,
                 keyCount,
                 results,
+                exemptions.listLostNodes(),
+                missingKey,
+                lostKey,
                 revealedKey,
                 failure));
   }

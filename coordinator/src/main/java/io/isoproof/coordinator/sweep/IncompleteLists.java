@@ -1,62 +1,96 @@
 package io.isoproof.coordinator.sweep;
 
+import io.isoproof.checker.inference.KeyPage;
+import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
 import io.isoproof.workload.TaskResult;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The lengths that each node has returned for keys that the checker found incomplete. Lengths are
- * enough, because the checker proves an anomaly if one list is not a prefix of another.
+ * The length that each node last served for keys that the checker found incomplete, in whichever
+ * step. Lengths are enough, because the checker proves an anomaly if one list is not a prefix of
+ * another.
  */
 final class IncompleteLists {
   private final List<Long> keys;
   private final List<Integer> expectedLengths;
   private final int[][] lengthsByNode;
 
-  /** For each key, the longest list that any read returned, up to the expected length. */
+  /** For each key, the longest list that a reread returned, up to the expected length. */
   private final int[] longestLengths;
 
-  /** Starts with no reads of {@code keys}, which ascend. */
-  IncompleteLists(List<Long> keys, List<Integer> expectedLengths, int nodeCount) {
-    this.keys = keys;
-    this.expectedLengths = expectedLengths;
+  private final BitSet rereadKeyIndexes = new BitSet();
+
+  /** The nodes that have served a list shorter than the expected one in the current pass. */
+  private final BitSet incompleteNodeIndexes = new BitSet();
+
+  /** Starts with the reads that the history has for the keys of {@code page}. */
+  IncompleteLists(Page page, List<SweptNode> nodes) {
+    keys = page.keys();
+    expectedLengths = page.expectedLengths();
     longestLengths = new int[keys.size()];
-    lengthsByNode = new int[nodeCount][keys.size()];
-    Arrays.stream(lengthsByNode).forEach(lengths -> Arrays.fill(lengths, TaskResult.UNREAD));
+    lengthsByNode = new int[nodes.size()][keys.size()];
+    List<Integer> unreadLengths = Collections.nCopies(keys.size(), KeyPage.UNREAD);
+    for (SweptNode node : nodes) {
+      Arrays.setAll(
+          lengthsByNode[node.index],
+          page.lengthsByNode().getOrDefault(node.name, unreadLengths)::get);
+    }
   }
 
-  /** Returns whether {@code length} is that of the whole list. */
-  boolean recordRead(int nodeIndex, long key, int length) {
+  void startPass() {
+    incompleteNodeIndexes.clear();
+  }
+
+  /** Returns whether the reread of {@code key} on node {@code nodeIndex} need not be repeated. */
+  boolean recordRead(int nodeIndex, int servingNodeIndex, long key, int length) {
+    if (length == TaskResult.UNREAD) {
+      return false;
+    }
     int index = Collections.binarySearch(keys, key);
-    lengthsByNode[nodeIndex][index] = Math.max(length, lengthsByNode[nodeIndex][index]);
-    longestLengths[index] = Math.clamp(length, longestLengths[index], expectedLengths.get(index));
-    return length >= expectedLengths.get(index);
+    int expectedLength = expectedLengths.get(index);
+    lengthsByNode[servingNodeIndex][index] = length;
+    longestLengths[index] = Math.clamp(length, longestLengths[index], expectedLength);
+    rereadKeyIndexes.set(index);
+    if (length < expectedLength) {
+      incompleteNodeIndexes.set(servingNodeIndex);
+    }
+    return length >= expectedLength && !isShorter(nodeIndex, index, expectedLength);
   }
 
   /** Returns whether {@code length}, which includes the confirming append, shows a loss. */
   boolean recordConfirmation(long key, int length) {
-    int index = Collections.binarySearch(keys, key);
-    longestLengths[index] = expectedLengths.get(index);
-    return length <= expectedLengths.get(index);
+    longestLengths[Collections.binarySearch(keys, key)] = getExpectedLength(key);
+    return length <= getExpectedLength(key);
   }
 
-  /** Returns the keys for which the node has returned less than another read did. */
+  int getExpectedLength(long key) {
+    return expectedLengths.get(Collections.binarySearch(keys, key));
+  }
+
+  /** Returns whether the node itself has served an incomplete list in the current pass. */
+  boolean hasServedIncompleteList(int nodeIndex) {
+    return incompleteNodeIndexes.get(nodeIndex);
+  }
+
+  /** Returns the keys for which the node last served less than a reread has returned. */
   List<Long> listLaggingKeys(int nodeIndex) {
-    int[] lengths = lengthsByNode[nodeIndex];
-    return listKeys(
-        index -> lengths[index] != TaskResult.UNREAD && lengths[index] < longestLengths[index]);
+    return listKeys(index -> isShorter(nodeIndex, index, longestLengths[index]));
   }
 
-  /** Returns the keys that some node has read, with an append that no read has returned. */
+  private boolean isShorter(int nodeIndex, int keyIndex, int otherLength) {
+    int length = lengthsByNode[nodeIndex][keyIndex];
+    return length != KeyPage.UNREAD && length < otherLength;
+  }
+
+  /** Returns the keys that some node has reread, with an append that no reread has returned. */
   List<Long> listMissingKeys() {
     return listKeys(
-        index ->
-            longestLengths[index] < expectedLengths.get(index)
-                && Arrays.stream(lengthsByNode)
-                    .anyMatch(lengths -> lengths[index] != TaskResult.UNREAD));
+        index -> rereadKeyIndexes.get(index) && longestLengths[index] < expectedLengths.get(index));
   }
 
   long countMissingAppends() {

@@ -2,10 +2,15 @@ package io.isoproof.coordinator.sweep;
 
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
 import io.isoproof.workload.generator.KeySpace;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +23,10 @@ final class KeyListing {
   private final SweepPlan plan;
   private final int clusterIndex;
   private final Set<Integer> pageHashes = new HashSet<>();
+
+  /** The expected length of each key before the sweep's first confirming append to it. */
+  private final Map<Long, Integer> lengthsByConfirmedKey = new HashMap<>();
+
   private CompletableFuture<Optional<Page>> request = new CompletableFuture<>();
   private int listingCount;
   private boolean hasNewPage;
@@ -31,6 +40,7 @@ final class KeyListing {
   /** Forgets all pages, and requests the first. */
   void startListing() {
     pageHashes.clear();
+    lengthsByConfirmedKey.clear();
     listingCount = 0;
     requestFirstPage();
   }
@@ -60,13 +70,32 @@ final class KeyListing {
 
   /** Returns the answer, which is empty if no checker can list the keys. */
   Optional<Page> findPage() {
-    return request.resultNow();
+    return request.resultNow().map(this::excludeConfirmingAppends);
   }
 
-  /** Returns whether {@code page} has keys, and differs from each earlier page. */
+  /** Makes later pages expect only {@code expectedLength} elements of {@code key}. */
+  void addConfirmedKey(long key, int expectedLength) {
+    lengthsByConfirmedKey.putIfAbsent(key, expectedLength);
+  }
+
+  /** A node has less than {@code timeouts.recovery} to show these, so it need not show them. */
+  private Page excludeConfirmingAppends(Page page) {
+    List<Integer> lengths =
+        IntStream.range(0, page.keys().size())
+            .mapToObj(
+                index ->
+                    lengthsByConfirmedKey.getOrDefault(
+                        page.keys().get(index), page.expectedLengths().get(index)))
+            .toList();
+    return new Page(page.keys(), lengths, page.lengthsByNode(), page.nextKey());
+  }
+
+  /** Returns whether {@code page} has keys, and expects other lists than each earlier page. */
   boolean addPage(Page page) {
     nextKey = page.nextKey();
-    boolean isNew = !page.keys().isEmpty() && pageHashes.add(page.hashCode());
+    boolean isNew =
+        !page.keys().isEmpty()
+            && pageHashes.add(Objects.hash(page.keys(), page.expectedLengths(), nextKey));
     hasNewPage |= isNew;
     return isNew;
   }

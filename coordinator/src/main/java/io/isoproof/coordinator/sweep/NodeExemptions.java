@@ -41,10 +41,9 @@ final class NodeExemptions {
         continue;
       }
       if (exemptNodes.isLost(node.name)) {
-        node.deactivate(Status.EXEMPT, "is lost");
+        node.deactivateAsLost();
       } else if ((hasStuckStatus(node) || node.pollReadiness())
           && isUnreadable(node, exemptNodes)) {
-        node.clearStatus();
         node.deactivate(Status.EXEMPT, "cannot be read by design");
       } else if (isStuck(node, exemptNodes)) {
         node.deactivate(Status.STUCK, "has a stuck fault");
@@ -66,6 +65,14 @@ final class NodeExemptions {
                         && !exemptNodes.isLost(node.name)
                         && !isStuck(node, exemptNodes))
         .filter(node -> hasStuckStatus(node) || !isUnreadable(node, exemptNodes))
+        .toList();
+  }
+
+  /** Returns the readable nodes whose reads ended because they were lost. */
+  List<String> listLostNodes() {
+    return nodes.stream()
+        .filter(node -> node.isLost() && !unreadableNames.contains(node.name))
+        .map(node -> node.name)
         .toList();
   }
 

@@ -34,12 +34,16 @@ final class PendingReads {
   /** The keys of each share that {@link SweptNode#readKeyCount} includes. A share can repeat. */
   private final Map<NodeRead, Long> recentKeyCounts = new HashMap<>();
 
-  private LengthValidator validator = (_, _, _) -> true;
+  private LengthValidator validator = (_, _, _, _) -> true;
 
   /** Receives the length of each list of a marker or a listed key. */
   interface LengthValidator {
-    /** Returns whether the node need not read {@code key} again. */
-    boolean acceptLength(int nodeIndex, long key, int length);
+    /**
+     * Returns whether node {@code nodeIndex} need not read {@code key} again.
+     *
+     * @param servingNodeIndex the node that returned the list, which the plugin may choose
+     */
+    boolean acceptLength(int nodeIndex, int servingNodeIndex, long key, int length);
   }
 
   PendingReads(
@@ -131,12 +135,11 @@ final class PendingReads {
   private void recordResult(NodeRead read, ReadResult result, String host) {
     SweptNode node = nodes.get(read.nodeIndex());
     boolean isAnswered = node.recordAnswer(result, host);
-    long ownKeyCount = result.status() == ReadResult.Status.ROUTED ? 0 : result.keyCount();
+    long ownKeyCount = result.keyCount() - result.routedKeyCount();
     node.hasAnsweredKey |= result.keyCount() > 0 && !(read.keys() instanceof KeySelection.Marker);
     switch (read.keys()) {
       case KeySelection.Marker(long key) -> {
-        if (!isAnswered
-            || !validator.acceptLength(node.index, key, result.listLengths().getFirst())) {
+        if (!isAnswered || !acceptLength(node, key, result, 0)) {
           reads.add(read);
         }
       }
@@ -154,8 +157,7 @@ final class PendingReads {
       case KeySelection.Listed(var keys) -> {
         List<Long> incompleteKeys = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
-          if (!validator.acceptLength(
-              node.index, keys.get(index), result.listLengths().get(index))) {
+          if (!acceptLength(node, keys.get(index), result, index)) {
             incompleteKeys.add(keys.get(index));
           }
         }
@@ -164,6 +166,14 @@ final class PendingReads {
         }
       }
     }
+  }
+
+  private boolean acceptLength(SweptNode node, long key, ReadResult result, int keyIndex) {
+    return validator.acceptLength(
+        node.index,
+        result.servingNodeIndexes().get(keyIndex),
+        key,
+        result.listLengths().get(keyIndex));
   }
 
   /** Splits {@code elements} round-robin into at most {@code partCount} non-empty lists. */

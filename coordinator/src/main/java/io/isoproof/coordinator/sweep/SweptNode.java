@@ -14,8 +14,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The sweep's evidence on one node. A failure is never withdrawn. Owned by the event loop. */
+/**
+ * The sweep's evidence on one node. A failure is never withdrawn, and a lag only by {@link
+ * #recordLag}, after a read that the node itself served. Owned by the event loop.
+ */
 final class SweptNode {
+  private static final String UNFINISHED = "was not checked to the end";
+
   final int index;
   final String name;
 
@@ -41,10 +46,18 @@ final class SweptNode {
   private final Set<String> repeatedlyFailedHosts = new TreeSet<>();
 
   private Status status = Status.NOT_CHECKED;
-  private String detail = "was not checked to the end";
+  private String detail = UNFINISHED;
+
+  /** What the node lacked in its last reads. It outweighs each {@link #status} but a failure. */
+  private @Nullable String lag;
+
+  /** Whether the sweep has left the page of {@link #lag}, so that no reread can clear it. */
+  private boolean lagFinal;
+
   private boolean active = true;
   private boolean timedOut;
   private boolean exempted;
+  private boolean lost;
   private boolean readUnderStuckFault;
   private boolean routed;
   private long firstUnansweredMillis;
@@ -73,8 +86,30 @@ final class SweptNode {
     return !unansweredHosts.isEmpty();
   }
 
-  boolean isLagging() {
-    return status == Status.LAGGING;
+  /** Returns whether it has a lag that further rereads may clear. */
+  boolean canCatchUp() {
+    return isLagging() && !lagFinal;
+  }
+
+  private boolean isLagging() {
+    return lag != null && status != Status.FAILED;
+  }
+
+  /** Takes what the node lacks of the current page of keys, or null if it lacks nothing. */
+  void recordLag(@Nullable String pageLag) {
+    if (!lagFinal && (pageLag != null || (active && !hasUnansweredRead()))) {
+      lag = pageLag;
+    }
+  }
+
+  /** Ends the rereads of one page. Complete lists of other keys do not clear its lag. */
+  void finishPage() {
+    lagFinal = lag != null;
+  }
+
+  /** Lets rereads clear the lag again, because every page is about to be listed anew. */
+  void restartPages() {
+    lagFinal = false;
   }
 
   boolean pollReadiness() {
@@ -85,7 +120,7 @@ final class SweptNode {
    * Returns whether {@code result} is an answer. Another node's counts only if this one is ready.
    */
   boolean recordAnswer(ReadResult result, String host) {
-    routed |= result.status() == ReadResult.Status.ROUTED;
+    routed |= result.routedKeyCount() > 0;
     if (result.status() == ReadResult.Status.ANSWERED
         || (result.status() == ReadResult.Status.ROUTED && pollReadiness())) {
       answeredByHost.putIfAbsent(host, true);
@@ -128,10 +163,11 @@ final class SweptNode {
       if (timedOut
           || passStartMillis - firstUnansweredMillis >= timeoutMillis
           || status == Status.FAILED) {
-        setFinalStatus(
+        setStatus(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,
-            "did not answer the reads from %s for %s (%slast error: %s)"
+            "%sdid not answer the reads from %s for %s (%slast error: %s)"
                 .formatted(
+                    isConfirmed && lag != null ? lag + ", and then " : "",
                     String.join(", ", unansweredHosts),
                     Quantities.formatMillis(timeoutMillis),
                     failedKey == null || !hasAnsweredKey
@@ -157,24 +193,21 @@ final class SweptNode {
     }
   }
 
-  void clearStatus() {
-    setStatus(Status.NOT_CHECKED, "was not checked to the end");
-  }
-
-  /** Ends the reads on this node. A lag keeps the first {@code reason}. */
+  /** Ends the reads on this node. */
   void deactivate(Status newStatus, String reason) {
-    if (active || !isLagging()) {
-      setFinalStatus(newStatus, reason);
-    }
+    setStatus(newStatus, reason);
     active = false;
     exempted = !timedOut && (newStatus == Status.EXEMPT || newStatus == Status.STUCK);
   }
 
-  /** An outage does not excuse a node that was seen to lag. */
-  private void setFinalStatus(Status newStatus, String reason) {
-    setStatus(
-        isLagging() && newStatus != Status.FAILED ? status : newStatus,
-        isLagging() ? detail + ", and then " + reason : reason);
+  void deactivateAsLost() {
+    deactivate(Status.EXEMPT, "is lost");
+    lost = true;
+  }
+
+  /** Returns whether the reads on this node ended because it was lost. */
+  boolean isLost() {
+    return lost;
   }
 
   /** Returns whether the reads on this node ended because of an exemption, which can end too. */
@@ -199,26 +232,39 @@ final class SweptNode {
   void reactivate() {
     if (isImpairedByStuckFault()) {
       status = Status.STUCK;
+      lag = null;
       timedOut = false;
       unansweredHosts.clear();
     }
     readUnderStuckFault = false;
     active = true;
     exempted = false;
+    lost = false;
     answeredByHost.clear(); // A pass may have been in progress when its reads ended.
 
     if (status == Status.EXEMPT || status == Status.STUCK) {
-      clearStatus();
+      setStatus(Status.NOT_CHECKED, UNFINISHED);
     }
   }
 
   Status getLoggedStatus() {
-    return isImpairedByStuckFault() ? Status.STUCK : status;
+    if (isImpairedByStuckFault()) {
+      return Status.STUCK;
+    }
+    return isLagging() ? Status.LAGGING : status;
   }
 
   NodeResult createResult(long keyCount) {
     String prefix = isImpairedByStuckFault() ? "has a stuck fault, and " : "";
     return new NodeResult(
-        name, Math.min(keyCount, readKeyCount), getLoggedStatus(), prefix + detail);
+        name, Math.min(keyCount, readKeyCount), getLoggedStatus(), prefix + describeStatus());
+  }
+
+  private String describeStatus() {
+    if (lag == null || status == Status.FAILED) {
+      return detail;
+    }
+    boolean isUnreadable = !active || timedOut || status == Status.EXEMPT;
+    return isUnreadable && !lag.endsWith(detail) ? lag + ", and then " + detail : lag;
   }
 }

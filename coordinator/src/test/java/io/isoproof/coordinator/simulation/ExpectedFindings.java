@@ -90,7 +90,7 @@ record ExpectedFindings(RunTruth truth) {
             || (isDiverged(node)
                 && !isRepairedByReboot(node)
                 && !isBrokenAfterSweep(database)
-                && (!truth.mayBeExempt(node) || wasSeenToLag(node)));
+                && (!truth.mayBeExempt(node) || (sweeps() && wasSeenToLag(node))));
     return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
   }
 
@@ -125,14 +125,13 @@ record ExpectedFindings(RunTruth truth) {
             >= truth.log.getCoordinatorStarts().size() + (truth.failures.isEmpty() ? 0 : 1);
   }
 
-  /**
-   * Returns whether the node's rereads lacked an append, and nothing could discard that evidence.
-   */
+  /** Returns whether the node's last read of some key lacked an append, in whichever step. */
   boolean wasSeenToLag(Node node) {
-    return isDiverged(node)
-        && node.database().reads.lacksAppend(node.index())
-        && node.database().reads.countIncompleteReads(node.index())
-            >= 5 * truth.log.getCoordinatorStarts().size();
+    // A confirmed loss ends the sweep, and a stuck fault excuses what is read under it.
+    return node.database().reads.lacksAppend(node.index())
+        && truth.log.listSweeps().get(node.database().clusterIndex).lostKey() == null
+        && truth.log.getStuckFaults().stream()
+            .noneMatch(fault -> fault.listStuckNodes().contains(node.name()));
   }
 
   Certainty exceedsMaxLost() {
@@ -143,12 +142,32 @@ record ExpectedFindings(RunTruth truth) {
             // A disk that was erased before its nodes were ready had no data.
             .map(
                 machine ->
-                    truth.isLost(machine).or(Certainty.of(false, truth.hasLostDisk(machine))))
+                    truth
+                        .isLost(machine)
+                        .or(
+                            Certainty.of(
+                                false, truth.hasLostDisk(machine) || missesSweep(machine))))
             .toList();
     long limit = truth.computeMaxLostCount();
     return Certainty.of(
         losses.stream().filter(lost -> lost == Certainty.YES).count() > limit,
         losses.stream().filter(lost -> lost != NO).count() > limit);
+  }
+
+  /** Returns whether the machine was lost until the sweep of one of its nodes was about to end. */
+  private boolean missesSweep(SimulatedMachine machine) {
+    return truth.mayHaveBeenLost(machine)
+        && truth.nodes.stream()
+            .filter(node -> node.machine().equals(machine))
+            .map(node -> truth.observer.sweptMillisByCluster.get(node.database().clusterIndex))
+            .anyMatch(
+                sweptMillis ->
+                    sweptMillis != null
+                        && truth
+                            .observer
+                            .getSamples(machine)
+                            .silent()
+                            .containsAny(sweptMillis - RunTruth.DETECTION_MILLIS, sweptMillis));
   }
 
   Certainty failsSweep(SimulatedDatabase database) {
@@ -220,6 +239,7 @@ record ExpectedFindings(RunTruth truth) {
     boolean needsWrites =
         database.pinsReads
             && (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)
+                || database.publishesRightAfterConfirmation()
                 || database.publishDelayMillis >= (hasSpareKeys ? 3 : 1) * rereadMillis);
     boolean canLag =
         database.pinsReads

@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.isoproof.checker.LiveCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
@@ -132,6 +134,8 @@ final class SimulatedChecker extends SimulatedProcess {
         : new IncompleteKeys.Page(
             page.keys().subList(0, keyCount),
             page.expectedLengths().subList(0, keyCount),
+            page.lengthsByNode().entrySet().stream()
+                .collect(toMap(Map.Entry::getKey, entry -> entry.getValue().subList(0, keyCount))),
             page.keys().get(keyCount));
   }
 

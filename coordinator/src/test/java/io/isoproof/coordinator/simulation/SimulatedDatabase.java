@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /** One cluster: three nodes that run transactions serially, and commit them on a majority. */
@@ -59,6 +60,17 @@ final class SimulatedDatabase {
 
   /** Tests a node index and a key. True if the sweep's reads of that key fail on that node. */
   BiPredicate<Integer, Long> failsRead = (_, _) -> false;
+
+  /** Maps the node that a pinned read is for to the node that serves it. */
+  IntUnaryOperator readRouter = IntUnaryOperator.identity();
+
+  /** How old an append must be before any node's pinned reads return it. */
+  int stalenessMillis;
+
+  /**
+   * Whether an append after the first read of the sweep releases the hidden appends of every key.
+   */
+  boolean releasesAllAppends;
 
   /** Whether the last node is yet to exit with {@link #NORMAL_EXIT_CODE}. */
   boolean exitsNormally;
@@ -178,6 +190,15 @@ final class SimulatedDatabase {
         .map(Entry::key)
         .distinct()
         .count();
+  }
+
+  /** Returns whether the late appends appeared so soon after a write that it may be the cause. */
+  boolean publishesRightAfterConfirmation() {
+    long passMillis = 1_500;
+    long settleMillis = run.configuration.timeouts().settle().toMillis();
+    return publishDelayMillis > 0
+        && reads.lastConfirmationMillis >= 0
+        && publishMillis <= reads.lastConfirmationMillis + settleMillis + 2 * passMillis;
   }
 
   private long computePublishedMillis() {
@@ -495,6 +516,9 @@ final class SimulatedDatabase {
     }
 
     entries.forEach(entry -> hiddenValuesByKey.remove(entry.key()));
+    if (releasesAllAppends && reads.firstReadMillis >= 0) {
+      hiddenValuesByKey.clear();
+    }
     if (isWorkload && hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)) {
       entries.forEach(entry -> hiddenValuesByKey.putIfAbsent(entry.key(), entry.value()));
     }
@@ -553,8 +577,11 @@ final class SimulatedDatabase {
     SimulatedReplica replica = replicas.get(nodeIndex);
     replica.applyEntries(log, maxCommitMillis);
     List<Long> values = replica.readList(key);
-    if (simulator.getNowMillis() < publishMillis) {
-      long publishedMillis = computePublishedMillis();
+    if (simulator.getNowMillis() < publishMillis || stalenessMillis > 0) {
+      long publishedMillis =
+          stalenessMillis > 0
+              ? simulator.getNowMillis() - stalenessMillis
+              : computePublishedMillis();
       values =
           values.subList(
               0,

@@ -13,6 +13,7 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.RangeKeys;
 import io.isoproof.workload.generator.SweepShare;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,8 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   private ReadResult runRead(NodeRead read) {
     List<Long> keys = listKeys(read.keys());
     if (keys.isEmpty()) {
-      return new ReadResult(ReadResult.Status.ANSWERED, 0, List.of(), List.of(), null, null);
+      return new ReadResult(
+          ReadResult.Status.ANSWERED, 0, 0, List.of(), List.of(), List.of(), null, null);
     }
     boolean joinsCycles = !worker.database.pinsReads && read.keys() instanceof KeySelection.Recent;
     List<Long> failedKeys =
@@ -65,17 +67,21 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     }
     List<Integer> lengths =
         keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList();
+    int servingIndex = answer.map(SimulatedDatabase.Reply::nodeIndex).orElse(read.nodeIndex());
+    List<Integer> servingIndexes = Collections.nCopies(keys.size(), servingIndex);
+    int routedCount = servingIndex == read.nodeIndex() ? 0 : lengthsByKey.size();
     if (answer.isPresent() && failedKeys.isEmpty()) {
       ReadResult.Status status =
-          answer.get().nodeIndex() == read.nodeIndex()
-              ? ReadResult.Status.ANSWERED
-              : ReadResult.Status.ROUTED;
-      return new ReadResult(status, keys.size(), lengths, List.of(), null, null);
+          routedCount == 0 ? ReadResult.Status.ANSWERED : ReadResult.Status.ROUTED;
+      return new ReadResult(
+          status, keys.size(), routedCount, lengths, servingIndexes, List.of(), null, null);
     }
     return new ReadResult(
         ReadResult.Status.UNANSWERED,
         lengthsByKey.size(),
+        routedCount,
         lengths,
+        servingIndexes,
         read.keys() instanceof KeySelection.Older older ? older.ranges() : List.of(),
         failedKeys.isEmpty() ? null : failedKeys.getFirst(),
         "timed out");
@@ -167,9 +173,10 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
       return Optional.empty();
     }
     if (database.pinsReads || !database.servesReads(worker, nodeIndex)) {
+      int servingIndex = database.readRouter.applyAsInt(nodeIndex);
       return database
-          .readPinned(worker, nodeIndex, keys)
-          .map(reads -> new SimulatedDatabase.Reply(Outcome.OK, reads, nodeIndex));
+          .readPinned(worker, servingIndex, keys)
+          .map(reads -> new SimulatedDatabase.Reply(Outcome.OK, reads, servingIndex));
     }
     List<MicroOperation> reads =
         keys.stream().<MicroOperation>map(key -> new MicroOperation.Read(key, null)).toList();

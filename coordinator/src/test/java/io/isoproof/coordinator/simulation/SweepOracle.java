@@ -97,6 +97,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
 
   /** Neither a takeover nor an outage withdraws what was logged about a node. */
   private void checkEarlierResults(ClusterSwept last) {
+    List<Node> clusterNodes = truth.streamNodes(database).toList();
     for (var record : truth.run.recorders.getRecords()) {
       if (record instanceof ClusterSwept sweep && sweep.clusterIndex() == database.clusterIndex) {
         for (int index = 0; index < Math.min(sweep.nodes().size(), last.nodes().size()); index++) {
@@ -107,11 +108,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   ? after == before
                   : before != ClusterSwept.Status.LAGGING
                       || after != ClusterSwept.Status.EXEMPT
-                      || !database.reads.lacksAppend(index)
-                      || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
-                      || database.publishDelayMillis > 0
-                      || database.defect.expectedKind == RunOutcome.Kind.INVALID
-                      || database.hasUnreadableNode,
+                      || !new ExpectedFindings(truth).wasSeenToLag(clusterNodes.get(index)),
               "a node that was %s ends as %s",
               before,
               after);

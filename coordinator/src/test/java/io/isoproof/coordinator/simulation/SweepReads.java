@@ -16,15 +16,13 @@ final class SweepReads {
 
   long firstReadMillis = -1;
   long firstConfirmationMillis = -1;
+  long lastConfirmationMillis = -1;
 
   private final Map<Long, List<Long>> acknowledgedValuesByKey = new HashMap<>();
   private long probedKey;
 
   /** The keys that had been read when the checker first listed incomplete keys, or null. */
   private Set<Long> keysReadBeforeListing;
-
-  /** By node index and key. */
-  private final Map<List<Long>, Integer> incompleteCounts = new HashMap<>();
 
   private final List<Map<Long, List<Long>>> lastListsByNode =
       Stream.<Map<Long, List<Long>>>generate(HashMap::new)
@@ -39,9 +37,6 @@ final class SweepReads {
     if (!KeySpace.isMarkerKey(key)) {
       firstReadMillis = firstReadMillis < 0 ? timeMillis : firstReadMillis;
       lastListsByNode.get(nodeIndex).put(key, values);
-      if (!values.containsAll(acknowledgedValuesByKey.getOrDefault(key, List.of()))) {
-        incompleteCounts.merge(List.of((long) nodeIndex, key), 1, Integer::sum);
-      }
     }
   }
 
@@ -53,8 +48,9 @@ final class SweepReads {
     if (firstCommitMillis < 0) {
       firstCommitMillis = timeMillis;
     }
-    if (alsoReads && firstConfirmationMillis < 0) {
-      firstConfirmationMillis = timeMillis;
+    if (alsoReads) {
+      firstConfirmationMillis = firstConfirmationMillis < 0 ? timeMillis : firstConfirmationMillis;
+      lastConfirmationMillis = timeMillis;
     }
   }
 
@@ -95,14 +91,5 @@ final class SweepReads {
             read ->
                 !read.getValue()
                     .containsAll(acknowledgedValuesByKey.getOrDefault(read.getKey(), List.of())));
-  }
-
-  /** Returns the most reads of one key on the node that lacked an acknowledged append. */
-  int countIncompleteReads(int nodeIndex) {
-    return incompleteCounts.entrySet().stream()
-        .filter(entry -> entry.getKey().getFirst() == nodeIndex)
-        .mapToInt(Map.Entry::getValue)
-        .max()
-        .orElse(0);
   }
 }

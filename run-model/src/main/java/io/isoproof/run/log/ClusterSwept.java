@@ -3,6 +3,7 @@ package io.isoproof.run.log;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.run.schedule.Keywords;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * whenever it has evidence that a successor could miss. The last record of a cluster counts.
  *
  * @param keyCount the number of keys that the sweep covers
+ * @param lostNodes the nodes that were not read because they were lost, even if they return later
+ * @param missingKey a key with an append that every node lacked in the last rereads
+ * @param lostKey a key for which a confirming append has shown a loss
  * @param revealedKey a key with an append that no node had until a confirming append, unless other
  *     missing appends have since appeared on their own
  * @param failure why the sweep did not finish, as a clause such as "c3 never committed after the
@@ -22,9 +26,15 @@ public record ClusterSwept(
     long durationMillis,
     long keyCount,
     List<NodeResult> nodes,
+    List<String> lostNodes,
+    @Nullable Long missingKey,
+    @Nullable Long lostKey,
     @Nullable Long revealedKey,
     @Nullable String failure)
     implements ControlRecord {
+  public ClusterSwept {
+    lostNodes = Objects.requireNonNullElse(lostNodes, List.of()); // Earlier releases omit it.
+  }
 
   /**
    * What the sweep saw on one node.
@@ -52,7 +62,16 @@ public record ClusterSwept(
                                 "had a stuck fault until after the sweep"))
             .toList();
     return new ClusterSwept(
-        timeMillis, clusterIndex, durationMillis, keyCount, resolved, revealedKey, failure);
+        timeMillis,
+        clusterIndex,
+        durationMillis,
+        keyCount,
+        resolved,
+        lostNodes,
+        missingKey,
+        lostKey,
+        revealedKey,
+        failure);
   }
 
   /** Whether a node converged. */

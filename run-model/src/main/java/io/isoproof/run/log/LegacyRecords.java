@@ -110,7 +110,10 @@ final class LegacyRecords {
         configuration.database().selectClusterPart(sample.nodes(), clusterIndex).stream()
             .map(LegacyRecords::convertSample)
             .toList(),
-        null,
+        List.of(),
+        /* missingKey= */ null,
+        /* lostKey= */ null,
+        /* revealedKey= */ null,
         failure);
   }
 

@@ -229,19 +229,25 @@ public final class RunLog {
 
   /** Returns the result of each cluster's final sweep, or none if the test has no sweep. */
   public List<ClusterSwept> listSweeps() {
+    ExemptNodes exemptNodes = getExemptNodes();
+    return listLoggedSweeps().stream()
+        .map(sweep -> sweep.resolveStuckNodes(exemptNodes::isExempt))
+        .toList();
+  }
+
+  /** As {@link #listSweeps}, but keeps the status of stuck nodes, whose faults may yet heal. */
+  public List<ClusterSwept> listLoggedSweeps() {
     TestConfiguration configuration =
         findRunStart().map(CoordinatorStarted::configuration).orElse(null);
     if (configuration == null || !configuration.durability()) {
       return List.of();
     }
-    ExemptNodes exemptNodes = getExemptNodes();
     return IntStream.range(0, configuration.database().countClusters())
         .mapToObj(
             index ->
                 requireNonNullElseGet(
                     sweepsByClusterIndex.get(index),
                     () -> legacyRecords.convertSweep(configuration, index)))
-        .map(sweep -> sweep.resolveStuckNodes(exemptNodes::isExempt))
         .toList();
   }
 

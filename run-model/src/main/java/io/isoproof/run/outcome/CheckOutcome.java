@@ -2,14 +2,13 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
-import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +65,17 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         run);
   }
 
-  /** Returns the record with which an export of an incompletely swept run cannot be valid. */
+  /**
+   * Returns the record with which an export cannot be valid if its sweep failed or found a loss.
+   */
   public static Optional<ControlRecord.DurabilityUndecided> summarizeDurability(RunLog log) {
     return log.listSweeps().stream()
-        .map(ClusterSwept::failure)
-        .filter(Objects::nonNull)
+        .flatMap(
+            sweep ->
+                Stream.concat(
+                    Stream.ofNullable(sweep.lostKey()).map(ClusterOutcome::describeUnprovenLoss),
+                    Stream.ofNullable(sweep.failure()).map(ClusterOutcome::describeSweepFailure)))
         .findFirst()
-        .map(ClusterOutcome::describeSweepFailure)
         .map(ControlRecord.DurabilityUndecided::new)
         .or(log::findUndecidedDurability);
   }

@@ -48,6 +48,10 @@ public record ClusterOutcome(
           new Finding(
               result.gaps().isEmpty() ? RunOutcome.Kind.INVALID : RunOutcome.Kind.UNKNOWN,
               "Proven anomalies: " + String.join(", ", anomalyTypes) + "."));
+    } else {
+      sweep
+          .map(ClusterSwept::lostKey)
+          .ifPresent(key -> findings.add(Finding.createUnknown(describeUnprovenLoss(key))));
     }
     log.findStartFailure(clusterIndex)
         .map(cause -> workload.formatSubject() + " did not start: " + cause + ".")
@@ -90,6 +94,11 @@ public record ClusterOutcome(
         Stream.of(outage, commitProblem, sweepFailure.map(ClusterOutcome::describeSweepFailure))
             .flatMap(Optional::stream)
             .collect(joining(" ")));
+  }
+
+  static String describeUnprovenLoss(long key) {
+    return "The final sweep confirmed that key %d has lost an append, but no proof shows it."
+        .formatted(key);
   }
 
   static String describeSweepFailure(String cause) {

@@ -1,5 +1,7 @@
 package io.isoproof.run.outcome;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeTimeline;
@@ -7,8 +9,12 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement.Location;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** Limits the nodes that no check can see. A machine without its nodes' data counts as lost. */
+/**
+ * Limits the nodes that no check can see. A machine without its nodes' data counts as lost, and so
+ * does one that returned too late for the final sweep.
+ */
 final class NodeLoss {
   private NodeLoss() {}
 
@@ -19,8 +25,10 @@ final class NodeLoss {
 
   private static List<Location> listLostNodes(RunLog log) {
     ExemptNodes exemptNodes = log.getExemptNodes();
+    Set<String> unsweptNodes =
+        log.listSweeps().stream().flatMap(sweep -> sweep.lostNodes().stream()).collect(toSet());
     return log.findRunStart().orElseThrow().placement().nodes().stream()
-        .filter(node -> exemptNodes.isLost(node.name()))
+        .filter(node -> exemptNodes.isLost(node.name()) || unsweptNodes.contains(node.name()))
         .toList();
   }
 

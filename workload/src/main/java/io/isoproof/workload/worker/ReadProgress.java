@@ -24,8 +24,9 @@ final class ReadProgress {
   private final List<Long> measuredKeys;
 
   private final Map<Long, Integer> listLengths = new HashMap<>();
+  private final Map<Long, Integer> servingNodeIndexes = new HashMap<>();
   private long keyCount;
-  private boolean routed;
+  private long routedKeyCount;
 
   ReadProgress(NodeRead read, KeyChunks chunks) {
     this.read = read;
@@ -53,11 +54,12 @@ final class ReadProgress {
 
   synchronized void addReads(int answeringNodeIndex, List<MicroOperation> reads) {
     keyCount += reads.size();
-    routed |= answeringNodeIndex != read.nodeIndex();
+    routedKeyCount += answeringNodeIndex == read.nodeIndex() ? 0 : reads.size();
     if (!measuredKeys.isEmpty()) {
       for (MicroOperation operation : reads) {
         long[] values = Objects.requireNonNull(((MicroOperation.Read) operation).getResult());
         listLengths.put(operation.key(), values.length);
+        servingNodeIndexes.put(operation.key(), answeringNodeIndex);
       }
     }
   }
@@ -74,11 +76,15 @@ final class ReadProgress {
     unfinishedChunks.forEach(chunk -> unreadRanges.addAll(chunk.ranges()));
     unstartedChunks.forEachRemaining(chunk -> unreadRanges.addAll(chunk.ranges()));
     ReadResult.Status completeStatus =
-        routed ? ReadResult.Status.ROUTED : ReadResult.Status.ANSWERED;
+        routedKeyCount > 0 ? ReadResult.Status.ROUTED : ReadResult.Status.ANSWERED;
     return new ReadResult(
         isComplete ? completeStatus : ReadResult.Status.UNANSWERED,
         keyCount,
+        routedKeyCount,
         measuredKeys.stream().map(key -> listLengths.getOrDefault(key, TaskResult.UNREAD)).toList(),
+        measuredKeys.stream()
+            .map(key -> servingNodeIndexes.getOrDefault(key, read.nodeIndex()))
+            .toList(),
         List.copyOf(unreadRanges),
         failedKey,
         isComplete ? null : lastError);

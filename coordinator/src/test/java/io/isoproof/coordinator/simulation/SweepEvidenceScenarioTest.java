@@ -1,0 +1,157 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.checker.CheckResult;
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.ScheduleOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing but a node's own later read clears what the sweep has seen there. */
+class SweepEvidenceScenarioTest extends SweepScenario {
+  private void runAfterFirstRead(Runnable action) {
+    runWhen(() -> run.database.reads.countKeys(2) > 0, action);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lagInTheFirstReadOutlastsTheMachine(boolean hasTakeover) {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    run.pageKeyCount = 4;
+    runAfterFirstRead(
+        () -> {
+          failNodeMachine("n3", FailureKind.CRASH, PERMANENT);
+          if (hasTakeover) {
+            crashCoordinator();
+          }
+        });
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.PASSED, Status.LAGGING);
+  }
+
+  @Test
+  void completeNodeThatIsLostAfterItsFirstReadIsBlamedForNoOtherNodeAndNoLaterProbe() {
+    startRun(DatabaseDefect.NONE);
+    run.database.lagMillis = 20_000;
+    runAfterFirstRead(
+        () -> {
+          failNodeMachine("n2", FailureKind.CRASH, PERMANENT);
+          crashCoordinator();
+        });
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.EXEMPT, Status.PASSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readThatAnotherNodeServesClearsNoLag(boolean isLagLogged) {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    Runnable reroute = () -> run.database.readRouter = index -> index == 2 ? 0 : index;
+    if (isLagLogged) {
+      runWhenLagIsLogged(reroute);
+    } else {
+      runAfterFirstRead(reroute);
+    }
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.PASSED, Status.LAGGING);
+  }
+
+  @Test
+  void nodeThatServesItsReadsAgainAfterItHasCaughtUpClearsItsLag() {
+    startRun(DatabaseDefect.NONE);
+    run.database.lagMillis = 20_000;
+    runWhenLagIsLogged(() -> run.database.readRouter = index -> index == 2 ? 0 : index);
+    run.scheduleInPhase(RunPhase.SWEEPING, 30_000, () -> run.database.readRouter = index -> index);
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.EXEMPT);
+  }
+
+  @Test
+  void incompleteListCountsAgainstTheNodeThatServedIt() {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    run.database.readRouter = index -> index == 1 ? 2 : index;
+
+    assertStatuses(awaitOutcome(Kind.UNHEALTHY), Status.PASSED, Status.EXEMPT, Status.FAILED);
+  }
+
+  @Test
+  void declarationAsUnreadableClearsNoLag() {
+    startRun(DatabaseDefect.STALLED_REPLICA);
+    runWhenLagIsLogged(() -> run.database.hasUnreadableNode = true);
+
+    ClusterSwept result = awaitOutcome(Kind.UNKNOWN);
+
+    assertStatuses(result, Status.PASSED, Status.PASSED, Status.LAGGING);
+    assertThat(result.nodes().getLast().detail()).endsWith("and then cannot be read by design");
+  }
+
+  @Test
+  void appendsThatAConfirmationReleasesDoNotPass() {
+    startRun(DatabaseDefect.HIDES_LAST_APPENDS);
+    run.database.releasesAllAppends = true;
+
+    assertStatuses(
+        awaitOutcome(Kind.UNKNOWN), Status.NOT_CHECKED, Status.NOT_CHECKED, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void successorDoesNotReleaseMissingAppendsWithAProbe() {
+    startRun(DatabaseDefect.HIDES_LAST_APPENDS);
+    run.database.releasesAllAppends = true;
+    run.scheduleInPhase(RunPhase.SWEEPING, 2_500, this::crashCoordinator);
+
+    assertStatuses(
+        awaitOutcome(Kind.UNKNOWN), Status.NOT_CHECKED, Status.NOT_CHECKED, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void confirmingAppendsNeedNotAppearWithinTheRecoveryTimeout() {
+    startRun(DatabaseDefect.NONE);
+    run.database.stalenessMillis = 45_000;
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(countConfirmations()).isPositive();
+  }
+
+  @Test
+  void machineThatReturnsAfterTheSweepCountsAsLost() {
+    var defaults = SimulatedRun.TestOptions.DEFAULT;
+    var options =
+        new SimulatedRun.TestOptions(true, false, defaults.health(), /* maxLostCount= */ 0);
+    // The last node's slow shutdown gives the machine of n2 the time to return.
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 30, 1, ScheduleOptions.NONE, 1, options),
+            DatabaseDefect.HANGS_IN_SHUTDOWN);
+    injector = new FailureInjector(run);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 20_000, () -> failNodeMachine("n2", FailureKind.PARTITION, PERMANENT));
+    runWhen(() -> !run.observer.sweptMillisByCluster.isEmpty(), injector::repairAll);
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.EXEMPT, Status.PASSED);
+    assertThat(run.readLog().getMachines().isNodeLost("n2")).isFalse();
+    assertThat(run.checkStoredHistory().result().reason()).contains("fleet.max-lost is 0");
+  }
+
+  @Test
+  void confirmedLossWithoutAProofIsUnknown() {
+    startRun(DatabaseDefect.LOST_WRITE);
+    awaitOutcome(Kind.INVALID);
+    CheckResult withoutProof = new SimulatedHistory(run).checkHistory();
+    assertThat(withoutProof.proofs()).isEmpty();
+
+    CheckOutcome outcome = CheckOutcome.decideOutcome(withoutProof, run.readLog());
+
+    assertThat(outcome.kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(outcome.result().reason()).contains("has lost an append, but no proof shows it");
+    assertThat(CheckOutcome.summarizeDurability(run.readLog())).isPresent();
+  }
+}
