@@ -2,9 +2,7 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.isoproof.history.digest.ExpectedDigests;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The keys of one {@link NodeRead}. They belong to the worker process's cluster. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -33,10 +31,8 @@ public sealed interface KeySelection {
    * in cycles.
    *
    * @param ranges indexes of key ranges, numbered within the cluster
-   * @param digests what the checker expects of these ranges, or null to record every list
    */
-  record Older(long retiredTotal, List<Integer> ranges, @Nullable ExpectedDigests digests)
-      implements KeySelection {}
+  record Older(long retiredTotal, List<Integer> ranges) implements KeySelection {}
 
   /** Keys for which an earlier read lacked a committed append. */
   record Listed(List<Long> keys) implements KeySelection {}

@@ -2,6 +2,7 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.digest.ExpectedDigests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,12 @@ public sealed interface WorkerRequest {
   /**
    * Runs {@code reads} concurrently. None moves to another node or waits for another, so the task
    * ends whether or not the nodes answer.
+   *
+   * @param digests what the checker expects of the older keys on any node, or null to record every
+   *     list
    */
-  record Read(long taskId, List<NodeRead> reads) implements WorkerRequest {}
+  record Read(long taskId, List<NodeRead> reads, @Nullable ExpectedDigests digests)
+      implements WorkerRequest {}
 
   /**
    * For each of {@code keys}, commits a transaction that appends to it and then reads it. Without

@@ -47,7 +47,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     footer = {"%nExample:", "  bin/benchmark sweep --transactions 360m --first-core 0"})
 public final class SweepBenchmark implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
   private static final int CORES_PER_NODE = 4;
   private static final int RECORDER_COUNT = 5;
   private static final int PROCESS_COUNT = 4;
@@ -68,7 +67,7 @@ public final class SweepBenchmark implements Callable<Integer> {
   @Option(
       names = "--first-core",
       description =
-          "Confines each recorder to one core and each node to four: 17 cores from this one upward.")
+          "Confines each recorder to one core and each node to four, from this core upward.")
   private @Nullable Integer firstCore;
 
   @Option(names = "--first-port", description = "The first node's port.")
@@ -76,6 +75,14 @@ public final class SweepBenchmark implements Callable<Integer> {
 
   @Option(names = "--lists", description = "Records every list instead of digests.")
   private boolean recordsLists;
+
+  @Option(names = "--nodes", description = "The number of nodes.")
+  private int nodeCount = 3;
+
+  @Option(
+      names = "--one-node",
+      description = "Reads each older key on one node, as under sweep-all-nodes: false.")
+  private boolean readsOneNode;
 
   private final List<SweepingProcess> workers = new ArrayList<>();
 
@@ -102,7 +109,7 @@ public final class SweepBenchmark implements Callable<Integer> {
             JvmRole.RECORDER.listOptions(),
             LaunchOptions.generateCredentials(directory),
             firstCore);
-    try (ReferenceNodes nodes = new ReferenceNodes(directory, NODE_COUNT, firstPort);
+    try (ReferenceNodes nodes = new ReferenceNodes(directory, nodeCount, firstPort);
         RecorderProcesses recorders =
             new RecorderProcesses(
                 directory, RECORDER_COUNT, RecorderConfiguration.UNLIMITED_BYTES, launch);
@@ -156,32 +163,31 @@ public final class SweepBenchmark implements Callable<Integer> {
         recorderMeter.formatUsage());
   }
 
-  /** Returns one process's part of the sweep: its recent keys on each node, and its ranges. */
+  /** Returns one process's part of the sweep: its recent keys and its ranges, on each node. */
   private WorkerRequest createRead(
       int processIndex, int rangeCount, @Nullable ExpectedDigests digests) {
     List<NodeRead> reads = new ArrayList<>();
-    for (int node = 0; node < NODE_COUNT; node++) {
+    List<Integer> processRanges =
+        IntStream.iterate(processIndex, range -> range < rangeCount, range -> range + PROCESS_COUNT)
+            .boxed()
+            .toList();
+    for (int node = 0; node < nodeCount; node++) {
+      int nodeIndex = node;
       List<Integer> ranges =
-          IntStream.iterate(
-                  processIndex * NODE_COUNT + node,
-                  range -> range < rangeCount,
-                  range -> range + PROCESS_COUNT * NODE_COUNT)
-              .boxed()
+          processRanges.stream()
+              .filter(range -> !readsOneNode || range / PROCESS_COUNT % nodeCount == nodeIndex)
               .toList();
       reads.add(
           new NodeRead(
               node,
               new KeySelection.Recent(
                   transactionCount, transactionCount, processIndex, PROCESS_COUNT)));
-      reads.add(
-          new NodeRead(
-              node,
-              new KeySelection.Older(
-                  transactionCount,
-                  ranges,
-                  digests == null ? null : digests.selectRanges(Set.copyOf(ranges)))));
+      reads.add(new NodeRead(node, new KeySelection.Older(transactionCount, ranges)));
     }
-    return new WorkerRequest.Read(SWEEP_TASK_ID, reads);
+    return new WorkerRequest.Read(
+        SWEEP_TASK_ID,
+        reads,
+        digests == null ? null : digests.selectRanges(Set.copyOf(processRanges)));
   }
 
   private void killWorkers() {

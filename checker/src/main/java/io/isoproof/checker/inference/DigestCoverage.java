@@ -66,7 +66,9 @@ final class DigestCoverage {
   /** Returns the keys that a digest of their range leaves out. */
   LongStream streamExcludedKeys() {
     return entries.stream()
-        .flatMap(entry -> entry.read().digest().excludedKeys().stream())
+        .map(entry -> entry.read().digest())
+        .distinct()
+        .flatMap(digest -> digest.excludedKeys().stream())
         .mapToLong(Long::longValue);
   }
 

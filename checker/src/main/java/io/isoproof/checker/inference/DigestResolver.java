@@ -72,9 +72,10 @@ final class DigestResolver {
     RangeTotals totals = reads.isEmpty() ? new RangeTotals() : keys.sumLongestReads();
     List<DigestCoverage.Entry> entries = new ArrayList<>();
     List<DigestRead> outdatedReads = new ArrayList<>();
+    Map<ListDigest, Boolean> matchesByDigest = new HashMap<>(); // Every node repeats a digest.
     for (DigestRead read : reads) {
       var entry = new DigestCoverage.Entry(read, LongSet.of(), Long2ObjectMaps.emptyMap());
-      if (matchesDigest(entry, totals)) {
+      if (matchesByDigest.computeIfAbsent(read.digest(), _ -> matchesDigest(entry, totals))) {
         entries.add(entry);
       } else {
         outdatedReads.add(read);

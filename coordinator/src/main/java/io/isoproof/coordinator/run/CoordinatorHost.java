@@ -52,7 +52,7 @@ public interface CoordinatorHost {
    */
   boolean isFinishRequested();
 
-  /** Returns about how many retired keys the final sweep reads on every node. */
+  /** Returns about how many retired keys the final sweep records as lists, without digests. */
   default int getRecentKeyCount() {
     return 10_000;
   }

@@ -44,7 +44,7 @@ public final class ClusterSweep {
     /** Waits until an append commits. */
     PROBE,
     SETTLE,
-    /** Reads the recent keys on every node, and each older key on one. */
+    /** Reads every key on every node, unless the test reads each older key on only one. */
     READ,
     /** Asks the checker for keys of which some read lacks a committed append. */
     LIST,
@@ -146,7 +146,7 @@ public final class ClusterSweep {
     }
     loggedStatuses = listStatuses();
     tasks = new WorkerTasks(context, supervisors.workers(), clusterIndex);
-    reads = new PendingReads(nodes, tasks, ranges -> plan.selectOlderKeys(clusterIndex, ranges));
+    reads = new PendingReads(nodes, tasks, plan, clusterIndex);
     exemptions = new NodeExemptions(context, supervisors, clusterIndex, nodes);
     listing = new KeyListing(plan, clusterIndex);
     stateStartMillis = context.getClockMillis();
@@ -355,7 +355,7 @@ public final class ClusterSweep {
     boolean awaitsNode =
         pendingNodes.stream()
             .anyMatch(node -> node.hasUnansweredRead() || (awaitsLag && node.canCatchUp()));
-    // Older keys are pending on no particular node.
+    // Older keys may be pending on no particular node.
     boolean awaitsAnyNode =
         !reads.isFinished()
             && nodes.stream().filter(SweptNode::isAwaited).allMatch(SweptNode::hasUnansweredRead);

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.sweep;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.isoproof.workload.KeySelection;
@@ -8,11 +9,11 @@ import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.WorkerRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,11 +26,12 @@ final class PendingReads {
 
   private final List<SweptNode> nodes;
   private final WorkerTasks tasks;
-  private final Function<List<Integer>, KeySelection> olderKeySelector;
+  private final SweepPlan plan;
+  private final int clusterIndex;
   private final List<NodeRead> reads = new ArrayList<>();
 
-  /** Ranges of older keys, which any one node may answer. */
-  private final List<Integer> ranges = new ArrayList<>();
+  /** Ranges of older keys that any one node may answer, under {@code sweep-all-nodes: false}. */
+  private final List<Integer> sharedRanges = new ArrayList<>();
 
   /** The keys of each share that {@link SweptNode#readKeyCount} includes. A share can repeat. */
   private final Map<NodeRead, Long> recentKeyCounts = new HashMap<>();
@@ -46,20 +48,18 @@ final class PendingReads {
     boolean acceptLength(int nodeIndex, int servingNodeIndex, long key, int length);
   }
 
-  PendingReads(
-      List<SweptNode> nodes,
-      WorkerTasks tasks,
-      Function<List<Integer>, KeySelection> olderKeySelector) {
+  PendingReads(List<SweptNode> nodes, WorkerTasks tasks, SweepPlan plan, int clusterIndex) {
     this.nodes = nodes;
     this.tasks = tasks;
-    this.olderKeySelector = olderKeySelector;
+    this.plan = plan;
+    this.clusterIndex = clusterIndex;
   }
 
   int getParallelism() {
     return Math.clamp(tasks.listAvailableProcesses().size(), 1, MAX_PARALLELISM);
   }
 
-  /** Replaces the pending reads by {@code keys} on every node and {@code olderRanges} on one. */
+  /** Replaces the pending reads by those of {@code keys} and {@code olderRanges}. */
   void replaceReads(
       List<? extends KeySelection> keys, List<Integer> olderRanges, LengthValidator newValidator) {
     reads.clear();
@@ -68,10 +68,20 @@ final class PendingReads {
       node.hasAnsweredKey = false;
       keys.forEach(part -> reads.add(new NodeRead(node.index, part)));
     }
-    ranges.clear();
-    ranges.addAll(olderRanges);
+    sharedRanges.clear();
+    if (plan.readsOlderKeysOnEveryNode()) {
+      nodes.forEach(node -> addRanges(node, olderRanges));
+    } else {
+      sharedRanges.addAll(olderRanges);
+    }
     recentKeyCounts.clear();
     validator = newValidator;
+  }
+
+  private void addRanges(SweptNode node, List<Integer> ranges) {
+    if (!ranges.isEmpty()) {
+      reads.add(new NodeRead(node.index, plan.selectOlderKeys(ranges)));
+    }
   }
 
   /** Returns the awaited nodes with a pending read. */
@@ -86,7 +96,7 @@ final class PendingReads {
   /** Returns whether no awaited node can answer a pending read. */
   boolean isFinished() {
     return nodes.stream().noneMatch(SweptNode::isAwaited)
-        || (ranges.isEmpty() && listPendingNodes().isEmpty());
+        || (sharedRanges.isEmpty() && listPendingNodes().isEmpty());
   }
 
   long countListedKeys() {
@@ -97,6 +107,30 @@ final class PendingReads {
 
   /** Divides the pending reads among the worker processes. Requires an active node. */
   void startPass() {
+    assignSharedRanges();
+    List<List<NodeRead>> readsByTask =
+        Stream.<List<NodeRead>>generate(ArrayList::new).limit(getParallelism()).toList();
+    int otherReadCount = 0;
+    reads.removeIf(read -> !nodes.get(read.nodeIndex()).isActive());
+    for (NodeRead read : reads) {
+      if (read.keys() instanceof KeySelection.Older older) {
+        // One task reads a range on all nodes, so its digest is sent only once.
+        older.ranges().stream()
+            .collect(groupingBy(range -> range % readsByTask.size()))
+            .forEach(
+                (taskIndex, ranges) ->
+                    readsByTask
+                        .get(taskIndex)
+                        .add(new NodeRead(read.nodeIndex(), plan.selectOlderKeys(ranges))));
+      } else {
+        readsByTask.get(otherReadCount++ % readsByTask.size()).add(read);
+      }
+    }
+    readsByTask.stream().filter(taskReads -> !taskReads.isEmpty()).forEach(this::addTask);
+    reads.clear();
+  }
+
+  private void assignSharedRanges() {
     List<SweptNode> rangeNodes =
         Stream.<Predicate<SweptNode>>of(
                 node -> node.isAwaited() && !node.hasUnansweredRead(),
@@ -106,22 +140,23 @@ final class PendingReads {
             .filter(candidates -> !candidates.isEmpty())
             .findFirst()
             .orElseThrow();
-    List<List<Integer>> parts = splitList(ranges, rangeNodes.size() * getParallelism());
-    for (int index = 0; index < parts.size(); index++) {
-      reads.add(
-          new NodeRead(
-              rangeNodes.get(index * rangeNodes.size() / parts.size()).index,
-              olderKeySelector.apply(parts.get(index))));
-    }
-    reads.removeIf(read -> !nodes.get(read.nodeIndex()).isActive());
-    splitList(reads, getParallelism()).forEach(this::addTask);
-    reads.clear();
-    ranges.clear();
+    int parallelism = getParallelism();
+    sharedRanges.stream()
+        .collect(groupingBy(range -> range / parallelism % rangeNodes.size()))
+        .forEach((index, ranges) -> addRanges(rangeNodes.get(index), ranges));
+    sharedRanges.clear();
   }
 
   private void addTask(List<NodeRead> taskReads) {
+    Set<Integer> ranges = new HashSet<>();
+    for (NodeRead read : taskReads) {
+      if (read.keys() instanceof KeySelection.Older older) {
+        ranges.addAll(older.ranges());
+      }
+    }
     tasks.addTask(
-        taskId -> new WorkerRequest.Read(taskId, taskReads),
+        taskId ->
+            new WorkerRequest.Read(taskId, taskReads, plan.selectDigests(clusterIndex, ranges)),
         taskReads.stream()
             .flatMap(read -> nodes.get(read.nodeIndex()).lastFailedHosts.stream())
             .collect(toSet()),
@@ -152,7 +187,11 @@ final class PendingReads {
       }
       case KeySelection.Older _ -> {
         node.readKeyCount += ownKeyCount;
-        ranges.addAll(result.unreadRanges());
+        if (plan.readsOlderKeysOnEveryNode()) {
+          addRanges(node, result.unreadRanges());
+        } else {
+          sharedRanges.addAll(result.unreadRanges());
+        }
       }
       case KeySelection.Listed(var keys) -> {
         List<Long> incompleteKeys = new ArrayList<>();
@@ -174,17 +213,5 @@ final class PendingReads {
         result.servingNodeIndexes().get(keyIndex),
         key,
         result.listLengths().get(keyIndex));
-  }
-
-  /** Splits {@code elements} round-robin into at most {@code partCount} non-empty lists. */
-  private static <T> List<List<T>> splitList(List<T> elements, int partCount) {
-    return IntStream.range(0, Math.min(partCount, elements.size()))
-        .mapToObj(
-            part ->
-                IntStream.iterate(
-                        part, index -> index < elements.size(), index -> index + partCount)
-                    .mapToObj(elements::get)
-                    .toList())
-        .toList();
   }
 }

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.generator.KeySpace;
@@ -79,10 +80,7 @@ public final class SweepPlan {
             * keySpace.getRotationPeriod()
             / keySpace.getSlotCount()
             / Math.min(context.countClusters(), MAX_RECENT_KEY_DIVISOR);
-    retiredTotal =
-        context.getConfiguration().sweepAllNodes()
-            ? 0
-            : Math.max(0, invocationTotal - (long) recentPeriod);
+    retiredTotal = Math.max(0, invocationTotal - (long) recentPeriod);
     digests =
         retiredTotal == 0
             ? CompletableFuture.completedFuture(Optional.empty())
@@ -116,15 +114,24 @@ public final class SweepPlan {
     return IntStream.range(0, count).boxed().toList();
   }
 
-  KeySelection selectOlderKeys(int clusterIndex, List<Integer> ranges) {
-    return new KeySelection.Older(
-        retiredTotal,
-        ranges,
-        requireNonNull(digests)
+  /** Returns whether every node must answer for the older keys, and not only one. */
+  boolean readsOlderKeysOnEveryNode() {
+    return context.getConfiguration().sweepAllNodes();
+  }
+
+  KeySelection selectOlderKeys(List<Integer> ranges) {
+    return new KeySelection.Older(retiredTotal, ranges);
+  }
+
+  /** Returns null if {@code ranges} is empty, or if no checker has answered with digests. */
+  @Nullable ExpectedDigests selectDigests(int clusterIndex, Set<Integer> ranges) {
+    return ranges.isEmpty()
+        ? null
+        : requireNonNull(digests)
             .getNow(Optional.empty())
             .map(answer -> ((CheckerMessage.DigestsListed) answer).digests())
-            .map(expected -> expected.selectCluster(clusterIndex).selectRanges(Set.copyOf(ranges)))
-            .orElse(null));
+            .map(expected -> expected.selectCluster(clusterIndex).selectRanges(ranges))
+            .orElse(null);
   }
 
   /** Returns the cluster's incomplete keys from {@code firstKey} on, or empty if no checker can. */

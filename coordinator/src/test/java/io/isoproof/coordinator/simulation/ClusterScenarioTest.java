@@ -44,7 +44,7 @@ class ClusterScenarioTest {
                 faults,
                 CLUSTER_COUNT,
                 new SimulatedRun.TestOptions(
-                    true, false, HealthSection.DEFAULT, /* maxLostCount= */ 3)),
+                    true, true, false, HealthSection.DEFAULT, /* maxLostCount= */ 3)),
             defect);
   }
 

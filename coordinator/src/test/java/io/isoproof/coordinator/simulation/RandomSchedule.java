@@ -138,7 +138,7 @@ final class RandomSchedule implements AutoCloseable {
                 1,
                 ScheduleOptions.NONE,
                 1,
-                new SimulatedRun.TestOptions(false, false, HealthSection.DEFAULT, null)),
+                new SimulatedRun.TestOptions(false, true, false, HealthSection.DEFAULT, null)),
             DatabaseDefect.NONE);
     next.awaitEnd();
     assertThat(next.findOutcome().map(RunOutcome::kind))

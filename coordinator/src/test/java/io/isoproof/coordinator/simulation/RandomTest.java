@@ -34,7 +34,7 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
             clusterCount * simulator.drawInteger(1, clusterCount == 1 ? 3 : 2),
             drawFaults(defects, 1_000 * durationSeconds),
             clusterCount,
-            drawOptions());
+            drawOptions(seed));
     SimulatedRun run = new SimulatedRun(fleet, configuration, defects);
     boolean pinsReads = simulator.drawBoolean(0.75);
     run.hasCrashPatterns = simulator.drawBoolean(0.7);
@@ -78,9 +78,10 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
         .toList();
   }
 
-  private SimulatedRun.TestOptions drawOptions() {
+  private SimulatedRun.TestOptions drawOptions(long seed) {
     return new SimulatedRun.TestOptions(
         simulator.drawBoolean(0.97),
+        /* sweepAllNodes= */ seed % 4 != 0,
         simulator.drawBoolean(0.05),
         new HealthSection(
             simulator.drawBoolean(0.96),

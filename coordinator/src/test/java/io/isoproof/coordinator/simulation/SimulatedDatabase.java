@@ -64,6 +64,9 @@ final class SimulatedDatabase {
   /** Maps the node that a pinned read is for to the node that serves it. */
   IntUnaryOperator readRouter = IntUnaryOperator.identity();
 
+  /** The last node's pinned reads return the empty list for this many of the oldest keys. */
+  int emptiedKeyCount;
+
   /** How old an append must be before any node's pinned reads return it. */
   int stalenessMillis;
 
@@ -170,8 +173,7 @@ final class SimulatedDatabase {
   /** Returns whether the last node lacks for good an append that a sweep must read there. */
   boolean lacksRecentAppend() {
     return isStalled()
-        || (hasOccurred(DatabaseDefect.DIVERGED_REPLICA)
-            && run.recentKeyCount == SimulatedWorker.MAX_KEY_COUNT);
+        || (hasOccurred(DatabaseDefect.DIVERGED_REPLICA) && run.readsEveryKeyOnEveryNode());
   }
 
   int countHiddenAppends() {
@@ -572,6 +574,9 @@ final class SimulatedDatabase {
   private List<Long> readOwnList(int nodeIndex, long key) {
     long maxCommitMillis = Long.MAX_VALUE;
     if (nodeIndex == DEFECTIVE_NODE_INDEX) {
+      if (key < emptiedKeyCount) {
+        return List.of();
+      }
       maxCommitMillis = isStalled() ? defectMillis - 1 : simulator.getNowMillis() - lagMillis;
     }
     SimulatedReplica replica = replicas.get(nodeIndex);

@@ -43,8 +43,13 @@ final class SimulatedRun {
 
   /** The settings of a test file that most simulated tests leave at their defaults. */
   record TestOptions(
-      boolean durability, boolean failFast, HealthSection health, Integer maxLostCount) {
-    static final TestOptions DEFAULT = new TestOptions(true, false, HealthSection.DEFAULT, null);
+      boolean durability,
+      boolean sweepAllNodes,
+      boolean failFast,
+      HealthSection health,
+      Integer maxLostCount) {
+    static final TestOptions DEFAULT =
+        new TestOptions(true, true, false, HealthSection.DEFAULT, null);
   }
 
   final Simulator simulator;
@@ -73,7 +78,7 @@ final class SimulatedRun {
   /** The machines on which a fault was in effect when the last results were written. */
   List<SimulatedMachine> machinesWithFinalEffects = List.of();
 
-  /** About how many retired keys the sweep reads on every node. */
+  /** About how many retired keys the sweep records as lists, without digests. */
   int recentKeyCount = SimulatedWorker.MAX_KEY_COUNT;
 
   /** How many incomplete keys of a cluster a checker lists at once. */
@@ -209,7 +214,7 @@ final class SimulatedRun {
         seed,
         List.of(ConsistencyModel.SNAPSHOT_ISOLATION),
         options.durability(),
-        false,
+        options.sweepAllNodes(),
         options.failFast(),
         new TestConfiguration.DatabaseSection(
             "simulated",
@@ -238,6 +243,10 @@ final class SimulatedRun {
             /* check= */ Duration.ofSeconds(120)),
         options.health(),
         options.maxLostCount());
+  }
+
+  boolean readsEveryKeyOnEveryNode() {
+    return configuration.sweepAllNodes() || recentKeyCount == SimulatedWorker.MAX_KEY_COUNT;
   }
 
   SimulatedDatabase getDatabase(String nodeName) {

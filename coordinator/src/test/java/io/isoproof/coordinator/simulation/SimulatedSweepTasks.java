@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
+import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.history.digest.ListSum;
 import io.isoproof.workload.KeySelection;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The tasks that a worker process runs outside the workload. */
@@ -30,7 +32,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     return switch (task) {
       case WorkerRequest.Read read ->
           !worker.run.delaysReads || worker.simulator.drawBoolean(0.5)
-              ? TaskResult.ofReads(read.taskId(), read.reads().stream().map(this::runRead).toList())
+              ? TaskResult.ofReads(
+                  read.taskId(),
+                  read.reads().stream().map(part -> runRead(part, read.digests())).toList())
               : null;
       case WorkerRequest.AppendAndRead probe when probe.keys().isEmpty() ->
           worker.runTransaction(List.of(worker.generateAppend()), SweepKind.NONE).outcome()
@@ -42,7 +46,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     };
   }
 
-  private ReadResult runRead(NodeRead read) {
+  private ReadResult runRead(NodeRead read, ExpectedDigests digests) {
     List<Long> keys = listKeys(read.keys());
     if (keys.isEmpty()) {
       return new ReadResult(
@@ -57,7 +61,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     reply.ifPresent(
         answer ->
             worker.recordTransaction(
-                failedKeys.isEmpty() ? recordDigests(read.keys(), answer) : answer,
+                failedKeys.isEmpty() ? recordDigests(read.keys(), digests, answer) : answer,
                 joinsCycles ? SweepKind.ROUTED : SweepKind.PINNED));
     Optional<SimulatedDatabase.Reply> answer = reply.filter(each -> each.outcome() == Outcome.OK);
     Map<Long, Integer> lengthsByKey = new HashMap<>();
@@ -88,14 +92,15 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   }
 
   /** Records each expected digest that {@code reply} matches, and returns the other reads. */
-  private SimulatedDatabase.Reply recordDigests(KeySelection keys, SimulatedDatabase.Reply reply) {
+  private SimulatedDatabase.Reply recordDigests(
+      KeySelection keys, ExpectedDigests expected, SimulatedDatabase.Reply reply) {
     if (!(keys instanceof KeySelection.Older older)
-        || older.digests() == null
+        || expected == null
         || reply.outcome() != Outcome.OK) {
       return reply;
     }
     List<MicroOperation> reads = new ArrayList<>(reply.operations());
-    for (ListDigest digest : older.digests().digests()) {
+    for (ListDigest digest : expected.selectRanges(Set.copyOf(older.ranges())).digests()) {
       ListSum sum = new ListSum();
       for (MicroOperation read : reads) {
         if (digest.includesKey(read.key())) {
@@ -109,7 +114,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
         worker.recordTransaction(
             new SimulatedDatabase.Reply(Outcome.OK, List.of(), reply.nodeIndex()),
             SweepKind.PINNED);
-        worker.run.history.addDigest(older.digests().batchCounts(), digest);
+        worker.run.history.addDigest(expected.batchCounts(), digest);
       }
     }
     return new SimulatedDatabase.Reply(Outcome.OK, reads, reply.nodeIndex());

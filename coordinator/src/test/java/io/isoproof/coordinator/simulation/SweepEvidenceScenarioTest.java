@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
@@ -12,10 +13,20 @@ import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing but a node's own later read clears what the sweep has seen there. */
 class SweepEvidenceScenarioTest extends SweepScenario {
+  private void startRun(DatabaseDefect defect, SimulatedRun.TestOptions options) {
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 30, 1, ScheduleOptions.NONE, 1, options),
+            defect);
+    injector = new FailureInjector(run);
+  }
+
   private void runAfterFirstRead(Runnable action) {
     runWhen(() -> run.database.reads.countKeys(2) > 0, action);
   }
@@ -122,16 +133,11 @@ class SweepEvidenceScenarioTest extends SweepScenario {
 
   @Test
   void machineThatReturnsAfterTheSweepCountsAsLost() {
-    var defaults = SimulatedRun.TestOptions.DEFAULT;
-    var options =
-        new SimulatedRun.TestOptions(true, false, defaults.health(), /* maxLostCount= */ 0);
     // The last node's slow shutdown gives the machine of n2 the time to return.
-    run =
-        new SimulatedRun(
-            fleet,
-            SimulatedRun.createConfiguration(1, 30, 1, ScheduleOptions.NONE, 1, options),
-            DatabaseDefect.HANGS_IN_SHUTDOWN);
-    injector = new FailureInjector(run);
+    startRun(
+        DatabaseDefect.HANGS_IN_SHUTDOWN,
+        new SimulatedRun.TestOptions(
+            true, true, false, HealthSection.DEFAULT, /* maxLostCount= */ 0));
     run.scheduleInPhase(
         RunPhase.RUNNING, 20_000, () -> failNodeMachine("n2", FailureKind.PARTITION, PERMANENT));
     runWhen(() -> !run.observer.sweptMillisByCluster.isEmpty(), injector::repairAll);
@@ -139,6 +145,21 @@ class SweepEvidenceScenarioTest extends SweepScenario {
     assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.EXEMPT, Status.PASSED);
     assertThat(run.readLog().getMachines().isNodeLost("n2")).isFalse();
     assertThat(run.checkStoredHistory().result().reason()).contains("fleet.max-lost is 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, UNHEALTHY, FAILED", "false, VALID, PASSED"})
+  void replicaThatLacksAnOlderKeyFailsUnlessTheTestReadsThoseOnOneNode(
+      boolean sweepAllNodes, Kind expectedKind, Status expectedStatus) {
+    startRun(
+        DatabaseDefect.NONE,
+        new SimulatedRun.TestOptions(true, sweepAllNodes, false, HealthSection.DEFAULT, null));
+    run.recentKeyCount = 2;
+    run.database.emptiedKeyCount = 10;
+
+    assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, expectedStatus);
+    // Each complete node that reads the only range records a digest instead of its lists.
+    assertThat(run.history.countDigests()).isEqualTo(sweepAllNodes ? 2 : 1);
   }
 
   @Test

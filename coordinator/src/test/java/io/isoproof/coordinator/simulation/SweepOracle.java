@@ -172,8 +172,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         switch (result.status()) {
           case PASSED ->
               result.readKeyCount() > 0
-                  && reads.hasReadRecentKeys(
-                      node.index(), truth.run.recentKeyCount == SimulatedWorker.MAX_KEY_COUNT)
+                  && reads.hasReadRecentKeys(node.index(), truth.run.readsEveryKeyOnEveryNode())
                   && !reads.lacksAppend(node.index());
           case FAILED ->
               database.hasDefectOccurred()

@@ -70,7 +70,7 @@ public final class Coverage {
         new Figure(
             "Keys that each node answered for",
             describeSample(runLog.listSweeps()),
-            "The sample of the convergence check. A node may lack appends to other keys."));
+            "The convergence check covers these keys. A node may lack appends to any other."));
   }
 
   private static String describeSample(List<ClusterSwept> sweeps) {

@@ -207,9 +207,7 @@ public final class TestFileParser {
             .orElseGet(() -> ThreadLocalRandom.current().nextLong(1_000_000_000)),
         models,
         root.getBoolean("durability", true),
-        // Off, because it multiplies the sweep's time by the node count. Set it to find a replica
-        // that lost only a few old keys (journal/durability.md).
-        root.getBoolean("sweep-all-nodes", false),
+        root.getBoolean("sweep-all-nodes", true),
         root.getBoolean("fail-fast", false),
         database,
         workload,

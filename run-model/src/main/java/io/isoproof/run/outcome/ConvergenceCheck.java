@@ -22,10 +22,11 @@ final class ConvergenceCheck {
     nodes.forEach(
         node -> evidence.addNodeText(convertStatus(node), node.node(), " " + node.detail()));
     long passedCount = nodes.stream().filter(node -> convertStatus(node) == Status.PASSED).count();
+    boolean readsAllKeys = log.findRunStart().orElseThrow().configuration().sweepAllNodes();
     return evidence.decideCheck(
         NAME,
-        "the recent keys were read on %d of %d nodes, and no append is missing there"
-            .formatted(passedCount, nodes.size()));
+        "%s keys were read on %d of %d nodes, and no append is missing there"
+            .formatted(readsAllKeys ? "all" : "the recent", passedCount, nodes.size()));
   }
 
   private static Status convertStatus(NodeResult node) {

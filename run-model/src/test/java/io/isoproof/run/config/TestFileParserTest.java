@@ -34,6 +34,7 @@ class TestFileParserTest {
   void emptyFileGivesTheDefaults(String text) throws IOException {
     TestFile test = parseText(text);
     assertThat(test.configuration().duration()).hasSeconds(60);
+    assertThat(test.configuration().sweepAllNodes()).isTrue();
     assertThat(test.configuration().faults()).isEqualTo(ScheduleOptions.DEFAULT);
     assertThat(test.configuration().database().options()).isEqualTo(Map.of("bug", "none"));
     assertThat(test.localSettings().fleet()).isNull();

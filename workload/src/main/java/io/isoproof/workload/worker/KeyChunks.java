@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a {@link KeySelection} lazily into the units of work of a session. */
-record KeyChunks(KeySpace keySpace, int chunkSize) {
+record KeyChunks(KeySpace keySpace, int chunkSize, @Nullable ExpectedDigests digests) {
   /**
    * Keys that one session reads.
    *
@@ -51,8 +51,7 @@ record KeyChunks(KeySpace keySpace, int chunkSize) {
 
   /** The keys that digests leave out come first, so that the checker analyzes them meanwhile. */
   private Stream<Chunk> streamOlderChunks(KeySelection.Older older) {
-    ExpectedDigests expected =
-        older.digests() == null ? new ExpectedDigests(Map.of(), List.of()) : older.digests();
+    ExpectedDigests expected = digests == null ? new ExpectedDigests(Map.of(), List.of()) : digests;
     Map<Integer, ListDigest> digestsByRange =
         expected.digests().stream()
             .collect(toMap(digest -> KeyRanges.findRange(digest.firstKey()), digest -> digest));

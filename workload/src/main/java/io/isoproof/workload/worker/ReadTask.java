@@ -30,7 +30,7 @@ final class ReadTask {
             MAX_CHUNK_ELEMENT_COUNT / context.parameters.workload().appendsPerKey(),
             1,
             MAX_CHUNK_KEY_COUNT);
-    KeyChunks chunks = new KeyChunks(context.keySpace, chunkSize);
+    KeyChunks chunks = new KeyChunks(context.keySpace, chunkSize, request.digests());
     List<ReadProgress> reads =
         request.reads().stream().map(read -> new ReadProgress(read, chunks)).toList();
     Map<Integer, NodeReader.Target> targets = new HashMap<>();

@@ -65,6 +65,7 @@ class WorkerProcessTest {
   private volatile TaskResult lastResult;
   private WorkerProcess process;
   private long lastTaskId;
+  private ExpectedDigests expectedDigests;
   private Map<Long, List<Long>> storedLists;
 
   @AfterEach
@@ -307,8 +308,7 @@ class WorkerProcessTest {
 
     assertThat(readKinds(new KeySelection.Recent(total, total, 0, 1)))
         .containsOnly(SweepKind.ROUTED);
-    assertThat(readKinds(new KeySelection.Older(total, List.of(0), null)))
-        .containsOnly(SweepKind.PINNED);
+    assertThat(readKinds(new KeySelection.Older(total, List.of(0)))).containsOnly(SweepKind.PINNED);
     assertThat(readKinds(new KeySelection.Marker(MARKER_KEY))).containsOnly(SweepKind.PINNED);
   }
 
@@ -426,19 +426,23 @@ class WorkerProcessTest {
   private TaskResult runSweep(long retiredTotal) throws InterruptedException {
     KeySelection recent = new KeySelection.Recent(retiredTotal, writer.invocationCount.get(), 0, 1);
     KeySelection older =
-        new KeySelection.Older(retiredTotal, IntStream.range(0, 64).boxed().toList(), null);
+        new KeySelection.Older(retiredTotal, IntStream.range(0, 64).boxed().toList());
     return runTask(
         taskId ->
             new WorkerRequest.Read(
                 taskId,
-                List.of(new NodeRead(0, recent), new NodeRead(1, recent), new NodeRead(1, older))));
+                List.of(new NodeRead(0, recent), new NodeRead(1, recent), new NodeRead(1, older)),
+                null));
   }
 
   /** Forgets what was recorded so far, and reads {@code keys}. */
   private ReadResult readKeys(int nodeIndex, KeySelection keys) throws InterruptedException {
     writer.transactions.clear();
     writer.digests.clear();
-    return runTask(taskId -> new WorkerRequest.Read(taskId, List.of(new NodeRead(nodeIndex, keys))))
+    return runTask(
+            taskId ->
+                new WorkerRequest.Read(
+                    taskId, List.of(new NodeRead(nodeIndex, keys)), expectedDigests))
         .reads()
         .getFirst();
   }
@@ -456,12 +460,12 @@ class WorkerProcessTest {
         .collect(Collectors.toMap(read -> read.key(), read -> read.values()));
   }
 
-  /** Runs a workload, and returns its range 0 with the right digest, which excludes key 7. */
+  /** Runs a workload, returns its range 0, and expects the right digest, which excludes key 7. */
   private KeySelection.Older prepareDigest() throws InterruptedException {
     startWorkload(2, 5_000);
     runProbe();
     long total = writer.invocationCount.get();
-    readKeys(0, new KeySelection.Older(total, List.of(0), null));
+    readKeys(0, new KeySelection.Older(total, List.of(0)));
     storedLists = getRecordedLists();
     assertThat(storedLists).hasSize(1_024);
     ListSum sum = new ListSum();
@@ -471,10 +475,8 @@ class WorkerProcessTest {
             sum.addList(key, new LongArrayList(values).toLongArray());
           }
         });
-    return new KeySelection.Older(
-        total,
-        List.of(0),
-        new ExpectedDigests(Map.of(0, 5L), List.of(sum.createDigest(0, List.of(7L)))));
+    expectedDigests = new ExpectedDigests(Map.of(0, 5L), List.of(sum.createDigest(0, List.of(7L))));
+    return new KeySelection.Older(total, List.of(0));
   }
 
   private TaskResult runTask(LongFunction<WorkerRequest> request) throws InterruptedException {
@@ -513,7 +515,7 @@ class WorkerProcessTest {
     assertThat(transaction.node()).isEqualTo("n2");
     assertThat(writer.digests)
         .containsExactly(
-            new DigestRecord(transaction.id(), Map.of(0, 5L), range.digests().digests().getFirst())
+            new DigestRecord(transaction.id(), Map.of(0, 5L), expectedDigests.digests().getFirst())
                 .encodeJson());
   }
 
@@ -550,6 +552,16 @@ class WorkerProcessTest {
   }
 
   @Test
+  void rereadNamesTheNodeThatServedEachList() throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    plugin.interceptor = transaction -> transaction.setNode(NODES.getLast());
+
+    assertThat(readKeys(0, new KeySelection.Listed(List.of(0L))).servingNodeIndexes())
+        .containsExactly(1);
+  }
+
+  @Test
   void rangeThatTwoNodesAnswerIsRecordedAsLists() throws Exception {
     KeySelection.Older range = prepareDigest();
     plugin.interceptor =
@@ -559,8 +571,10 @@ class WorkerProcessTest {
           }
         };
 
-    assertThat(readKeys(0, range).status()).isEqualTo(Status.ROUTED);
+    ReadResult result = readKeys(0, range);
 
+    assertThat(result.status()).isEqualTo(Status.ROUTED);
+    assertThat(result.routedKeyCount()).isEqualTo(23);
     assertThat(writer.digests).isEmpty();
     assertThat(getRecordedLists()).isEqualTo(storedLists);
   }
