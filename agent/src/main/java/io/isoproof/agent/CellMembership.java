@@ -91,7 +91,7 @@ final class CellMembership {
   private void joinCell(CellAssignment assignment) throws IOException {
     RunDirectory.checkName("runId", assignment.runId());
     if (!assignment.equals(cell)) {
-      service.rejectOtherRun(assignment.runId());
+      service.rejectAssignment(assignment.runId());
       leaveCell();
       DurableFiles.writeJson(file, assignment);
       dialCell(assignment);

@@ -19,10 +19,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An undo log in JSON Lines. Each entry starts with a line break, so a torn write never damages the
- * next entry. A torn entry was never acted on, and is skipped. Its state machine serializes calls.
+ * next entry. A torn entry was never acted on, and is skipped. An epoch is the name of an empty
+ * file instead, which a full disk still accepts. Its state machine serializes calls.
  */
 final class FileUndoLog implements UndoLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileUndoLog.class);
+  private static final String EPOCH_PREFIX = "epoch-";
 
   private final Path directory;
   private final Path file;
@@ -35,6 +37,12 @@ final class FileUndoLog implements UndoLog {
   @Override
   public List<Entry> readEntries() throws IOException {
     List<Entry> entries = new ArrayList<>();
+    for (Path path : DurableFiles.listDirectory(directory)) {
+      String name = path.getFileName().toString();
+      if (name.matches(EPOCH_PREFIX + "\\d+")) {
+        entries.add(new Epoch(Long.parseLong(name.substring(EPOCH_PREFIX.length()))));
+      }
+    }
     String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
     for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
       try {
@@ -48,7 +56,11 @@ final class FileUndoLog implements UndoLog {
 
   @Override
   public void appendEntry(Entry entry) throws IOException {
-    Files.writeString(file, "\n" + Json.MAPPER.writeValueAsString(entry), CREATE, APPEND, DSYNC);
+    if (entry instanceof Epoch(long epoch)) {
+      Files.write(directory.resolve(EPOCH_PREFIX + epoch), new byte[0]);
+    } else {
+      Files.writeString(file, "\n" + Json.MAPPER.writeValueAsString(entry), CREATE, APPEND, DSYNC);
+    }
     DurableFiles.syncPath(directory);
   }
 }

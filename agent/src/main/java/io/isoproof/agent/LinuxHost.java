@@ -2,14 +2,17 @@ package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.RunHost;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +90,21 @@ record LinuxHost(Machine machine) implements AgentHost {
             : machine.configuration();
     return new LinuxRunHost(
         configuration, new PluginSettings(configuration, saved.run(), saved.usesSecrets()));
+  }
+
+  @Override
+  public List<RunEnd> readRunEnds() throws IOException {
+    Path file = resolveRunEndsFile();
+    return Files.exists(file) ? List.of(DurableFiles.readJson(file, RunEnd[].class)) : List.of();
+  }
+
+  @Override
+  public void writeRunEnds(List<RunEnd> ends) throws IOException {
+    DurableFiles.writeJson(resolveRunEndsFile(), ends);
+  }
+
+  private Path resolveRunEndsFile() {
+    return machine.configuration().resolveStateDirectory().resolve("run-ends.json");
   }
 
   @Override

@@ -11,8 +11,10 @@ public final class RequestFailedException extends IOException {
   public enum Reason {
     /** Any failure that only the message describes. */
     FAILED,
-    /** The peer has accepted a higher epoch than the sender's. */
+    /** The peer has accepted a higher epoch than the sender's, or follows another sender. */
     STALE_EPOCH,
+    /** The run has ended on the peer, and the sender may not open it again. */
+    RUN_ENDED,
     /** The peer serves another run. */
     BUSY,
     /** The request needs an open run, and the connection has none. */

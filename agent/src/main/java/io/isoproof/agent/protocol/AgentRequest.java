@@ -12,6 +12,7 @@ import io.isoproof.workload.WorkerRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's request to an agent. Every request is idempotent. {@link OpenRun} binds the
@@ -23,21 +24,30 @@ public sealed interface AgentRequest<R> extends Request<R> {
 
   /**
    * Starts or rejoins a run. Send it on each new connection, and again when the epoch rises. Fails
-   * if the agent serves another run or has accepted a higher epoch.
+   * if the agent serves another run, has accepted a higher epoch, or has a {@link RunEnd} that does
+   * not admit the request. A request that fails changes nothing.
    *
-   * @param epoch 0 until the recorders have granted one
+   * @param epoch 0 until the recorders have granted one. The agent accepts 0 only while no other
+   *     coordinator of the run is connected
    * @param reportIntervalSeconds the time between reports while no process changes its state
+   * @param resumesEndedRun whether the sender was started to finish or clean up an ended run
    */
-  record OpenRun(RunAssignment run, long epoch, int reportIntervalSeconds)
+  record OpenRun(RunAssignment run, long epoch, int reportIntervalSeconds, boolean resumesEndedRun)
       implements AgentRequest<AgentStatus> {
     public OpenRun {
       reportIntervalSeconds = Math.max(1, reportIntervalSeconds);
     }
 
     public OpenRun(RunAssignment run, long epoch) {
-      this(run, epoch, 1);
+      this(run, epoch, 1, false);
     }
   }
+
+  /** Returns how run {@code runId} ended on the agent, or null if it is active or unknown. */
+  record GetRunEnd(String runId) implements AgentRequest<RunEnd> {}
+
+  /** Ends a run whose {@code end} the agent has missed, unless that run has been resumed since. */
+  record AdoptRunEnd(RunEnd end) implements AgentRequest<Void> {}
 
   /**
    * Lists the regular files under {@code path}, recursively. Needs no {@link OpenRun} if the run
@@ -231,7 +241,14 @@ public sealed interface AgentRequest<R> extends Request<R> {
    * the agent for another run. Returns the statuses of the faults that were still active.
    *
    * @param deleteNodeData deletes {@code nodes/NAME} of each stopped node
+   * @param status as in {@link RunEnd}, which the agent stores first
+   * @param finished whether {@code status} has the verdict of a sealed history
    */
-  record EndRun(boolean leaveNodesRunning, boolean deleteNodeData)
-      implements RunRequest<List<FaultStatus>> {}
+  record EndRun(
+      boolean leaveNodesRunning, boolean deleteNodeData, @Nullable String status, boolean finished)
+      implements RunRequest<List<FaultStatus>> {
+    public EndRun(boolean leaveNodesRunning, boolean deleteNodeData) {
+      this(leaveNodesRunning, deleteNodeData, null, false);
+    }
+  }
 }

@@ -11,12 +11,14 @@ import io.isoproof.agent.protocol.AgentRequest.RunRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.transport.Json;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -30,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * a read lock, and ending the run takes the write lock, so nothing starts after the end.
  */
 final class ActiveRun {
-  /** Stops every process and keeps all files. */
-  static final EndRun STOP_ALL = new EndRun(false, false);
+  /** A connection's {@link OpenRun}, under which its later requests act. */
+  record Attachment(CoordinatorLink link, long epoch, boolean resumesEndedRun) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveRun.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -44,6 +46,7 @@ final class ActiveRun {
 
   private final AgentHost host;
   private final RunHost runHost;
+  private final EndedRuns endedRuns;
   private final ReportSender reportSender;
   private final ProcessSupervisor supervisor;
   private final ProcessFaults processFaults;
@@ -53,14 +56,22 @@ final class ActiveRun {
   private volatile long lastContactMillis;
   private volatile @Nullable List<FaultStatus> finalFaults;
 
+  /** Whether the last coordinator that attached resumes the run. Guarded by this object. */
+  private boolean resumed;
+
+  /** Whether the end is decided, so that no coordinator can attach. Guarded by this object. */
+  private boolean ending;
+
   /**
    * Opens a run, finds its processes, and heals the faults that an earlier incarnation left.
    *
    * @param resume false if the run is opened only to be ended, so that nothing is restarted
    */
-  ActiveRun(AgentHost host, RunHost runHost, boolean resume) throws IOException {
+  ActiveRun(AgentHost host, RunHost runHost, EndedRuns endedRuns, boolean resume)
+      throws IOException {
     this.host = host;
     this.runHost = runHost;
+    this.endedRuns = endedRuns;
     reportSender = new ReportSender(host, this::getStatus);
     supervisor =
         new ProcessSupervisor(host, runHost, reportSender::queueLine, reportSender::requestReport);
@@ -94,27 +105,60 @@ final class ActiveRun {
     return finalFaults != null;
   }
 
-  synchronized AgentStatus attachCoordinator(CoordinatorLink link, OpenRun request) {
-    try {
-      faults.acceptEpoch(request.epoch());
-    } catch (IOException e) {
-      LOGGER.warn(
-          "Epoch {} is not durable, so it can only heal: {}", request.epoch(), e.toString());
+  /**
+   * Makes {@code attachment} the run's coordinator. Without an epoch it may be a standby that is
+   * cut off, so it displaces no connected coordinator, and leaves the run's epoch as it is.
+   */
+  synchronized AgentStatus attachCoordinator(Attachment attachment, OpenRun request)
+      throws RequestFailedException {
+    if (ending) {
+      throw createEndedError();
     }
+    CoordinatorLink link = attachment.link();
+    if (attachment.epoch() > 0) {
+      acceptEpoch(attachment.epoch());
+    } else if (reportSender.hasCoordinator()) {
+      rejectReplacedCoordinator(attachment);
+    }
+    resumed = attachment.resumesEndedRun();
     runHost.acceptSecrets(request.run());
     runHost.mergeRecorders(request.run().recorderAddresses());
     reportSender.setCoordinator(link, request.reportIntervalSeconds());
     return getStatus();
   }
 
+  private void acceptEpoch(long epoch) {
+    try {
+      faults.acceptEpoch(epoch);
+    } catch (IOException e) {
+      LOGGER.warn("Epoch {} is not durable, so it can only heal: {}", epoch, e.toString());
+    }
+  }
+
+  private void rejectReplacedCoordinator(Attachment attachment) throws RequestFailedException {
+    if (attachment.epoch() > 0) {
+      faults.rejectStaleEpoch(attachment.epoch());
+    } else if (!reportSender.isCoordinator(attachment.link())) {
+      throw new RequestFailedException(
+          Reason.STALE_EPOCH,
+          "Run %s has another coordinator, with epoch %d"
+              .formatted(getAssignment().runId(), getEpoch()));
+    }
+  }
+
+  private RequestFailedException createEndedError() {
+    return new RequestFailedException(
+        Reason.NOT_OPEN, "Run " + getAssignment().runId() + " has ended on this agent");
+  }
+
   private AgentStatus getStatus() {
     return runHost.createStatus(supervisor.getStatuses(), faults.getActiveFaults());
   }
 
-  @Nullable Object serveRequest(RunRequest<?> request, long epoch) throws IOException {
-    faults.rejectStaleEpoch(epoch);
+  @Nullable Object serveRequest(RunRequest<?> request, Attachment attachment) throws IOException {
+    rejectReplacedCoordinator(attachment);
     if (request instanceof EndRun endRun) {
-      return endRun(endRun);
+      return endRun(() -> decideEnd(endRun, attachment), endRun.deleteNodeData());
     }
     // It starts no process of the run, so the run's end does not wait for it.
     if (request instanceof AgentRequest.DelegatedCall call && !hasEnded()) {
@@ -123,10 +167,10 @@ final class ActiveRun {
     lifetimeLock.readLock().lock();
     try {
       if (hasEnded()) {
-        throw new RequestFailedException(
-            Reason.NOT_OPEN, "Run " + getAssignment().runId() + " has ended on this agent");
+        throw createEndedError();
       }
-      return dispatchRequest(request, epoch);
+      rejectReplacedCoordinator(attachment); // A successor may have attached during the wait.
+      return dispatchRequest(request, attachment.epoch());
     } finally {
       lifetimeLock.readLock().unlock();
     }
@@ -165,7 +209,8 @@ final class ActiveRun {
           throw new RequestFailedException(Reason.NOT_LOGGED, String.valueOf(e.getMessage()));
         }
       }
-      case AgentRequest.HealFault(long faultId) -> faults.healFault(epoch, faultId);
+      case AgentRequest.HealFault(long faultId) ->
+          faults.healFault(epoch > 0 ? epoch : getEpoch(), faultId);
       case AgentRequest.HealAllFaults _ -> faults.healAllFaults("requested");
       case AgentRequest.SendToWorker(var name, var message) -> {
         supervisor.sendMessage(name, message);
@@ -217,7 +262,7 @@ final class ActiveRun {
       lastContactMillis = host.getClockMillis();
     } else if (host.getClockMillis() - lastContactMillis > abandonTimeout.toMillis()) {
       LOGGER.warn("No coordinator has been connected for {} s", abandonTimeout.toSeconds());
-      endRun(STOP_ALL);
+      interruptRun();
     }
   }
 
@@ -235,19 +280,78 @@ final class ActiveRun {
   }
 
   /** Stops every process, and returns the delivery of the report that says so. */
-  CompletableFuture<Void> interruptRun() {
-    endRun(STOP_ALL);
+  CompletableFuture<Void> interruptAndReport() {
+    interruptRun();
     return reportSender.sendFinalReport();
   }
 
+  /** Stops every process and keeps all files. Returns the faults that were active. */
+  List<FaultStatus> interruptRun() {
+    return endRun(
+        () ->
+            Optional.of(
+                createEnd(
+                    endedRuns
+                        .findEnd(getAssignment().runId())
+                        .map(RunEnd::kind)
+                        .orElse(RunEnd.Kind.INTERRUPTED),
+                    false,
+                    null)),
+        false);
+  }
+
+  /** Ends the run as it has ended elsewhere, unless it has been resumed since. */
+  void adoptEnd(RunEnd end) {
+    endRun(() -> Optional.of(end).filter(this::isOverruledBy), false);
+  }
+
+  private boolean isOverruledBy(RunEnd end) {
+    return end.kind() != RunEnd.Kind.INTERRUPTED
+        && (end.epoch() > getEpoch()
+            || (!resumed && (end.epoch() == getEpoch() || end.kind() == RunEnd.Kind.FINISHED)));
+  }
+
+  private Optional<RunEnd> decideEnd(EndRun request, Attachment attachment)
+      throws RequestFailedException {
+    rejectReplacedCoordinator(attachment); // A successor may have attached during the wait.
+    RunEnd.Kind kind;
+    if (request.finished()) {
+      kind = RunEnd.Kind.FINISHED;
+    } else if (attachment.epoch() > 0 || attachment.resumesEndedRun()) {
+      kind = RunEnd.Kind.UNSEALED;
+    } else {
+      kind = RunEnd.Kind.INTERRUPTED;
+    }
+    return Optional.of(createEnd(kind, request.leaveNodesRunning(), request.status()));
+  }
+
+  private RunEnd createEnd(RunEnd.Kind kind, boolean leaveNodesRunning, @Nullable String status) {
+    return new RunEnd(getAssignment().runId(), getEpoch(), kind, leaveNodesRunning, status);
+  }
+
+  /** Decides whether and how the run ends, while no coordinator can attach. */
+  private interface EndDecision<E extends Exception> {
+    Optional<RunEnd> decideEnd() throws E;
+  }
+
   /** Ends the run once, and returns the statuses of the faults that were active. */
-  List<FaultStatus> endRun(EndRun request) {
+  private <E extends Exception> List<FaultStatus> endRun(
+      EndDecision<E> decision, boolean deleteNodeData) throws E {
     lifetimeLock.writeLock().lock();
     try {
       List<FaultStatus> statuses = finalFaults;
       if (statuses == null) {
+        Optional<RunEnd> end;
+        synchronized (this) {
+          end = decision.decideEnd();
+          ending = end.isPresent();
+        }
+        if (end.isEmpty()) {
+          return List.of();
+        }
         LOGGER.info("Ending run {}", getAssignment().runId());
-        statuses = healAndStop(request);
+        endedRuns.addEnd(end.get());
+        statuses = healAndStop(!end.get().leaveNodesRunning(), deleteNodeData);
         releaseMachine();
         finalFaults = statuses;
       }
@@ -257,8 +361,7 @@ final class ActiveRun {
     }
   }
 
-  private List<FaultStatus> healAndStop(EndRun request) {
-    boolean stopNodes = !request.leaveNodesRunning();
+  private List<FaultStatus> healAndStop(boolean stopNodes, boolean deleteNodeData) {
     if (stopNodes) {
       processFaults.disableRestarts();
     }
@@ -269,8 +372,7 @@ final class ActiveRun {
             ? Set.of(Role.CHECKER, Role.RECORDER, Role.NODE)
             : Set.of(Role.CHECKER, Role.RECORDER),
         STOP_TIMEOUT);
-    runHost.archiveNodes(
-        supervisor.listNames(Set.of(Role.NODE)), stopNodes && request.deleteNodeData());
+    runHost.archiveNodes(supervisor.listNames(Set.of(Role.NODE)), stopNodes && deleteNodeData);
     return statuses;
   }
 

@@ -3,6 +3,7 @@ package io.isoproof.agent.service;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
 import java.io.IOException;
 import java.util.List;
@@ -43,6 +44,12 @@ public interface AgentHost {
 
   /** Opens one of {@link #listStoredRuns}, without its secret options. */
   RunHost reopenRun(String runId) throws IOException;
+
+  /** Returns the list that {@link #writeRunEnds} last stored, or an empty one. */
+  List<RunEnd> readRunEnds() throws IOException;
+
+  /** Replaces the stored list atomically and durably. */
+  void writeRunEnds(List<RunEnd> ends) throws IOException;
 
   /** Serves {@link AgentRequest.ListFiles}. */
   List<RunFile> listFiles(AgentRequest.ListFiles request) throws IOException;

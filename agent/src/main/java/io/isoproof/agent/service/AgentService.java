@@ -10,6 +10,7 @@ import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves the requests of coordinators. Admits one run at a time, and confines each connection to
- * the run that it opened. Thread-safe, and deterministic if one thread makes all calls.
+ * the run that it opened. Checks a coordinator's epoch before it acts on its request. Thread-safe,
+ * and deterministic if one thread makes all calls.
  */
 public final class AgentService {
   /**
@@ -36,12 +38,13 @@ public final class AgentService {
    */
   public record Settings(String name, List<Role> roles, Duration abandonTimeout) {}
 
-  private record Binding(ActiveRun run, long epoch) {}
+  private record Binding(ActiveRun run, ActiveRun.Attachment attachment) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AgentService.class);
 
   private final Settings settings;
   private final AgentHost host;
+  private final EndedRuns endedRuns;
   private final Map<CoordinatorLink, Binding> bindings = new ConcurrentHashMap<>();
   private volatile @Nullable ActiveRun latestRun;
   private boolean closed;
@@ -49,19 +52,40 @@ public final class AgentService {
   public AgentService(Settings settings, AgentHost host) {
     this.settings = settings;
     this.host = host;
+    endedRuns = new EndedRuns(host);
   }
 
   /** Heals and stops what is left of a stored run, and returns the faults that remain stuck. */
   public static List<FaultStatus> cleanUpRun(AgentHost host, String runId) throws IOException {
-    return new ActiveRun(host, host.reopenRun(runId), false).endRun(ActiveRun.STOP_ALL);
+    EndedRuns endedRuns = new EndedRuns(host);
+    endedRuns.recoverEnds();
+    return cleanUpRun(host, endedRuns, runId);
+  }
+
+  private static List<FaultStatus> cleanUpRun(AgentHost host, EndedRuns endedRuns, String runId)
+      throws IOException {
+    return new ActiveRun(host, host.reopenRun(runId), endedRuns, false).interruptRun();
   }
 
   /** Continues the run that an earlier incarnation served, if any. */
   public synchronized void recoverRun() throws IOException {
+    endedRuns.recoverEnds();
     for (AgentHost.StoredRun stored : host.listStoredRuns()) {
       if (!stored.ended() && latestRun == null) {
         LOGGER.info("Recovering run {}", stored.runId());
-        latestRun = new ActiveRun(host, host.reopenRun(stored.runId()), true);
+        // The earlier incarnation may have died after it had stored the run's end.
+        Optional<RunEnd> end =
+            endedRuns
+                .findEnd(stored.runId())
+                .filter(found -> found.kind() != RunEnd.Kind.INTERRUPTED);
+        ActiveRun run =
+            new ActiveRun(
+                host,
+                host.reopenRun(stored.runId()),
+                endedRuns,
+                end.map(RunEnd::leaveNodesRunning).orElse(true));
+        end.ifPresent(run::adoptEnd);
+        latestRun = run;
       }
     }
   }
@@ -73,13 +97,20 @@ public final class AgentService {
   public List<Runnable> listPeriodicTasks() {
     return List.of(
         () -> findActiveRun().ifPresent(ActiveRun::expireLeases),
-        () -> findActiveRun().ifPresent(run -> run.superviseRun(settings.abandonTimeout())),
+        () -> {
+          findActiveRun().ifPresent(run -> run.superviseRun(settings.abandonTimeout()));
+          endedRuns.retryWrite();
+        },
         () -> findActiveRun().ifPresent(ActiveRun::followLogs),
         () -> findActiveRun().ifPresent(ActiveRun::sendDueReport));
   }
 
   private Optional<ActiveRun> findActiveRun() {
     return Optional.ofNullable(latestRun).filter(run -> !run.hasEnded());
+  }
+
+  private Optional<ActiveRun> findActiveRun(String runId) {
+    return findActiveRun().filter(run -> run.getAssignment().runId().equals(runId));
   }
 
   public AgentDescription describeAgent(CoordinatorLink link) throws IOException {
@@ -106,6 +137,16 @@ public final class AgentService {
             throw new IllegalArgumentException(
                 request + " is served by the agent's CellMembership");
         case OpenRun openRun -> openRun(link, openRun);
+        case AgentRequest.GetRunEnd(String runId) ->
+            endedRuns
+                .findEnd(runId)
+                .filter(
+                    end -> end.kind() != RunEnd.Kind.INTERRUPTED || findActiveRun(runId).isEmpty())
+                .orElse(null);
+        case AgentRequest.AdoptRunEnd(RunEnd end) -> {
+          findActiveRun(end.runId()).ifPresent(run -> run.adoptEnd(end));
+          yield null;
+        }
         case AgentRequest.ListFiles list -> {
           checkFileAccess(link, list.runId(), list.path());
           yield host.listFiles(list);
@@ -136,7 +177,7 @@ public final class AgentService {
           "Agent %s allows the roles %s, not %s"
               .formatted(settings.name(), settings.roles(), start.role()));
     }
-    return binding.run().serveRequest(request, binding.epoch());
+    return binding.run().serveRequest(request, binding.attachment());
   }
 
   private synchronized AgentStatus openRun(CoordinatorLink link, OpenRun request)
@@ -144,25 +185,51 @@ public final class AgentService {
     if (closed) {
       throw new IOException("Agent " + settings.name() + " is shutting down");
     }
-    ActiveRun run = findActiveRun().orElse(null);
-    if (run == null || !run.getAssignment().runId().equals(request.run().runId())) {
-      if (run != null) {
-        rejectOtherRun(request.run().runId());
-        run.endRun(ActiveRun.STOP_ALL);
-      }
+    String runId = request.run().runId();
+    ActiveRun run = findActiveRun(runId).orElse(null);
+    if (run == null) {
+      rejectEndedRun(request);
+      rejectOtherRun(runId);
+      findActiveRun().ifPresent(ActiveRun::interruptRun);
       run = startRun(request.run());
       latestRun = run;
     }
-    AgentStatus status = run.attachCoordinator(link, request);
+    ActiveRun.Attachment attachment =
+        new ActiveRun.Attachment(link, request.epoch(), request.resumesEndedRun());
+    AgentStatus status = run.attachCoordinator(attachment, request);
     bindings.keySet().removeIf(other -> !other.isOpen());
-    bindings.put(link, new Binding(run, request.epoch()));
+    bindings.put(link, new Binding(run, attachment));
     return status;
+  }
+
+  private void rejectEndedRun(OpenRun request) throws RequestFailedException {
+    RunEnd end = endedRuns.findEnd(request.run().runId()).orElse(null);
+    if (end != null && !end.admits(request)) {
+      // The sender of a finished run is to ask for its outcome, and not to wait for a successor.
+      boolean isReplaced =
+          end.kind() != RunEnd.Kind.FINISHED
+              && request.epoch() > 0
+              && request.epoch() < end.epoch();
+      throw new RequestFailedException(
+          isReplaced ? Reason.STALE_EPOCH : Reason.RUN_ENDED,
+          "Run %s has ended on agent %s, with epoch %d"
+              .formatted(end.runId(), settings.name(), end.epoch()));
+    }
+  }
+
+  /** Fails if the agent may not be assigned to run {@code runId}, as it has ended or is busy. */
+  public void rejectAssignment(String runId) throws RequestFailedException {
+    if (endedRuns.findEnd(runId).filter(end -> end.kind() != RunEnd.Kind.INTERRUPTED).isPresent()) {
+      throw new RequestFailedException(
+          Reason.RUN_ENDED, "Run %s has ended on agent %s".formatted(runId, settings.name()));
+    }
+    rejectOtherRun(runId);
   }
 
   /**
    * Fails if a run other than {@code runId} is active, and has a coordinator or may get one back.
    */
-  public void rejectOtherRun(String runId) throws RequestFailedException {
+  private void rejectOtherRun(String runId) throws RequestFailedException {
     ActiveRun run = findActiveRun().orElse(null);
     if (run != null
         && !run.getAssignment().runId().equals(runId)
@@ -176,24 +243,36 @@ public final class AgentService {
 
   /** Heals and stops what is left of run {@code runId}, and returns the statuses of its faults. */
   public synchronized List<FaultStatus> stopRun(String runId) throws IOException {
-    Optional<ActiveRun> run =
-        findActiveRun().filter(active -> active.getAssignment().runId().equals(runId));
+    Optional<ActiveRun> run = findActiveRun(runId);
     if (run.isPresent()) {
-      return run.get().endRun(ActiveRun.STOP_ALL);
+      return run.get().interruptRun();
     }
     return host.listStoredRuns().stream().anyMatch(stored -> stored.runId().equals(runId))
-        ? cleanUpRun(host, runId)
+        ? cleanUpRun(host, endedRuns, runId)
         : List.of();
   }
 
   private ActiveRun startRun(RunAssignment assignment) throws IOException {
     for (AgentHost.StoredRun earlier : host.listStoredRuns()) {
       if (!earlier.runId().equals(assignment.runId())) {
-        cleanUpRun(host, earlier.runId()); // Nodes that it left running would occupy the ports.
+        // Nodes that it left running would occupy the ports.
+        rejectStuckFaults(earlier.runId(), cleanUpRun(host, endedRuns, earlier.runId()));
       }
     }
     LOGGER.info("Opening run {}", assignment.runId());
-    return new ActiveRun(host, host.createRun(assignment), true);
+    endedRuns.recordOpening(assignment.runId());
+    return new ActiveRun(host, host.createRun(assignment), endedRuns, true);
+  }
+
+  /** A fault of an earlier run would affect the next one, whose log does not have it. */
+  private static void rejectStuckFaults(String runId, List<FaultStatus> faults) throws IOException {
+    for (FaultStatus fault : faults) {
+      if (fault.state() == FaultStatus.State.STUCK) {
+        throw new IOException(
+            "Fault %d of run %s is stuck: %s. Undo it with: %s"
+                .formatted(fault.faultId(), runId, fault.detail(), fault.undoCommand()));
+      }
+    }
   }
 
   /**
@@ -224,7 +303,7 @@ public final class AgentService {
   public synchronized CompletableFuture<Void> close() {
     closed = true;
     return findActiveRun()
-        .map(ActiveRun::interruptRun)
+        .map(ActiveRun::interruptAndReport)
         .orElse(CompletableFuture.completedFuture(null));
   }
 }

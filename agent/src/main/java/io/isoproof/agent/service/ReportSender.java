@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.CoordinatorRequest.Report;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.history.Texts;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkerStatus;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class ReportSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportSender.class);
   private static final int MAX_QUEUED_LINE_COUNT = 10_000;
+  private static final int MAX_LOGGED_LINE_LENGTH = 1_000;
 
   private final BlockingDeque<WorkerStatus> workerStatuses = new LinkedBlockingDeque<>();
   private final BlockingDeque<JsonNode> checkerOutput = new LinkedBlockingDeque<>();
@@ -64,6 +66,11 @@ final class ReportSender {
     return coordinator != null && coordinator.isOpen();
   }
 
+  /** Returns whether reports go to {@code link}. */
+  synchronized boolean isCoordinator(CoordinatorLink link) {
+    return link.equals(coordinator);
+  }
+
   /** Queues an output line. Beyond the limit, the oldest line of the same role is discarded. */
   void queueLine(Role role, String line) {
     try {
@@ -74,7 +81,10 @@ final class ReportSender {
         requestReport();
       }
     } catch (JsonProcessingException _) {
-      LOGGER.warn("Ignoring a line of {} output that is not the expected JSON: {}", role, line);
+      LOGGER.warn(
+          "Ignoring a line of {} output that is not the expected JSON: {}",
+          role,
+          Texts.truncateText(line, MAX_LOGGED_LINE_LENGTH));
     }
   }
 

@@ -11,7 +11,10 @@ import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,8 @@ import java.util.function.Function;
 final class InMemoryHost implements AgentHost {
   final Map<String, Run> runs = new TreeMap<>();
   long clockMillis;
+  boolean diskFull;
+  private List<RunEnd> runEnds = List.of();
 
   @Override
   public long getClockMillis() {
@@ -70,7 +75,7 @@ final class InMemoryHost implements AgentHost {
   public List<AgentHost.StoredRun> listStoredRuns() {
     return runs.values().stream()
         .filter(run -> !run.released)
-        .map(run -> new AgentHost.StoredRun(run.assignment.runId(), false))
+        .map(run -> new AgentHost.StoredRun(run.assignment.runId(), run.ended))
         .toList();
   }
 
@@ -78,12 +83,26 @@ final class InMemoryHost implements AgentHost {
   public RunHost createRun(RunAssignment assignment) {
     Run run = runs.computeIfAbsent(assignment.runId(), _ -> new Run(assignment));
     run.released = false;
+    run.ended = false;
     return run;
   }
 
   @Override
   public RunHost reopenRun(String runId) {
     return runs.get(runId);
+  }
+
+  @Override
+  public List<RunEnd> readRunEnds() {
+    return runEnds;
+  }
+
+  @Override
+  public void writeRunEnds(List<RunEnd> ends) throws IOException {
+    if (diskFull) {
+      throw new IOException("No space left on device");
+    }
+    runEnds = ends;
   }
 
   @Override
@@ -96,11 +115,19 @@ final class InMemoryHost implements AgentHost {
     return new byte[0];
   }
 
+  /** A test's action inside a request. */
+  interface Hook {
+    void runHook() throws IOException;
+  }
+
   static final class Run implements RunHost, UndoLog, NetworkFaults {
     final Map<String, Control> processes = new TreeMap<>();
+    boolean undoFails;
+    Hook beforeLogRead = () -> {};
     private final RunAssignment assignment;
     private final List<Entry> entries = new ArrayList<>();
     private boolean released;
+    private boolean ended;
 
     Run(RunAssignment assignment) {
       this.assignment = assignment;
@@ -159,6 +186,11 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public List<LogStatus> readRemainingLogs(Duration timeout) {
+      try {
+        beforeLogRead.runHook();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       return List.of();
     }
 
@@ -167,7 +199,8 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public void releaseRun(boolean hasLeftovers) {
-      released = true;
+      released = !hasLeftovers;
+      ended = true;
     }
 
     @Override
@@ -187,7 +220,10 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public String undoFault(long faultId) {
+    public String undoFault(long faultId) throws IOException {
+      if (undoFails) {
+        throw new IOException("the firewall refuses changes");
+      }
       return "undone";
     }
 

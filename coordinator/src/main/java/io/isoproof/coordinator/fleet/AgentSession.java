@@ -8,6 +8,7 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.transport.RequestFailedException;
+import io.isoproof.transport.RequestFailedException.Reason;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -62,8 +63,8 @@ public final class AgentSession {
   private long reportAgeMillis;
   private long lastContactMillis;
   private long lastContactRunningMillis;
-  private int staleEpochCount;
   private boolean refusesRun;
+  private boolean followsOtherCoordinator;
   private List<String> confirmedRecorderAddresses = List.of();
 
   AgentSession(EventLoop loop, AgentDescription description, AgentConnection connection) {
@@ -95,7 +96,7 @@ public final class AgentSession {
   void invalidateOpenRun() {
     runState = RunState.CLOSED;
     generation++;
-    staleEpochCount = 0;
+    followsOtherCoordinator = false;
     openThrottle.resetInterval();
   }
 
@@ -127,14 +128,9 @@ public final class AgentSession {
     return run != null && run.runId().equals(runId);
   }
 
-  /** Returns how many epochs the agent has refused on this connection. */
-  int getStaleEpochCount() {
-    return staleEpochCount;
-  }
-
-  void countStaleEpoch() {
-    staleEpochCount++;
-    openThrottle.resetInterval();
+  /** Returns whether the agent has refused the run on this connection, for another coordinator. */
+  boolean followsOtherCoordinator() {
+    return followsOtherCoordinator && isConnected();
   }
 
   long getLastContactMillis() {
@@ -162,6 +158,7 @@ public final class AgentSession {
           if (generation == requestGeneration) {
             runState = RunState.OPEN;
             refusesRun = false;
+            followsOtherCoordinator = false;
             confirmedRecorderAddresses = request.run().recorderAddresses();
             processes.clear();
             updateStatus(status);
@@ -171,6 +168,7 @@ public final class AgentSession {
           if (generation == requestGeneration) {
             runState = RunState.CLOSED;
             refusesRun = true;
+            followsOtherCoordinator = RequestFailedException.hasReason(error, Reason.STALE_EPOCH);
             onFailure.accept(error);
           }
         });
@@ -252,7 +250,21 @@ public final class AgentSession {
   }
 
   public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
-    return connection.sendRequest(request);
+    CompletableFuture<R> reply = connection.sendRequest(request);
+    if (request instanceof AgentRequest.RunRequest<?> && runState == RunState.OPEN) {
+      int requestGeneration = generation;
+      loop.handleCompletion(reply, _ -> {}, error -> detectDetachment(error, requestGeneration));
+    }
+    return reply;
+  }
+
+  /** The reply to the next {@link #openRun} tells whether this coordinator can go on. */
+  private void detectDetachment(Throwable error, int requestGeneration) {
+    if (generation == requestGeneration
+        && (RequestFailedException.hasReason(error, Reason.STALE_EPOCH)
+            || RequestFailedException.hasReason(error, Reason.NOT_OPEN))) {
+      invalidateOpenRun();
+    }
   }
 
   /** Sends a request that the caller repeats until a report shows its effect. */

@@ -56,9 +56,12 @@ public final class Fleet {
   private final Set<String> printedRefusals = new HashSet<>();
   private final List<BiConsumer<AgentSession, CoordinatorRequest.Report>> reportListeners =
       new ArrayList<>();
-  private final List<Consumer<AgentSession>> connectionListeners = new ArrayList<>();
   private @Nullable RunAssignment run;
   private int epoch;
+  private boolean resumesEndedRun;
+
+  /** Whether the recorders may yet grant an epoch, which would displace any other coordinator. */
+  private boolean awaitsEpoch = true;
 
   /** Since when the coordinator has run without a stall. */
   private long observationStartMillis;
@@ -112,14 +115,6 @@ public final class Fleet {
       messageSink.accept("agent " + agent.getName() + " reconnected from " + description.host());
     }
     agentsByConnection.put(connection, agent);
-    for (Consumer<AgentSession> listener : connectionListeners) {
-      listener.accept(agent);
-    }
-  }
-
-  /** Passes each agent that connects to {@code listener}, before the run is opened on it. */
-  public void addConnectionListener(Consumer<AgentSession> listener) {
-    connectionListeners.add(listener);
   }
 
   private void processReport(AgentConnection connection, CoordinatorRequest.Report report) {
@@ -138,14 +133,34 @@ public final class Fleet {
   /**
    * Opens {@code newRun} on all present and future agents.
    *
-   * @param newEpoch 0 until the recorders have granted one. Each agent's current epoch is used
-   *     meanwhile, which suffices to start recorders and to heal.
+   * @param newEpoch 0 until the recorders have granted one. Only agents without another coordinator
+   *     accept that, which suffices to start recorders and to heal.
    */
   public void openRun(RunAssignment newRun, int newEpoch) {
     run = run == null ? newRun : newRun.mergeRecorders(run.recorderAddresses());
     epoch = newEpoch;
+    awaitsEpoch = newEpoch == 0;
     agentsByName.values().forEach(AgentSession::invalidateOpenRun);
     openRunOnAgents();
+  }
+
+  /** Makes {@link #openRun} open the run also on agents where it has ended. */
+  public void resumeEndedRun() {
+    resumesEndedRun = true;
+  }
+
+  /**
+   * Goes on without an epoch, until an agent turns out to have another coordinator.
+   *
+   * @throws FencedException if one has, here or in any later wait
+   */
+  public void continueWithoutEpoch() {
+    awaitsEpoch = false;
+    for (AgentSession agent : agentsInJoinOrder) {
+      if (agent.followsOtherCoordinator()) {
+        throw new FencedException("agent " + agent.getName() + " is connected to it");
+      }
+    }
   }
 
   /** Tells all present and future agents where the recorders run. */
@@ -156,35 +171,19 @@ public final class Fleet {
   private void openRunOnAgents() {
     RunAssignment assignment = run;
     if (assignment != null) {
-      boolean hasEpoch = epoch > 0;
       int reportIntervalSeconds = computeReportIntervalSeconds();
       for (AgentSession agent : agentsByName.values()) {
         agent.openRun(
-            new AgentRequest.OpenRun(
-                assignment,
-                hasEpoch ? epoch : guessAcceptedEpoch(agent, assignment),
-                reportIntervalSeconds),
-            error -> handleOpenFailure(agent, error, hasEpoch));
+            new AgentRequest.OpenRun(assignment, epoch, reportIntervalSeconds, resumesEndedRun),
+            error -> handleOpenFailure(agent, error));
       }
     }
   }
 
-  /**
-   * An agent that has ended the run does not announce its epoch, so that is found by counting up.
-   */
-  private long guessAcceptedEpoch(AgentSession agent, RunAssignment assignment) {
-    return (agent.servesRun(assignment.runId()) ? agent.getDescription().epoch() : 0)
-        + agent.getStaleEpochCount();
-  }
-
-  private void handleOpenFailure(AgentSession agent, Throwable error, boolean hasEpoch) {
+  private void handleOpenFailure(AgentSession agent, Throwable error) {
     String reason = EventLoop.describeError(error);
-    if (RequestFailedException.hasReason(error, RequestFailedException.Reason.STALE_EPOCH)) {
-      if (hasEpoch) {
-        throw new FencedException(error);
-      }
-      agent.countStaleEpoch();
-      return;
+    if (agent.followsOtherCoordinator() && !awaitsEpoch) {
+      throw new FencedException(error);
     }
     String message = "agent " + agent.getName() + " refused the run: " + reason;
     if (error instanceof RequestFailedException && printedRefusals.add(message)) {

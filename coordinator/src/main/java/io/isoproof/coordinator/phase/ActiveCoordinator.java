@@ -1,11 +1,15 @@
 package io.isoproof.coordinator.phase;
 
+import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.coordinator.cell.RootCoordinator;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.FencedException;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Throttle;
+import io.isoproof.coordinator.phase.RunEndAdoption.RunEndedException;
 import io.isoproof.coordinator.run.ControlLog;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.DatabaseAccess;
@@ -28,7 +32,9 @@ import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +44,11 @@ import org.jspecify.annotations.Nullable;
  * Owned by the thread that calls {@link #finishRun}, which is the event loop's.
  */
 final class ActiveCoordinator {
-  private static final Duration STATUS_PERIOD = Duration.ofMillis(500);
+  static final Duration STATUS_PERIOD = Duration.ofMillis(500);
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
 
   /** Twice the longest interval at which an agent dials. */
-  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
 
   private final CoordinatorHost host;
   private final RunManifest manifest;
@@ -51,20 +57,40 @@ final class ActiveCoordinator {
   private final Fleet fleet;
   private final CoordinatorHost.Server server;
   private final Throttle progressThrottle;
+  private final RunEndQuery endQuery;
+  private final boolean wasStandby;
+  private final boolean wasFenced;
+
+  /** Whether 'isoproof heal' or a cell's root has started this process, to get a new result. */
+  private final boolean resumesEndedRun;
+
   private @Nullable RunPhases phases;
   private @Nullable RootCoordinator root;
-  private boolean wasStandby;
   private boolean outcomeShared;
   private boolean outcomePublished;
 
-  /** Starts to accept agents, until {@link #finishRun} returns. */
-  ActiveCoordinator(CoordinatorHost host) {
+  /**
+   * Starts to accept agents, until {@link #finishRun} returns.
+   *
+   * @param wasStandby whether another coordinator may have finished the run unnoticed
+   * @param wasFenced whether this process has given way to another coordinator before
+   */
+  ActiveCoordinator(CoordinatorHost host, boolean wasStandby, boolean wasFenced) {
     this.host = host;
+    this.wasStandby = wasStandby;
+    this.wasFenced = wasFenced;
     manifest = host.getManifest();
+    resumesEndedRun =
+        !wasStandby
+            && (host.isFinishRequested() || manifest.configuration().database().belongsToCell());
     messageSink = host::printMessage;
     loop = new EventLoop(host.createScheduler());
     progressThrottle = loop.createThrottle(PROGRESS_PERIOD);
     fleet = new Fleet(loop, messageSink);
+    if (resumesEndedRun) {
+      fleet.resumeEndedRun();
+    }
+    endQuery = new RunEndQuery(loop, manifest.runId());
     server = host.startServer(fleet, RunStatus.createIdle(manifest, null));
     loop.addPeriodicTask(STATUS_PERIOD, () -> publishStatus(null));
   }
@@ -72,17 +98,12 @@ final class ActiveCoordinator {
   /**
    * Starts or resumes the run, and publishes its outcome.
    *
-   * @param wasStandby whether another coordinator may have finished the run unnoticed
-   * @throws FencedException if another coordinator takes over
-   * @throws PartitionGuard.PartitionEndedException if the takeover has to start again
+   * @throws FencedException if another coordinator has the run, or takes it over
+   * @throws RunEndedException if an agent has the outcome that another coordinator decided
    */
-  void finishRun(boolean wasStandby) throws IOException {
-    this.wasStandby = wasStandby;
+  void finishRun() throws IOException {
     try (server) {
-      if (wasStandby
-          && manifest.listCells().isEmpty()
-          && !loop.runUntil(
-              this::isRunOpenOnAgents, manifest.configuration().timeouts().startup())) {
+      if (wasStandby && manifest.listCells().isEmpty() && !awaitOpenRun()) {
         publishStatus(
             RunOutcome.createUnknown(
                 "The active coordinator is gone, and no agent serves the run any more. Read its run directory."));
@@ -92,9 +113,60 @@ final class ActiveCoordinator {
     }
   }
 
-  private boolean isRunOpenOnAgents() {
+  /** Returns whether an agent still serves the run, so that there is one to take over. */
+  private boolean awaitOpenRun() {
+    askAgentsUntil(
+        () -> !listServingAgents().isEmpty() || endQuery.findEnd().isPresent(),
+        manifest.configuration().timeouts().startup());
+    if (wasFenced || listServingAgents().isEmpty()) {
+      askAgentsUntil(() -> false, RECONNECTION_TIMEOUT);
+    }
+    if (listServingAgents().isEmpty()) {
+      adoptEnd(endQuery.findEnd());
+      return false;
+    }
+    // Otherwise two coordinators that cannot reach each other would alternate.
+    for (AgentSession agent : listServingAgents()) {
+      if (wasFenced && agent.getDescription().availability() == Availability.IN_USE) {
+        throw new FencedException("agent " + agent.getName() + " is connected to it");
+      }
+    }
+    return true;
+  }
+
+  private void askAgentsUntil(BooleanSupplier condition, Duration timeout) {
+    loop.runUntil(
+        () -> {
+          endQuery.askAgents(fleet.listConnectedAgents());
+          adoptEnd(endQuery.findFinishedEnd());
+          return condition.getAsBoolean();
+        },
+        timeout);
+  }
+
+  private List<AgentSession> listServingAgents() {
     return fleet.listConnectedAgents().stream()
-        .anyMatch(agent -> agent.servesRun(manifest.runId()));
+        .filter(agent -> agent.servesRun(manifest.runId()))
+        .toList();
+  }
+
+  /** Adopts the verdict of another coordinator, once an agent refuses the run because of it. */
+  private void detectFinishedRun(ControlLog log) {
+    if (!log.isSealed()) {
+      endQuery.askAgents(
+          fleet.listConnectedAgents().stream().filter(AgentSession::refusesRun).toList());
+      adoptEnd(
+          endQuery
+              .findFinishedEnd()
+              .filter(
+                  end -> !resumesEndedRun || (log.getEpoch() > 0 && end.epoch() > log.getEpoch())));
+    }
+  }
+
+  private static void adoptEnd(Optional<RunEnd> end) {
+    if (end.isPresent()) {
+      throw new RunEndedException(end.get());
+    }
   }
 
   private RunOutcome executeRun() throws IOException {
@@ -124,6 +196,7 @@ final class ActiveCoordinator {
           () ->
               server.publishDescription(
                   new RunDescription(run.runId(), run.configuration(), context.getPlacement())));
+      loop.addPeriodicTask(RunContext.RECONCILE_PERIOD, () -> detectFinishedRun(context.log()));
       RunOutcome outcome = runOnAgents(context, client);
       if (manifest.usesFleet() && outcome.kind() != RunOutcome.Kind.BAD_INPUT) {
         messageSink.accept(
@@ -132,11 +205,7 @@ final class ActiveCoordinator {
                 + "; releasing the agents and collecting logs");
       }
       shareOutcome(outcome);
-      new RunCleanup(context)
-          .endRun(
-              outcome.kind() != RunOutcome.Kind.VALID,
-              manifest.usesFleet() && outcome.lacksSealedHistory(),
-              manifest.usesFleet());
+      new RunCleanup(context).endRun(createStatus(outcome));
       return outcome;
     }
   }
@@ -152,9 +221,6 @@ final class ActiveCoordinator {
 
   private RunOutcome runOnAgents(RunContext context, ControlClient client) {
     try {
-      if (wasStandby) {
-        fleet.addConnectionListener(new PartitionGuard(context)::checkAgent);
-      }
       boolean hasPredecessor = manifest.placement() != null;
       ExitMonitor exitMonitor = new ExitMonitor(context);
       fleet.addReportListener(new HangDetector(context)::processReport);
@@ -211,6 +277,10 @@ final class ActiveCoordinator {
               context.log().acquireEpoch(context.getTimeouts().recorderMajority()).records());
     } catch (ExecutionException e) {
       messageSink.accept("cannot read the run's log: " + EventLoop.describeError(e));
+      fleet.continueWithoutEpoch();
+      if (fleet.listReadyAgents().isEmpty()) {
+        adoptEnd(endQuery.findEnd().filter(_ -> !resumesEndedRun));
+      }
       fleet.listReadyAgents().forEach(agent -> agent.postRequest(new AgentRequest.HealAllFaults()));
       return new RunLog(List.of());
     }

@@ -40,6 +40,7 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
     Placement placement = manifest.placement();
     TestConfiguration.DatabaseSection database = manifest.configuration().database();
     if (placement != null && (!serving.isEmpty() || awaitsHeal || database.leaveRunning())) {
+      fleet.resumeEndedRun();
       fleet.openRun(
           new RunDescription(manifest.runId(), manifest.configuration(), placement)
               .createAssignment(database.options()),

@@ -15,23 +15,21 @@ public final class Coordinator {
    * @throws ConfigurationException if the run cannot be placed
    */
   public static void coordinateRun(CoordinatorHost host) throws IOException {
-    boolean fenced = false;
-    boolean sawCoordinator = false;
+    boolean wasFenced = false;
     while (true) {
-      Standby standby = new Standby(host, sawCoordinator);
-      if (!standby.awaitTakeover(fenced)) {
+      Standby standby = new Standby(host, wasFenced);
+      if (!standby.awaitTakeover()) {
         return;
       }
       try {
-        new ActiveCoordinator(host).finishRun(standby.hasSeenCoordinator());
+        new ActiveCoordinator(host, standby.hasSeenCoordinator(), wasFenced).finishRun();
         return;
       } catch (FencedException e) {
         host.printMessage("another coordinator has taken over: " + e.getMessage());
-        fenced = true;
-        sawCoordinator = false;
-      } catch (PartitionGuard.PartitionEndedException e) {
-        host.printMessage("standing by again: " + e.getMessage());
-        sawCoordinator = true;
+        wasFenced = true;
+      } catch (RunEndAdoption.RunEndedException e) {
+        new RunEndAdoption(host, e.getEnd()).adoptOutcome();
+        return;
       }
     }
   }

@@ -1,10 +1,18 @@
 package io.isoproof.coordinator.phase;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.RunStatus;
+import io.isoproof.transport.Json;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -17,35 +25,51 @@ record RunCleanup(RunContext context) {
   /**
    * Ends the run on every reachable agent.
    *
-   * @param keepData whether the nodes' directories, or an attached cluster's tables, are kept
-   * @param awaitsHeal whether the nodes keep running, so that {@code isoproof heal} can sweep them
+   * @param status has the outcome, which the agents keep for coordinators that return
    */
-  void endRun(boolean keepData, boolean awaitsHeal, boolean collectLogs) {
+  void endRun(RunStatus status) throws IOException {
+    RunOutcome outcome = requireNonNull(status.outcome());
+    boolean usesFleet = context.host().getManifest().usesFleet();
     TestConfiguration.DatabaseSection database = context.getConfiguration().database();
-    boolean leaveRunning = awaitsHeal || database.leaveRunning();
-    boolean deleteData = !keepData && !leaveRunning;
+    // 'isoproof heal' sweeps the nodes of an unsealed run.
+    boolean leaveRunning = (usesFleet && outcome.lacksSealedHistory()) || database.leaveRunning();
+    boolean deleteData = outcome.kind() == RunOutcome.Kind.VALID && !leaveRunning;
     if (deleteData && !database.managesNodes()) {
-      awaitStep("drop the run's tables", context.database().tearDownDatabase(), DATABASE_TIMEOUT);
+      awaitStep("drop the run's tables", context.database().tearDownDatabase());
     }
-    awaitStep("close the database plugin", context.database().closeDatabase(), DATABASE_TIMEOUT);
+    awaitStep("close the database plugin", context.database().closeDatabase());
     context
         .fleet()
-        .endRun(new AgentRequest.EndRun(leaveRunning, deleteData))
+        .endRun(
+            new AgentRequest.EndRun(
+                leaveRunning,
+                deleteData,
+                Json.MAPPER.writeValueAsString(status),
+                context.log().isSealed() && !outcome.lacksSealedHistory()))
         .forEach(context::printMessage);
     if (leaveRunning) {
       context.getPlacement().nodes().forEach(this::printNodeAccess);
     }
-    if (collectLogs) {
-      var transfers =
-          context.fleet().listConnectedAgents().stream()
-              .map(
-                  agent ->
-                      agent.fetchFiles(
-                          context.run().runId(),
-                          "logs",
-                          context.host().getRunDirectory().resolve("logs", agent.getName())))
-              .toArray(CompletableFuture<?>[]::new);
-      awaitStep("collect all logs", CompletableFuture.allOf(transfers), LOG_COLLECTION_TIMEOUT);
+    if (usesFleet) {
+      collectLogs(context.loop(), context.fleet(), context.host());
+    }
+  }
+
+  /** Copies the run's logs from every connected agent. */
+  static void collectLogs(EventLoop loop, Fleet fleet, CoordinatorHost host) {
+    var transfers =
+        fleet.listConnectedAgents().stream()
+            .map(
+                agent ->
+                    agent.fetchFiles(
+                        host.getManifest().runId(),
+                        "logs",
+                        host.getRunDirectory().resolve("logs", agent.getName())))
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      loop.awaitResult(CompletableFuture.allOf(transfers), LOG_COLLECTION_TIMEOUT);
+    } catch (ExecutionException e) {
+      host.printMessage("cannot collect all logs: " + EventLoop.describeError(e));
     }
   }
 
@@ -70,9 +94,9 @@ record RunCleanup(RunContext context) {
                                             : ""))));
   }
 
-  private void awaitStep(String action, CompletableFuture<?> step, Duration timeout) {
+  private void awaitStep(String action, CompletableFuture<?> step) {
     try {
-      context.loop().awaitResult(step, timeout);
+      context.loop().awaitResult(step, DATABASE_TIMEOUT);
     } catch (ExecutionException e) {
       context.printMessage("cannot " + action + ": " + EventLoop.describeError(e));
     }

@@ -4,6 +4,7 @@ import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.coordinator.cell.CellFormation;
 import io.isoproof.coordinator.cell.CellPlanner;
 import io.isoproof.coordinator.fault.FaultSupport;
@@ -18,10 +19,16 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunManifest;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Waits for the agents of a new run, and places the run on them. Owned by the event loop. */
 record RunPlanner(
@@ -123,30 +130,78 @@ record RunPlanner(
    */
   private void rejectOtherRun() {
     List<AgentSession> agents = fleet.listConnectedAgents();
-    agents.forEach(agent -> rejectAgentInUse(agent.getDescription()));
-    boolean announced = false;
+    Set<String> endedRunIds = announceMissedEnds(agents);
+    Map<AgentSession, AgentDescription> descriptionsByAgent = new LinkedHashMap<>();
     for (AgentSession agent : agents) {
       AgentDescription description = agent.getDescription();
-      try {
-        while (description.availability() == Availability.AWAITING_COORDINATOR) {
-          if (!announced) {
-            announced = true;
-            messageSink.accept(
-                "agent %s still serves run %s; waiting to see whether its coordinator returns"
-                    .formatted(agent.getName(), getRunId(description)));
-          }
-          description =
-              loop.awaitResult(
-                  agent.sendRequest(new AgentRequest.Describe()), AgentSession.REQUEST_TIMEOUT);
-          boolean decided = description.availability() != Availability.AWAITING_COORDINATOR;
-          loop.runUntil(() -> decided, Duration.ofSeconds(1));
-        }
-      } catch (ExecutionException e) {
-        messageSink.accept(
-            "agent " + agent.getName() + " did not answer: " + EventLoop.describeError(e));
+      if (endedRunIds.stream().anyMatch(agent::servesRun)) {
+        description = requestDescription(agent).orElse(description);
       }
       rejectAgentInUse(description);
+      descriptionsByAgent.put(agent, description);
     }
+    boolean announced = false;
+    for (AgentSession agent : agents) {
+      Optional<AgentDescription> description = Optional.ofNullable(descriptionsByAgent.get(agent));
+      while (awaitsCoordinator(description)) {
+        if (!announced) {
+          announced = true;
+          messageSink.accept(
+              "agent %s still serves run %s; waiting to see whether its coordinator returns"
+                  .formatted(agent.getName(), getRunId(description.orElseThrow())));
+        }
+        description = requestDescription(agent);
+        boolean decided = !awaitsCoordinator(description);
+        loop.runUntil(() -> decided, Duration.ofSeconds(1));
+      }
+      description.ifPresent(RunPlanner::rejectAgentInUse);
+    }
+  }
+
+  /**
+   * Ends each earlier run on the agents that missed its end, which a replaced coordinator on their
+   * machine may still keep in use. Returns the IDs of those runs.
+   */
+  private Set<String> announceMissedEnds(List<AgentSession> agents) {
+    Set<String> endedRunIds = new HashSet<>();
+    for (String runId :
+        agents.stream()
+            .flatMap(agent -> Stream.ofNullable(agent.getDescription().activeRun()))
+            .map(RunAssignment::runId)
+            .distinct()
+            .toList()) {
+      RunEndQuery query = new RunEndQuery(loop, runId);
+      query.askAgents(agents);
+      loop.runUntil(
+          () -> !query.hasPendingRequests() || query.findFinishedEnd().isPresent(),
+          manifest.configuration().timeouts().agent());
+      query
+          .findEnd()
+          .ifPresent(
+              end -> {
+                RunEndAdoption.announceEnd(loop, agents, end);
+                endedRunIds.add(runId);
+              });
+    }
+    return endedRunIds;
+  }
+
+  private Optional<AgentDescription> requestDescription(AgentSession agent) {
+    try {
+      return Optional.of(
+          loop.awaitResult(
+              agent.sendRequest(new AgentRequest.Describe()), AgentSession.REQUEST_TIMEOUT));
+    } catch (ExecutionException e) {
+      messageSink.accept(
+          "agent " + agent.getName() + " did not answer: " + EventLoop.describeError(e));
+      return Optional.empty();
+    }
+  }
+
+  private static boolean awaitsCoordinator(Optional<AgentDescription> description) {
+    return description
+        .filter(agent -> agent.availability() == Availability.AWAITING_COORDINATOR)
+        .isPresent();
   }
 
   private static void rejectAgentInUse(AgentDescription agent) {

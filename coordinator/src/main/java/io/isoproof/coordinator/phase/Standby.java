@@ -57,7 +57,7 @@ final class Standby {
   /** When the silence of {@link #activeAddress} ends the wait, while it has one. */
   private long silenceDeadlineMillis = Long.MAX_VALUE;
 
-  /** {@code sawCoordinator} is true if this process resumes its wait after a failed takeover. */
+  /** {@code sawCoordinator} is true if this process has given way to another coordinator. */
   Standby(CoordinatorHost host, boolean sawCoordinator) {
     this.host = host;
     this.sawCoordinator = sawCoordinator;
@@ -71,14 +71,9 @@ final class Standby {
     return sawCoordinator;
   }
 
-  /**
-   * Returns true if this process is to become active, or false after it has printed an outcome.
-   *
-   * @param fenced whether this process just lost the run. It then has to reach its successor before
-   *     it may take over again, or two coordinators that cannot reach each other would alternate.
-   */
-  boolean awaitTakeover(boolean fenced) throws IOException {
-    boolean needsContact = fenced || manifest.standby();
+  /** Returns true if this process is to become active, or false after it has printed an outcome. */
+  boolean awaitTakeover() throws IOException {
+    boolean needsContact = manifest.standby();
     Duration contactTimeout = needsContact ? computeContactTimeout() : Duration.ZERO;
     long deadlineMillis =
         loop.getClockMillis()

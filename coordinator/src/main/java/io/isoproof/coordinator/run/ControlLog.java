@@ -42,6 +42,7 @@ public final class ControlLog {
   private int requestCount;
   private int epoch;
   private boolean closed;
+  private boolean sealed;
   private boolean workerStreamsClosed;
 
   public ControlLog(EventLoop loop, ControlClient client) {
@@ -154,7 +155,14 @@ public final class ControlLog {
   /** Returns the number of batches in each stream. */
   public Map<Integer, Long> sealRun(Duration timeout) throws ExecutionException {
     closed = true;
-    return awaitResult(client.sealRun(timeout), timeout);
+    Map<Integer, Long> lengths = awaitResult(client.sealRun(timeout), timeout);
+    sealed = true;
+    return lengths;
+  }
+
+  /** Returns whether {@link #sealRun} has succeeded. */
+  public boolean isSealed() {
+    return sealed;
   }
 
   private <T> T awaitResult(CompletableFuture<T> future, Duration timeout)

@@ -365,7 +365,9 @@ final class FailureInjector {
               on -> {
                 if (on) {
                   machine.cutPower();
-                  machine.runHostsById.keySet().removeIf(_ -> kind == FailureKind.EMPTY_DISK);
+                  if (kind == FailureKind.EMPTY_DISK) {
+                    machine.eraseDisk();
+                  }
                 } else {
                   machine.restorePower();
                 }

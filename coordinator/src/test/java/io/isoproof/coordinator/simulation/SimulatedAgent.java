@@ -4,6 +4,7 @@ import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.AgentService;
@@ -146,6 +147,19 @@ final class SimulatedAgent extends SimulatedProcess implements AgentHost {
   @Override
   public RunHost reopenRun(String runId) {
     return machine.runHostsById.get(runId);
+  }
+
+  @Override
+  public List<RunEnd> readRunEnds() {
+    return machine.runEnds;
+  }
+
+  @Override
+  public void writeRunEnds(List<RunEnd> ends) throws IOException {
+    if (machine.diskFull) {
+      throw new IOException("No space left on device");
+    }
+    machine.runEnds = ends;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class SimulatedMachine {
 
   /** The agent's directory. */
   final Map<String, SimulatedRunHost> runHostsById = new LinkedHashMap<>();
+
+  /** The ends of runs in the agent's directory. */
+  List<RunEnd> runEnds = List.of();
 
   int wallClockOffsetMillis;
 
@@ -150,6 +154,11 @@ final class SimulatedMachine {
       process.killProcess();
     }
     runHostsById.values().forEach(SimulatedRunHost::discardRules);
+  }
+
+  void eraseDisk() {
+    runHostsById.clear();
+    runEnds = List.of();
   }
 
   void restorePower() {

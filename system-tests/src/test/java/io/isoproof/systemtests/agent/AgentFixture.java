@@ -177,12 +177,18 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     run = assignment;
   }
 
+  /** Opens an ended run again, as {@code isoproof heal} does. */
+  void resumeRun(RunAssignment endedRun) throws IOException {
+    call(new AgentRequest.OpenRun(endedRun, 0, 1, true));
+    run = endedRun;
+  }
+
   void rejoinRun(long epoch) throws IOException {
     call(new AgentRequest.OpenRun(run, epoch));
   }
 
   void setReportInterval(int seconds) throws IOException {
-    call(new AgentRequest.OpenRun(run, 1, seconds));
+    call(new AgentRequest.OpenRun(run, 1, seconds, false));
   }
 
   AgentRequest.StartRecorder createRecorderRequest() {

@@ -8,6 +8,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunFile;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -126,6 +127,7 @@ class AgentGuardTest {
       agent.startRun(RUN_ID, 1, Map.of());
       List<ProcessEntry> tree = agent.listTree("n1");
       agent.applyFault(1, new Fault.Pause(List.of("n1")));
+      RunAssignment firstRun = agent.call(new AgentRequest.Describe()).activeRun();
       agent.call(new AgentRequest.EndRun(true, false));
       agent.awaitNode("n1");
       assertThatThrownBy(() -> agent.call(new AgentRequest.StartNode("n1")))
@@ -148,7 +150,7 @@ class AgentGuardTest {
       assertThat(unrelated).exists();
 
       agent.call(new AgentRequest.EndRun(false, false));
-      agent.openRun(RUN_ID, 1, Map.of());
+      agent.resumeRun(firstRun);
       assertThat(agent.getAgentDirectory().resolve("run2"))
           .as("a later run, after an old one is opened again")
           .exists();
