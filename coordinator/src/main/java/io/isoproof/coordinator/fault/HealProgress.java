@@ -44,6 +44,12 @@ final class HealProgress {
   /** The time since the start of the heal at which each agent's machine was last lost. */
   private final Map<String, Long> lossMillisByAgent = new HashMap<>();
 
+  /** The time since the start of the heal at which each agent was last unresponsive. */
+  private final Map<String, Long> absenceMillisByAgent = new HashMap<>();
+
+  /** The agents that have not been responsive for a whole timeout, and have reported no failure. */
+  private final Set<String> absentAgents = new HashSet<>();
+
   /** The targets that missed their deadline. A later loss does not excuse them. */
   private final Set<String> overdueNodes = new HashSet<>();
 
@@ -98,6 +104,17 @@ final class HealProgress {
             // A machine answers before its agent has started, so the timeout begins again then.
             lossMillisByAgent.put(agent, healingMillis);
             overdueAgents.remove(agent);
+          }
+          if (!effects.isAgentResponsive(agent)) {
+            absenceMillisByAgent.put(agent, healingMillis);
+          }
+          Long absenceMillis = absenceMillisByAgent.get(agent);
+          if (!failed
+              && absenceMillis != null
+              && healingMillis - absenceMillis < timeouts.heal().toMillis()) {
+            absentAgents.add(agent);
+          } else {
+            absentAgents.remove(agent);
           }
           // A service's start command may return only after the node's recovery.
           boolean mayAwaitRecovery = startsNodes && !failed && effects.isAgentResponsive(agent);
@@ -172,6 +189,11 @@ final class HealProgress {
     return overdueAgents.contains(agent) || effects.isMachineLost(agent);
   }
 
+  /** Returns whether the agent is back from an absence, and is yet to answer a heal request. */
+  private boolean hasReturned(String agent) {
+    return absentAgents.contains(agent) && effects.isAgentResponsive(agent);
+  }
+
   boolean awaitsOnlyLostMachines() {
     return !isComplete()
         && problemByUnreadyNode.isEmpty()
@@ -181,7 +203,8 @@ final class HealProgress {
   /** Returns whether something is pending, and all of it is stuck or on {@code exempt} agents. */
   boolean isSettled(Predicate<String> exempt) {
     return !isComplete()
-        && unhealedAgents.keySet().stream().allMatch(exempt.or(this::isAgentStuck))
+        && unhealedAgents.keySet().stream()
+            .allMatch(exempt.or(agent -> isAgentStuck(agent) && !hasReturned(agent)))
         && problemByUnreadyNode.keySet().stream()
             .allMatch(node -> overdueNodes.contains(node) || exempt.test(getAgent(node)));
   }

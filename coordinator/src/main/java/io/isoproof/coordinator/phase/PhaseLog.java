@@ -44,8 +44,9 @@ final class PhaseLog {
     }
   }
 
-  void awaitDurableLog() {
-    context
+  /** Returns whether a majority has acknowledged every record in time. */
+  boolean awaitDurableLog() {
+    return context
         .loop()
         .runUntil(
             context.log().createDurabilityCondition(), context.getTimeouts().recorderMajority());

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.phase;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -19,6 +20,8 @@ final class RunPhases {
   private final Supervisors supervisors;
   private final PhaseLog phases;
   private final VerdictTimer timer;
+
+  /** Whether the sweep or the final stop is left to {@code isoproof heal}. */
   private boolean sweepPrevented;
 
   RunPhases(RunContext context, RunLog predecessorLog, Supervisors supervisors) {
@@ -78,17 +81,35 @@ final class RunPhases {
       timer.endPhase("heal");
     }
     workload.awaitHeals(context::isMachineLost);
+    if (!sweepPrevented && !supervisors.faults().getFaultLog().listOpenFaults().isEmpty()) {
+      // This coordinator's own link may be why the agents have not confirmed their heals.
+      sweepPrevented = !phases.awaitDurableLog();
+      supervisors.nodes().awaitReports();
+      workload.awaitReturningAgents();
+    }
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     HealthSection health = context.getConfiguration().health();
     if ((health.nodeExits() || !health.logPatterns().isEmpty())
         && !context.getConfiguration().database().leaveRunning()
         && !sweepPrevented) {
-      phases.awaitDurableLog(); // Otherwise a successor would need the nodes for the sweep.
-      supervisors.nodes().stopNodes(); // A crash or a hang in their shutdown counts too.
+      stopNodes();
     }
+    supervisors.nodes().awaitLastReports();
+    supervisors.logs().finishReading(supervisors::isNodeExempt, supervisors.nodes()::isStopPending);
+    workload.awaitHeals(context::isMachineLost);
+    supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     supervisors.nodes().finishTimeline();
-    supervisors.logs().finishReading(supervisors::isNodeExempt);
     timer.endPhase("stop");
+  }
+
+  /** A crash or a hang in the nodes' shutdown counts too. */
+  private void stopNodes() {
+    context.log().appendRecord(new ControlRecord.FinalStopStarted(context.getWallTimeMillis()));
+    if (phases.awaitDurableLog()) {
+      supervisors.nodes().stopNodes();
+    } else {
+      sweepPrevented = true; // A successor that lacks the record would sweep the stopped nodes.
+    }
   }
 
   RunStatus createStatus(@Nullable RunOutcome outcome) {

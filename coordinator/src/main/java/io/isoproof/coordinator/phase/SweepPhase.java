@@ -29,7 +29,9 @@ final class SweepPhase {
     plan = new SweepPlan(context, supervisors);
     List<ClusterSwept> logged = predecessorLog.listSweeps();
     for (int index = 0; index < context.countClusters(); index++) {
-      if (logged.isEmpty() || logged.get(index).failure() != null) {
+      // After the final stop, a sweep would read nodes that the harness has restarted.
+      if (logged.isEmpty()
+          || (logged.get(index).failure() != null && !predecessorLog.hasFinalStopStarted())) {
         sweeps.add(new ClusterSweep(context, supervisors, plan, index));
         logged.stream().skip(index).findFirst().ifPresent(sweeps.getLast()::restoreEvidence);
       } else {

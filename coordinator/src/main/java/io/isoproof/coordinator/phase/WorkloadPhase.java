@@ -72,6 +72,23 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
             GRACE_PERIOD.plusMillis(2 * workload.timeoutMillis()));
   }
 
+  /** Lets the agents of stuck faults reconnect, and awaits the heals on those that do. */
+  void awaitReturningAgents() {
+    context
+        .loop()
+        .runUntil(
+            () ->
+                supervisors.faults().getFaultLog().listStuckFaults().stream()
+                    .flatMap(fault -> fault.stuckParts().stream())
+                    .allMatch(
+                        part ->
+                            part.undone()
+                                || context.isMachineLost(part.agent())
+                                || context.fleet().isAgentResponsive(part.agent())),
+            ActiveCoordinator.RECONNECTION_TIMEOUT);
+    awaitHeals(context::isMachineLost);
+  }
+
   void awaitHeals(Predicate<String> exemptAgents) {
     context
         .loop()

@@ -151,6 +151,7 @@ final class FleetFaultEffects implements FaultEffects {
   @Override
   public boolean isNodeExempt(String node, int clusterIndex) {
     return nodes.isNodeLost(node)
+        || nodes.hasFinalStopStarted()
         || !nodes.getTimeline().hasBeenUp(node)
         || context.machines().hasLostMajority(clusterIndex)
         || !context.log().canWorkersRecord();

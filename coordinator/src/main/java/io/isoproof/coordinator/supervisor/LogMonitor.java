@@ -66,8 +66,9 @@ public final class LogMonitor {
    * Has the agents read the logs to their end, and logs how complete that was.
    *
    * @param isNodeExempt whether a node is lost or stuck, so that its logs may remain unread
+   * @param isStopPending whether a node's final stop may yet add lines to its logs
    */
-  public void finishReading(Predicate<String> isNodeExempt) {
+  public void finishReading(Predicate<String> isNodeExempt, Predicate<String> isStopPending) {
     boolean hasLogPatterns = !context.getConfiguration().health().logPatterns().isEmpty();
     List<Placement.Location> nodes =
         context.getPlacement().nodes().stream()
@@ -83,7 +84,11 @@ public final class LogMonitor {
         .runUntil(
             () -> {
               if (requestThrottle.tryAcquire()) {
-                pendingAgents.forEach(this::requestStatuses);
+                Set<String> stoppedAgents = new TreeSet<>(pendingAgents);
+                nodes.stream()
+                    .filter(node -> isStopPending.test(node.name()))
+                    .forEach(node -> stoppedAgents.remove(node.agent()));
+                stoppedAgents.forEach(this::requestStatuses);
               }
               return pendingAgents.stream().allMatch(context::isMachineLost);
             },

@@ -16,6 +16,7 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,9 +50,6 @@ final class NodeObserver {
 
     /** Whether the timeline cannot be finished before the next report. */
     boolean awaitsReport;
-
-    /** Whether the final stop has ended without its agent's confirmation. */
-    boolean stopUnconfirmed;
 
     /**
      * Whether this coordinator has yet to log whether it observes the node. What it read of its
@@ -95,10 +93,7 @@ final class NodeObserver {
             : predecessorLog.getSamples().getLast().elapsedMillis();
     journal = new JournalReader(context.log());
     finished = !context.log().canWorkersRecord();
-    // A predecessor that needed the nodes no more may have begun their final stop.
-    stopping =
-        predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
-            && predecessorLog.listSweeps().stream().allMatch(sweep -> sweep.failure() == null);
+    stopping = predecessorLog.hasFinalStopStarted();
     for (Placement.Location location : context.getPlacement().nodes()) {
       Observation observation = new Observation(location);
       observationsByNode.put(location.name(), observation);
@@ -292,19 +287,17 @@ final class NodeObserver {
     stopping = true;
   }
 
-  /** A report does not make up for the missing result of {@code node}'s final stop. */
-  void markStopUnconfirmed(String node) {
-    requireNonNull(observationsByNode.get(node)).stopUnconfirmed = true;
-  }
-
-  void finishTimeline() {
+  /** Takes each node's last report, after which its agent's silence hides nothing. */
+  void awaitLastReports() {
     finishing = true;
     awaitReports();
-    for (Observation observation : observationsByNode.values()) {
-      if (observation.stopUnconfirmed) {
-        logUnobserved(
-            observation, "has no result of its final stop from agent " + observation.agent);
-      }
+  }
+
+  /** A report does not make up for the missing final stop of {@code unstoppedNodes}. */
+  void finishTimeline(List<String> unstoppedNodes) {
+    for (String node : unstoppedNodes) {
+      Observation observation = requireNonNull(observationsByNode.get(node));
+      logUnobserved(observation, "has no result of its final stop from agent " + observation.agent);
     }
     finished = true;
   }
@@ -327,10 +320,16 @@ final class NodeObserver {
 
   /** Takes a new report of each node that is awaited, which is one round trip. */
   void awaitReports() {
+    awaitReports(observationsByNode.keySet());
+  }
+
+  /** As {@link #awaitReports()}, for {@code nodes} only. */
+  void awaitReports(Collection<String> nodes) {
     if (finished) {
       return;
     }
-    List<Observation> observations = List.copyOf(observationsByNode.values());
+    List<Observation> observations =
+        nodes.stream().map(node -> requireNonNull(observationsByNode.get(node))).toList();
     observations.forEach(observation -> observation.awaitsReport = true);
     observations.stream()
         .map(observation -> observation.agent)

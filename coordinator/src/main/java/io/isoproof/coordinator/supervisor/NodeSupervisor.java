@@ -14,6 +14,7 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,20 @@ public final class NodeSupervisor {
   private final RunContext context;
   private final NodeObserver observer;
   private final Map<String, ManagedNode> nodesByName = new LinkedHashMap<>();
+
+  /** Whether any coordinator has begun the final stop, so that no node is started again. */
+  private boolean finalStopStarted;
+
+  /** Whether this coordinator requests the stops. */
   private boolean stopped;
+
+  /** The nodes whose stop was still pending when {@link #stopNodes} returned. */
+  private List<ManagedNode> lateNodes = List.of();
 
   /** {@code elapsedMillis} returns the time since the workload started, and 0 before that. */
   NodeSupervisor(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
     this.context = context;
+    finalStopStarted = predecessorLog.hasFinalStopStarted();
     observer = new NodeObserver(context, predecessorLog, elapsedMillis);
     context
         .getPlacement()
@@ -47,17 +57,54 @@ public final class NodeSupervisor {
     return observer.getTimeline();
   }
 
-  /** Completes the timeline. Call it once, before the seal. */
+  public boolean hasFinalStopStarted() {
+    return finalStopStarted;
+  }
+
+  /** Takes a new report of each node whose agent may still send one. */
+  public void awaitReports() {
+    observer.awaitReports();
+  }
+
+  /** As {@link #awaitReports}. An agent that is silent afterwards leaves its nodes observed. */
+  public void awaitLastReports() {
+    observer.awaitLastReports();
+  }
+
+  /** Completes the timeline, in which a node without a confirmed stop ends unobserved. */
   public void finishTimeline() {
-    observer.finishTimeline();
+    List<String> unstoppedNames =
+        nodesByName.values().stream()
+            .filter(node -> stopped && !node.stopConfirmed)
+            .map(node -> node.name)
+            .toList();
+    List<String> lateNames =
+        lateNodes.stream().filter(node -> node.stopConfirmed).map(node -> node.name).toList();
+    // As in stopNodes, only the second report is certain to have the results.
+    observer.awaitReports(lateNames);
+    observer.awaitReports(lateNames);
+    observer.finishTimeline(unstoppedNames);
+  }
+
+  /** Returns whether the node's final stop is still requested whenever its agent is ready. */
+  public boolean isStopPending(String name) {
+    ManagedNode node = nodesByName.get(name);
+    return stopped && node != null && !node.stopConfirmed && !node.stopAbandoned;
   }
 
   /**
-   * Stops the nodes for good, and waits until each stop is confirmed or its agent is gone. A node
-   * without that confirmation ends unobserved.
+   * Stops the nodes for good, and waits until each stop is confirmed or its agent is gone. An agent
+   * that returns before {@link #finishTimeline} still stops its nodes.
    */
   public void stopNodes() {
+    finalStopStarted = true;
     observer.awaitReports();
+    // A server may exit abnormally if a signal interrupts its start.
+    context
+        .loop()
+        .runUntil(
+            () -> nodesByName.values().stream().noneMatch(ManagedNode::isRestarting),
+            context.getTimeouts().recovery());
     observer.expectStops();
     stopped = true;
     nodesByName.values().forEach(ManagedNode::reconcileNode);
@@ -70,11 +117,10 @@ public final class NodeSupervisor {
                 .max(Duration::compareTo)
                 .orElse(Duration.ZERO)
                 .plus(observer.getAbsenceTimeout()));
-    nodesByName.values().stream()
-        .filter(node -> !node.stopConfirmed)
-        .forEach(node -> observer.markStopUnconfirmed(node.name));
+    nodesByName.values().forEach(node -> node.stopAbandoned = node.stopRefused);
+    lateNodes = nodesByName.values().stream().filter(node -> isStopPending(node.name)).toList();
     // An agent has at most one report in flight, which may be older than the stops. Only the report
-    // after it, which finishTimeline awaits, is certain to have their results.
+    // after it, which awaitLastReports takes, is certain to have their results.
     observer.awaitReports();
   }
 
@@ -131,6 +177,11 @@ public final class NodeSupervisor {
     private boolean stopInFlight;
     private boolean stopConfirmed;
 
+    /** Whether the agent has answered the last request to stop the node with an error. */
+    private boolean stopRefused;
+
+    private boolean stopAbandoned;
+
     /** Why the agent last refused to start the node or to mark it ready. */
     private @Nullable String refusal;
 
@@ -163,14 +214,24 @@ public final class NodeSupervisor {
         return;
       }
       startingPid = 0;
-      if (agent.needsStart(name) && startThrottle.tryAcquire()) {
+      if (!finalStopStarted && agent.needsStart(name) && startThrottle.tryAcquire()) {
         agent.startProcess(
             new AgentRequest.StartNode(name, getTimeline().hasBeenUp(name)), this::handleRefusal);
       }
     }
 
+    /** Returns whether the node is starting again after its agent or its machine stopped it. */
+    boolean isRestarting() {
+      return getTimeline().getState(name) == NodeState.STOPPED
+          && getTimeline().hasBeenUp(name)
+          && context.log().canWorkersRecord()
+          && !context.clusters().hasFailed(clusterIndex)
+          && !context.machines().hasLostMajority(clusterIndex)
+          && context.fleet().isProcessRunning(agentName, name);
+    }
+
     private void reconcileStop(AgentSession agent) {
-      if (stopConfirmed || stopInFlight || !stopThrottle.tryAcquire()) {
+      if (!isStopPending(name) || stopInFlight || !stopThrottle.tryAcquire()) {
         return;
       }
       stopInFlight = true;
@@ -182,8 +243,13 @@ public final class NodeSupervisor {
               _ -> {
                 stopInFlight = false;
                 stopConfirmed = true;
+                stopRefused = false;
               },
-              _ -> stopInFlight = false);
+              error -> {
+                stopInFlight = false;
+                stopRefused =
+                    RequestFailedException.hasReason(error, RequestFailedException.Reason.FAILED);
+              });
     }
 
     boolean awaitsStop() {

@@ -167,14 +167,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               .anyMatch(
                   fault -> fault.kind().suspendsProcess() && fault.targets().contains(node.name()));
       case EXITED -> (node.isDefective() && node.database().hasNodeExited) || isAgentHit;
-      // A successor repeats a failed sweep, although its predecessor may have stopped the nodes.
-      case STOPPED ->
-          isAgentHit
-              || truth.healed
-              || failsStopWithoutStart(node, interval)
-              || (truth.log.getCoordinatorStarts().size() > 1
-                  && run.databases.stream()
-                      .anyMatch(database -> truth.canCommit(database) != Certainty.YES));
+      case STOPPED -> isAgentHit || truth.healed || failsStopWithoutStart(node, interval);
       case UNOBSERVED ->
           isAgentHit
               || truth.hasFailure(truth::disturbsCoordinator)

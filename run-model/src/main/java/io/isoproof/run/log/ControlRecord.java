@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.CoordinatorStarted.class),
   @JsonSubTypes.Type(ControlRecord.Checkpoint.class),
   @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
+  @JsonSubTypes.Type(ControlRecord.FinalStopStarted.class),
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.RecorderReplaced.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
@@ -54,6 +55,7 @@ public sealed interface ControlRecord
     permits ControlRecord.CoordinatorStarted,
         ControlRecord.Checkpoint,
         ControlRecord.PhaseStarted,
+        ControlRecord.FinalStopStarted,
         ControlRecord.AgentLocated,
         ControlRecord.RecorderReplaced,
         ControlRecord.WorkerAssigned,
@@ -126,6 +128,9 @@ public sealed interface ControlRecord
                   || "an anomaly was proven, and fail-fast is set".equals(reason)));
     }
   }
+
+  /** Durable before any node is stopped for good. From here on, none is started or swept. */
+  record FinalStopStarted(long timeMillis) implements ControlRecord {}
 
   /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
   record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}

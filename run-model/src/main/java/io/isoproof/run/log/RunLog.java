@@ -56,6 +56,7 @@ public final class RunLog {
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
+  private boolean finalStopStarted;
 
   /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
   private boolean hasMeasuredEarlyEnd;
@@ -108,6 +109,7 @@ public final class RunLog {
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);
       }
+      case ControlRecord.FinalStopStarted _ -> finalStopStarted = true;
       case ControlRecord.AgentLocated location ->
           directoriesByAgent.put(location.agent(), location.directory());
       case MachineRecord machineRecord -> machines.applyRecord(machineRecord);
@@ -176,6 +178,10 @@ public final class RunLog {
 
   public RunPhase getLastPhase() {
     return phases.isEmpty() ? RunPhase.STARTING : phases.getLast().phase();
+  }
+
+  public boolean hasFinalStopStarted() {
+    return finalStopStarted;
   }
 
   public MachineLog getMachines() {
