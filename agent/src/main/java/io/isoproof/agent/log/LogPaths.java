@@ -15,7 +15,7 @@ public final class LogPaths {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
 
   /** As in {@code server.log.1}, {@code server.log-20270108} and {@code error.log-old}. */
-  private static final String ROTATION_SUFFIX = "[._-](\\d|old).*";
+  private static final Pattern ROTATION_SUFFIX = Pattern.compile("[._-](\\d|old)");
 
   private static final Pattern COMPRESSED_NAME =
       Pattern.compile(".*\\.(gz|bz2|xz|zstd?|lz4|lzma|lzo|br|7z|zip|Z)");
@@ -30,10 +30,26 @@ public final class LogPaths {
   /** Returns the files of {@link #expandPath} and their rotated forms. */
   public static List<Path> listAllFiles(Path path) throws IOException {
     List<Path> files = new ArrayList<>(listMatches(path));
-    Pattern rotatedName =
-        Pattern.compile(Pattern.quote(String.valueOf(path.getFileName())) + ROTATION_SUFFIX);
-    files.addAll(listSiblings(path, name -> rotatedName.matcher(name.toString()).matches()));
-    return files.stream().filter(Files::isRegularFile).toList();
+    PathMatcher matcher = createNameMatcher(path);
+    files.addAll(listSiblings(path, name -> isRotatedName(name.toString(), matcher)));
+    return files.stream().distinct().filter(Files::isRegularFile).toList();
+  }
+
+  private static boolean isRotatedName(String name, PathMatcher matcher) {
+    return ROTATION_SUFFIX
+        .matcher(name)
+        .results()
+        .anyMatch(suffix -> matcher.matches(Path.of(name.substring(0, suffix.start()))));
+  }
+
+  private static boolean isGlob(Path path) {
+    return GLOB_CHARACTER.matcher(path.toString()).find() && !Files.exists(path);
+  }
+
+  private static PathMatcher createNameMatcher(Path path) {
+    return isGlob(path)
+        ? path.getFileSystem().getPathMatcher("glob:" + path.getFileName())
+        : name -> name.equals(path.getFileName());
   }
 
   static List<Path> listTextFiles(Path path) throws IOException {
@@ -45,11 +61,7 @@ public final class LogPaths {
   }
 
   private static List<Path> listMatches(Path path) throws IOException {
-    if (!GLOB_CHARACTER.matcher(path.toString()).find() || Files.exists(path)) {
-      return List.of(path);
-    }
-    PathMatcher matcher = path.getFileSystem().getPathMatcher("glob:" + path.getFileName());
-    return listSiblings(path, matcher::matches);
+    return isGlob(path) ? listSiblings(path, createNameMatcher(path)::matches) : List.of(path);
   }
 
   /**
