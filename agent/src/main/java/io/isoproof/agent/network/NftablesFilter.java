@@ -9,6 +9,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a run's rules in an nftables table of its own. Each fault has its own chains, and a set
@@ -16,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  * the kernel ends the fault even if the agent is dead. Each change is one atomic transaction.
  */
 public final class NftablesFilter implements PacketFilter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NftablesFilter.class);
   private static final String TABLE_PREFIX = "inet isoproof_";
   private static final int RANDOM_RANGE = 1_000_000;
   private static final Pattern COUNTER = Pattern.compile("counter packets (\\d+)");
 
   private final String table;
+
+  /** False once the kernel has refused to rewrite packets, as it does in a user namespace. */
+  private volatile boolean rewritesDatagrams = true;
 
   NftablesFilter(String runId, String agentName) {
     table = formatTableName(runId, agentName);
@@ -68,6 +74,21 @@ public final class NftablesFilter implements PacketFilter {
   @Override
   public void installRules(long faultId, List<DropRule> rules, double probability, long leaseMillis)
       throws IOException {
+    if (!rewritesDatagrams || rules.stream().noneMatch(rule -> rule.hook() == Hook.OUTPUT)) {
+      runScript(createRuleScript(faultId, rules, probability, leaseMillis, false));
+      return;
+    }
+    try {
+      runScript(createRuleScript(faultId, rules, probability, leaseMillis, true));
+    } catch (IOException e) {
+      runScript(createRuleScript(faultId, rules, probability, leaseMillis, false));
+      rewritesDatagrams = false;
+      LOGGER.info("Sending a datagram over a cut link fails with EPERM: {}", e.getMessage());
+    }
+  }
+
+  private List<String> createRuleScript(
+      long faultId, List<DropRule> rules, double probability, long leaseMillis, boolean rewrite) {
     String leaseSet = formatLeaseSet(faultId);
     String sampling =
         probability >= 1
@@ -80,6 +101,15 @@ public final class NftablesFilter implements PacketFilter {
     // nft rejects large millisecond counts, so the timeout is split into units.
     String timeout = " timeout " + leaseMillis / 1000 + "s" + leaseMillis % 1000 + "ms";
     script.add("add element %s %s { ipv4%s, ipv6%s }".formatted(table, leaseSet, timeout, timeout));
+    String discardChain = formatDiscardChain(faultId);
+    if (rewrite) {
+      // A drop on the sender makes sendto(2) fail. The receiver silently discards a datagram with a
+      // wrong length, and the port stops one whose length segmentation offload has rewritten.
+      script.add(
+          "add rule %s %s udp length set 65535 udp dport set 0 accept"
+              .formatted(table, discardChain));
+    }
+    script.add("add rule %s %s drop".formatted(table, discardChain));
     for (DropRule rule : DropRule.mergePorts(rules)) {
       script.add(
           String.join(
@@ -91,9 +121,9 @@ public final class NftablesFilter implements PacketFilter {
               rule.condition(),
               "meta nfproto @" + leaseSet,
               sampling,
-              "counter drop"));
+              rule.hook() == Hook.OUTPUT ? "counter goto " + discardChain : "counter drop"));
     }
-    runScript(script);
+    return script;
   }
 
   /** Returns statements that create a fault's set and chains unless they exist. */
@@ -102,6 +132,7 @@ public final class NftablesFilter implements PacketFilter {
     script.add("add table " + table);
     script.add(
         "add set " + table + " " + formatLeaseSet(faultId) + " { type nf_proto; flags timeout; }");
+    script.add("add chain " + table + " " + formatDiscardChain(faultId));
     for (Hook hook : Hook.values()) {
       script.add(
           "add chain %s { type filter hook %s priority 0; }"
@@ -116,6 +147,10 @@ public final class NftablesFilter implements PacketFilter {
 
   private String formatChain(long faultId, Hook hook) {
     return table + " fault_" + faultId + "_" + formatHook(hook);
+  }
+
+  private static String formatDiscardChain(long faultId) {
+    return "fault_" + faultId + "_discard";
   }
 
   private static String formatLeaseSet(long faultId) {
@@ -148,6 +183,8 @@ public final class NftablesFilter implements PacketFilter {
       script.add("flush chain " + formatChain(faultId, hook));
       script.add("delete chain " + formatChain(faultId, hook));
     }
+    script.add("flush chain " + table + " " + formatDiscardChain(faultId));
+    script.add("delete chain " + table + " " + formatDiscardChain(faultId));
     script.add("delete set " + table + " " + formatLeaseSet(faultId));
     runScript(script);
     if (runScript(List.of("list table " + table)).contains(formatLeaseSet(faultId))) {

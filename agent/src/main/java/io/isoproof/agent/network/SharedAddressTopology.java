@@ -138,10 +138,7 @@ final class SharedAddressTopology implements Topology {
   private void installMarkingRules(
       Map<Node, List<SenderIdentities.Match>> matchesByNode, boolean useControlGroups)
       throws IOException {
-    List<Node> nodes = run.cluster().nodes();
-    IntSummaryStatistics ports = nodes.stream().mapToInt(Node::port).summaryStatistics();
-    String toAnyNode =
-        formatPortMatch("dport") + formatRange(ports.getMin(), ports.getMax() + portCount - 1);
+    String toAnyNode = formatPortMatch("dport") + formatAllPorts();
     List<String> rules = new ArrayList<>();
     matchesByNode.forEach(
         (node, matches) ->
@@ -179,7 +176,13 @@ final class SharedAddressTopology implements Topology {
               formatPorts(link.to())));
     }
     if (canInitiate(link.reverse())) {
-      String condition = formatConnectionMatch(link.to(), "sport");
+      // A packet to a node's port is the sender's to drop. Between the ports of two nodes, both
+      // machines count as initiators, and would each apply a loss probability.
+      String condition =
+          "th dport != "
+              + (link.to().equals(Link.CLIENTS) ? formatAllPorts() : formatPorts(link.to()))
+              + " "
+              + formatConnectionMatch(link.to(), "sport");
       rules.add(
           new DropRule(
               Hook.INPUT,
@@ -200,6 +203,12 @@ final class SharedAddressTopology implements Topology {
     return "ct mark "
         + (FIRST_NODE_MARK + run.getNode(initiator).index())
         + formatPortMatch(portField);
+  }
+
+  private String formatAllPorts() {
+    IntSummaryStatistics ports =
+        run.cluster().nodes().stream().mapToInt(Node::port).summaryStatistics();
+    return formatRange(ports.getMin(), ports.getMax() + portCount - 1);
   }
 
   private String formatPorts(String nodeName) throws IOException {

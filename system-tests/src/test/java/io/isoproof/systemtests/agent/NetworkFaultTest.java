@@ -10,8 +10,12 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Capability;
+import io.isoproof.api.Node;
 import io.isoproof.workload.WorkerRequest;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -145,6 +149,55 @@ class NetworkFaultTest {
       agent.healFault(1);
       waitUntil(
           "the worker records", () -> agent.listWorkerStatuses().getLast().recordedCount() > 0);
+    }
+  }
+
+  private static void sendDatagrams(AgentFixture agent, String from, String to, int count)
+      throws IOException {
+    Node target = agent.getNode(to);
+    agent.queryNode(from, "send-udp %s %d %d".formatted(target.host(), target.port(), count));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void partitionDropsDatagramsWithoutFailingTheSend(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 2)) {
+      agent.queryNode("n1", "bind-udp");
+      agent.queryNode("n2", "bind-udp");
+      agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2)));
+      sendDatagrams(agent, "n1", "n2", 10);
+      sendDatagrams(agent, "n2", "n1", 1);
+      waitUntil("n1 hears n2", () -> agent.queryNode("n1", "count-udp") == 1);
+      assertThat(agent.queryNode("n2", "count-udp")).isZero();
+      agent.healFault(1);
+      sendDatagrams(agent, "n1", "n2", 1);
+      waitUntil("n2 hears n1", () -> agent.queryNode("n2", "count-udp") == 1);
+    }
+  }
+
+  /**
+   * The test's socket stands for n1, on a machine whose agent drops the datagrams that it sends.
+   */
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void datagramsBetweenNodePortsAreNotSampledAgainByTheReceiver(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.openRun(AgentFixture.RUN_ID, 2, Map.of());
+      agent.call(new AgentRequest.StartNode("n2"));
+      agent.awaitNode("n2");
+      agent.queryNode("n2", "bind-udp");
+      Node sender = agent.getNode("n1");
+      Node receiver = agent.getNode("n2");
+      try (var socket = new DatagramSocket(new InetSocketAddress(sender.host(), sender.port()))) {
+        agent.applyFault(1, new Fault.PacketLoss(List.of(N1_TO_N2), 1));
+        sendDatagrams(agent, "n2", "n1", 1);
+        socket.send(
+            new DatagramPacket(
+                new byte[1], 1, new InetSocketAddress(receiver.host(), receiver.port())));
+        waitUntil("n2 hears n1", () -> agent.queryNode("n2", "count-udp") == 1);
+      }
     }
   }
 }

@@ -3,12 +3,16 @@ package io.isoproof.systemtests.agent;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node that reports what it observes. It knows nothing of the agent, and like PostgreSQL it forks
@@ -16,6 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class ProbeNode {
   private static final Map<String, Socket> CONNECTIONS = new ConcurrentHashMap<>();
+
+  private static final AtomicLong DATAGRAM_COUNT = new AtomicLong();
+  private static volatile DatagramSocket datagramSocket;
 
   private ProbeNode() {}
 
@@ -30,6 +37,17 @@ public final class ProbeNode {
         Socket socket = server.accept();
         Thread.startVirtualThread(() -> serveCommand(socket));
       }
+    }
+  }
+
+  private static void receiveDatagrams() {
+    try {
+      while (true) {
+        datagramSocket.receive(new DatagramPacket(new byte[1], 1));
+        DATAGRAM_COUNT.incrementAndGet();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -55,6 +73,25 @@ public final class ProbeNode {
       }
       case "pid" -> {
         return ProcessHandle.current().pid();
+      }
+      case "shutdown-code" -> {
+        int exitCode = Integer.parseInt(words[1]);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(exitCode)));
+        return 0;
+      }
+      case "bind-udp" -> {
+        datagramSocket = new DatagramSocket(socket.getLocalSocketAddress());
+        Thread.startVirtualThread(ProbeNode::receiveDatagrams);
+      }
+      case "send-udp" -> {
+        var target = new InetSocketAddress(words[1], Integer.parseInt(words[2]));
+        for (int index = 0; index < Integer.parseInt(words[3]); index++) {
+          datagramSocket.send(new DatagramPacket(new byte[1], 1, target));
+        }
+        return 0;
+      }
+      case "count-udp" -> {
+        return DATAGRAM_COUNT.get();
       }
       case "accept" -> CONNECTIONS.put(words[1], socket);
       case "write" -> CONNECTIONS.get(words[1]).getOutputStream().write(1);
