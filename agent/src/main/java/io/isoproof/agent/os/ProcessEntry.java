@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A snapshot of one process or thread, from the fields of proc_pid_stat(5). */
@@ -25,6 +27,7 @@ public record ProcessEntry(
     long startTicks) {
   private static final File PROC = new File("/proc");
   private static final long MILLIS_PER_TICK = 10;
+  private static final Pattern WAIT_FUNCTION = Pattern.compile("do_wait$|sigsuspend|sigtimedwait");
 
   /** Returns every live process. */
   public static List<ProcessEntry> readAll() {
@@ -84,6 +87,33 @@ public record ProcessEntry(
         .allMatch(thread -> "TtZ".indexOf(thread.state) >= 0);
   }
 
+  /** Returns whether the process has one thread, which waits only for a child or a signal. */
+  public boolean isWaitingForChild() {
+    return threadCount == 1
+        && WAIT_FUNCTION.matcher(readText(new File(PROC, pid + "/wchan")).orElse("")).find();
+  }
+
+  /** Returns whether the process has a handler for {@code signal}. */
+  public boolean catchesSignal(Signal signal) {
+    return hasMaskBit("SigCgt:", signal.getNumber() - 1);
+  }
+
+  /**
+   * Returns the code that a shell would report for this process, if it has exited and its parent
+   * has not yet reaped it.
+   */
+  public OptionalInt readZombieExitCode() {
+    String line = readText(new File(PROC, pid + "/stat")).orElse(null);
+    if (line == null || parseStat(line).state != 'Z' || parseStat(line).startTicks != startTicks) {
+      return OptionalInt.empty();
+    }
+    // Field 52 is the status of waitpid(2).
+    int status =
+        Integer.parseInt(line.substring(line.lastIndexOf(')') + 2).strip().split(" ", -1)[49]);
+    int signalNumber = status & 0x7f;
+    return OptionalInt.of(signalNumber == 0 ? status >> 8 : 128 + signalNumber);
+  }
+
   public long readResidentBytes() {
     return readStatusField("VmRSS:").orElse(0L) * 1024;
   }
@@ -98,7 +128,11 @@ public record ProcessEntry(
 
   /** Returns whether the process has the effective capability {@code number} of capabilities(7). */
   public boolean hasCapability(int number) {
-    return readStatusText("CapEff:")
+    return hasMaskBit("CapEff:", number);
+  }
+
+  private boolean hasMaskBit(String label, int number) {
+    return readStatusText(label)
         .filter(mask -> ((Long.parseUnsignedLong(mask, 16) >>> number) & 1) == 1)
         .isPresent();
   }

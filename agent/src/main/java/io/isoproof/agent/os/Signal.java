@@ -32,6 +32,10 @@ public enum Signal {
     this.number = number;
   }
 
+  int getNumber() {
+    return number;
+  }
+
   /** Returns the code that a shell reports for a process that this signal has ended. */
   public int getExitCode() {
     return 128 + number;

@@ -7,6 +7,7 @@ import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
+import io.isoproof.agent.service.ProcessControl.StopResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,13 +38,15 @@ record CleanStop(
     Path logFile) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CleanStop.class);
 
+  /** How long a wrapper may take to exit with the code of its server. */
+  private static final Duration WRAPPER_EXIT_TIMEOUT = Duration.ofSeconds(5);
+
   /** See {@link ProcessControl#stopProcess}. */
-  ProcessControl.StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
-      throws IOException {
+  StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
     ProcessTree tree = incarnation.tree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {
-      return new ProcessControl.StopResult(false, awaitAbnormalExitCode());
+      return createResult(true, List.of());
     }
     tree.resume();
     List<ProcessEntry> servers = serverFinder.get();
@@ -52,68 +55,123 @@ record CleanStop(
     // Any member of a node that does not listen yet may be its server.
     boolean isServerUnknown = servers.isEmpty() && role == Role.NODE && stopCommand.isEmpty();
     List<ProcessEntry> targets = isServerUnknown ? members : servers;
-    long deadlineNanos = requestExit(role, targets, timeout, onExitRequested);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<OptionalInt> serverExitCodes = List.of();
+    if (child != null && role == Role.WORKER) {
+      child.closeInput();
+      onExitRequested.run();
+    } else if (stopCommand.isEmpty()) {
+      onExitRequested.run();
+      serverExitCodes =
+          signalServersThenRoot(
+              targets, WrappedServers.selectServers(targets, members), root, deadlineNanos);
+    } else {
+      runStopCommand(timeout);
+      onExitRequested.run();
+    }
     awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
     boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
     boolean rootExited = !tree.isRootAlive();
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
-    return new ProcessControl.StopResult(
-        !exited, rootExited ? awaitAbnormalExitCode() : OptionalInt.empty());
+    return exited
+        ? createResult(rootExited, serverExitCodes)
+        : new StopResult(true, OptionalInt.empty());
   }
 
-  private OptionalInt awaitAbnormalExitCode() throws IOException {
-    ExitWatcher watcher = incarnation.exitWatcher();
-    return (watcher == null ? OptionalInt.empty() : watcher.awaitExitCode())
-        .stream()
-            .filter(code -> code != 0 && code != incarnation.stopSignal().getExitCode())
-            .findFirst();
-  }
-
-  /** Returns the reading of {@link System#nanoTime} until which the processes may take to exit. */
-  private long requestExit(
-      Role role, List<ProcessEntry> servers, Duration timeout, Runnable onExitRequested)
+  /**
+   * Judges a stop that ended in time.
+   *
+   * @param serverExitCodes those of the servers under a wrapper, each empty if it is unknown
+   */
+  private StopResult createResult(boolean rootExited, List<OptionalInt> serverExitCodes)
       throws IOException {
-    long startNanos = System.nanoTime();
-    if (child != null && role == Role.WORKER) {
-      child.closeInput();
-    } else if (stopCommand.isEmpty()) {
-      onExitRequested.run();
-      signalServersThenRoot(servers, startNanos + timeout.toNanos() / 2);
-      return startNanos + timeout.toNanos();
-    } else {
-      try {
-        Commands.runWithLog(stopCommand, Path.of(incarnation.workingDirectory()), logFile, timeout);
-      } catch (IOException e) {
-        LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
-      }
+    ExitWatcher watcher = incarnation.exitWatcher();
+    if (watcher == null) {
+      return new StopResult(false, OptionalInt.empty());
     }
-    onExitRequested.run();
-    return startNanos + timeout.toNanos();
+    OptionalInt rootExitCode = rootExited ? watcher.awaitExitCode() : OptionalInt.empty();
+    OptionalInt abnormalExitCode =
+        Stream.concat(Stream.of(rootExitCode), serverExitCodes.stream())
+            .flatMapToInt(OptionalInt::stream)
+            .filter(code -> !isCleanExit(code))
+            .findFirst();
+    // A wrapper that handles the signal and exits with 0 answers for its server.
+    boolean lacksExitCode =
+        (rootExited && rootExitCode.isEmpty())
+            || (rootExitCode.orElse(-1) != 0 && serverExitCodes.contains(OptionalInt.empty()));
+    return new StopResult(false, abnormalExitCode, lacksExitCode);
+  }
+
+  private boolean isCleanExit(int exitCode) {
+    return exitCode == 0 || exitCode == incarnation.stopSignal().getExitCode();
+  }
+
+  private void runStopCommand(Duration timeout) {
+    try {
+      Commands.runWithLog(stopCommand, Path.of(incarnation.workingDirectory()), logFile, timeout);
+    } catch (IOException e) {
+      LOGGER.warn("The stop command of {} failed: {}", name, e.getMessage());
+    }
   }
 
   /**
    * A wrapper that gets the signal first exits without its server, or kills it. So the root gets it
-   * only after the servers have exited, or at {@code deadlineNanos}. A server's children get it
-   * only if they outlive that server.
+   * only after the servers have exited, or after half of the time if it has a handler that may stop
+   * them.
+   *
+   * @return the exit codes of {@code wrapped}, without the unknown ones if the root exited without
+   *     the signal
    */
-  private void signalServersThenRoot(List<ProcessEntry> servers, long deadlineNanos)
+  private List<OptionalInt> signalServersThenRoot(
+      List<ProcessEntry> servers,
+      WrappedServers wrapped,
+      List<ProcessEntry> root,
+      long deadlineNanos)
       throws IOException {
+    ProcessTree tree = incarnation.tree();
     Signal signal = incarnation.stopSignal();
+    boolean rootIsServer = servers.stream().anyMatch(server -> server.pid() == tree.pid());
+    long halfwayNanos = deadlineNanos - (deadlineNanos - System.nanoTime()) / 2;
+    wrapped.suspendParents();
+    boolean exited =
+        signalServers(
+            servers,
+            rootIsServer || root.stream().anyMatch(entry -> entry.catchesSignal(signal))
+                ? halfwayNanos
+                : deadlineNanos);
+    List<OptionalInt> exitCodes = wrapped.readExitCodes();
+    if (exited && !exitCodes.stream().allMatch(code -> isCleanExit(code.orElse(-1)))) {
+      tree.resume();
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (awaitExits(
+          root, System.nanoTime() + Math.min(WRAPPER_EXIT_TIMEOUT.toNanos(), remainingNanos))) {
+        return exitCodes.stream().filter(OptionalInt::isPresent).toList();
+      }
+    }
+    if (!rootIsServer) {
+      tree.signalRoot(signal);
+    }
+    if (!wrapped.parents().isEmpty()) {
+      tree.resume();
+    }
+    return exitCodes;
+  }
+
+  /** Returns whether all have exited. A server's children are signalled only if they outlive it. */
+  private boolean signalServers(List<ProcessEntry> servers, long deadlineNanos) throws IOException {
     Set<Long> serverPids = servers.stream().map(ProcessEntry::pid).collect(Collectors.toSet());
     Map<Boolean, List<ProcessEntry>> byIsChild =
         servers.stream()
             .collect(Collectors.partitioningBy(server -> serverPids.contains(server.parentPid())));
     for (boolean isChild : List.of(false, true)) {
       List<ProcessEntry> group = byIsChild.getOrDefault(isChild, List.of());
-      ProcessTree.sendSignal(signal, group);
+      ProcessTree.sendSignal(incarnation.stopSignal(), group);
       if (!awaitExits(group, deadlineNanos)) {
-        break;
+        return false;
       }
     }
-    if (!serverPids.contains(incarnation.tree().pid())) {
-      incarnation.tree().signalRoot(signal);
-    }
+    return true;
   }
 
   private static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)

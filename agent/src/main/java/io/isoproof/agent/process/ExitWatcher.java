@@ -20,7 +20,7 @@ record ExitWatcher(ProcessTree process, String codeFile) {
 
   /** The node's command is in the environment, so that a search for it finds only the node. */
   private static final String SCRIPT =
-      "command=$%1$s; unset %1$s; exec 3>&2 2>/dev/null; eval \"$command\"; echo $? >\"$0\""
+      "command=$%1$s; unset %1$s; exec 3>&2 2>/dev/null; eval \"$command\"; echo $? 1<>\"$0\""
           .formatted(COMMAND_VARIABLE);
 
   /** Process listings show the watcher as a part of the harness. */
@@ -34,12 +34,18 @@ record ExitWatcher(ProcessTree process, String codeFile) {
   static void wrapCommand(ProcessBuilder builder, List<String> command, Path codeFile)
       throws IOException {
     Files.createDirectories(codeFile.getParent());
+    try {
+      // The watcher overwrites these bytes in place, which works on a disk that has become full.
+      Files.writeString(codeFile, "    ");
+    } catch (IOException _) {
+      // Healing must work on a full disk, and there may be space again when the node exits.
+    }
     builder.environment().put(COMMAND_VARIABLE, Commands.quoteArguments(command));
     builder.command(
         "setsid", "bash", "--norc", "-pc", RENAME_SCRIPT, "isoproof", SCRIPT, codeFile.toString());
   }
 
-  /** Returns the code of the exited node, or empty if the watcher died before it. */
+  /** Returns the code of the exited node, or empty if the watcher died or could not write it. */
   OptionalInt awaitExitCode() throws IOException {
     Polling.waitUntil(EXIT_TIMEOUT, () -> !process.isRootAlive());
     Path file = Path.of(codeFile);

@@ -38,7 +38,9 @@ public record ProcessEvent(
     /** After a requested stop, the exit code was neither 0 nor 128 plus the stop signal. */
     STOP_FAILED,
     /** After a requested stop, the node outlived its plugin's stop timeout, and was killed. */
-    STOP_TIMED_OUT;
+    STOP_TIMED_OUT,
+    /** The agent could not learn how a requested stop ended. */
+    STOP_UNOBSERVED;
 
     public boolean isUnrequestedExit() {
       return this == EXITED || this == START_FAILED || this == SERVER_EXITED;

@@ -18,8 +18,14 @@ public interface ProcessControl {
    *
    * @param timedOut whether it had to be killed
    * @param abnormalExitCode a node's exit code, unless that is 0 or 128 plus the stop signal
+   * @param unobserved whether the evidence for a clean stop is missing, such as the exit code of a
+   *     node that has one
    */
-  record StopResult(boolean timedOut, OptionalInt abnormalExitCode) {}
+  record StopResult(boolean timedOut, OptionalInt abnormalExitCode, boolean unobserved) {
+    public StopResult(boolean timedOut, OptionalInt abnormalExitCode) {
+      this(timedOut, abnormalExitCode, false);
+    }
+  }
 
   /** Stores {@code record} durably, with what a restarted agent needs to find the incarnation. */
   void writeRecord(ProcessRecord record) throws IOException;

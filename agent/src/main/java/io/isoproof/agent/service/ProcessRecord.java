@@ -49,11 +49,11 @@ public record ProcessRecord(
   }
 
   ProcessRecord withState(State newState) {
-    return withState(newState, List.of());
+    return withState(newState, List.of()).withStopPending(false);
   }
 
   private ProcessRecord withState(State newState, List<Long> newFaultIds) {
-    return new ProcessRecord(request, newState, newFaultIds, ready, false, journal);
+    return new ProcessRecord(request, newState, newFaultIds, ready, stopPending, journal);
   }
 
   /** A process that is down stays so until its last fault ends, even if that is a pause. */

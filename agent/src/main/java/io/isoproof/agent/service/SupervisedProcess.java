@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessControl.StopResult;
 import io.isoproof.history.Texts;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
@@ -176,6 +177,7 @@ final class SupervisedProcess {
     if (getRecord().describesNode()) {
       detectExit();
     }
+    completeInterruptedStop(timeout);
     ProcessRecord process = getRecord();
     if (process.state() != State.STOPPED) {
       ProcessRecord stopping =
@@ -184,29 +186,54 @@ final class SupervisedProcess {
               .withStopPending(process.expectsProcess() && process.describesNode());
       updateRecord(addEvent(stopping, Kind.STOPPED, "was stopped by its agent"));
     }
-    ProcessControl.StopResult result =
-        control.stopProcess(getRecord().request().role(), timeout, () -> {});
+    StopResult result = control.stopProcess(process.request().role(), timeout, () -> {});
     if (getRecord().stopPending()) {
       recordStopResult(result, timeout);
-      updateRecord(getRecord().withStopPending(false));
     }
   }
 
+  /**
+   * Records the result of a stop that an error or the agent's restart interrupted. The node may be
+   * in its shutdown, so it gets a second request only after {@code timeout}.
+   */
+  private void completeInterruptedStop(Duration timeout) throws IOException {
+    if (!getRecord().stopPending()) {
+      return;
+    }
+    if (control.isAlive()) {
+      control.resumeProcess(); // The stop may have suspended a wrapper.
+    }
+    boolean exited = control.awaitExit(timeout);
+    StopResult result = control.stopProcess(Role.NODE, timeout, () -> {});
+    recordStopResult(
+        new StopResult(
+            result.timedOut(), result.abnormalExitCode(), result.unobserved() || !exited),
+        timeout);
+  }
+
   /** Journals a failed stop, and describes any. Only the plugin's own timeout can be exceeded. */
-  private String recordStopResult(ProcessControl.StopResult result, Duration timeout) {
+  private String recordStopResult(StopResult result, Duration timeout) {
+    ProcessRecord process = getRecord().withStopPending(false);
     if (result.timedOut()) {
       String description =
           "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
-      if (timeout.compareTo(control.getStopTimeout()) >= 0) {
-        updateRecord(addEvent(getRecord(), Kind.STOP_TIMED_OUT, description));
-      }
+      updateRecord(
+          timeout.compareTo(control.getStopTimeout()) >= 0
+              ? addEvent(process, Kind.STOP_TIMED_OUT, description)
+              : process);
       return description;
     }
-    if (result.abnormalExitCode().isEmpty()) {
-      return "stopped cleanly";
+    if (result.abnormalExitCode().isPresent()) {
+      recordExit(process, Kind.STOP_FAILED, result.abnormalExitCode());
+      return "crashed during its shutdown, with code " + result.abnormalExitCode().getAsInt();
     }
-    recordExit(getRecord(), Kind.STOP_FAILED, result.abnormalExitCode());
-    return "crashed during its shutdown, with code " + result.abnormalExitCode().getAsInt();
+    if (result.unobserved()) {
+      String description = "was asked to stop, and its server's exit code could not be read";
+      updateRecord(addEvent(process, Kind.STOP_UNOBSERVED, description));
+      return description;
+    }
+    updateRecord(process);
+    return "stopped cleanly";
   }
 
   /**
@@ -291,14 +318,14 @@ final class SupervisedProcess {
   }
 
   synchronized String applyCrash(long faultId, Runnable onSignalled) throws IOException {
-    if (!enterFaultState(State.DOWN, faultId)) {
+    if (!enterFaultState(State.DOWN, faultId, false)) {
       return describeOverlap();
     }
     return "killed " + formatProcessCount(control.killProcess(onSignalled));
   }
 
   synchronized String applyCleanStop(long faultId, Runnable onExitRequested) throws IOException {
-    if (!enterFaultState(State.DOWN, faultId)) {
+    if (!enterFaultState(State.DOWN, faultId, true)) {
       return describeOverlap();
     }
     Duration timeout = control.getStopTimeout();
@@ -307,7 +334,7 @@ final class SupervisedProcess {
   }
 
   synchronized String applyPause(long faultId) throws IOException {
-    if (!enterFaultState(State.PAUSED, faultId)) {
+    if (!enterFaultState(State.PAUSED, faultId, false)) {
       return describeOverlap();
     }
     return "suspended " + formatProcessCount(control.suspendProcess());
@@ -326,7 +353,8 @@ final class SupervisedProcess {
   }
 
   /** Adds a fault to the record, and returns false if other faults already have its effect. */
-  private boolean enterFaultState(State state, long faultId) throws IOException {
+  private boolean enterFaultState(State state, long faultId, boolean stopsCleanly)
+      throws IOException {
     detectExit();
     ProcessRecord process = getRecord();
     if (!process.expectsProcess() && process.state() != State.DOWN) {
@@ -337,6 +365,9 @@ final class SupervisedProcess {
     }
     ProcessRecord updated =
         addEvent(process.withFault(faultId, state), Kind.HELD, "is held by fault " + faultId);
+    if (stopsCleanly && process.expectsProcess() && process.describesNode()) {
+      updated = updated.withStopPending(true);
+    }
     control.writeRecord(updated);
     publishRecord(updated);
     return updated.state() != process.state();
@@ -348,6 +379,9 @@ final class SupervisedProcess {
    * @param restart false if the run is ending, so that a process that is down stays stopped
    */
   synchronized String healFault(long faultId, boolean restart) throws IOException {
+    if (getRecord().faultIds().contains(faultId)) {
+      completeInterruptedStop(control.getStopTimeout());
+    }
     ProcessRecord process = getRecord();
     if (!process.faultIds().contains(faultId)) {
       return "in state " + process.state() + ", and not held by this fault";

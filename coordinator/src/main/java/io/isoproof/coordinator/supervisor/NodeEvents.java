@@ -51,6 +51,7 @@ final class NodeEvents {
                   elapsedMillis > SERVER_EXIT_DELAY_MILLIS);
           case STOP_FAILED -> new Meaning(stoppedState, "was asked to stop and " + text, true);
           case STOP_TIMED_OUT -> new Meaning(stoppedState, text, true);
+          case STOP_UNOBSERVED -> new Meaning(stoppedState, text, false);
         };
     boolean declaredNormal =
         meaning.failed()

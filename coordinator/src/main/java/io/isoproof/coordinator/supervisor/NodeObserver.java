@@ -198,7 +198,8 @@ final class NodeObserver {
             event.id(),
             context.database().redactSecrets(meaning.reason()),
             meaning.failed(),
-            false);
+            false,
+            event.kind() == ProcessEvent.Kind.STOP_UNOBSERVED);
     if (timeline.addChange(change)) {
       printChange(change);
     }

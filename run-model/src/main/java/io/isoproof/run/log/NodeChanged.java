@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason a predicate whose subject is the node, such as "exited with code 139"
  * @param failed whether the node ended as no correct one does
  * @param dataLost whether the node's directory is not this run's, so that it stays down
+ * @param stopUnobserved whether a requested stop ended, and its agent could not learn how
  */
 public record NodeChanged(
     long timeMillis,
@@ -22,8 +23,21 @@ public record NodeChanged(
     @Nullable Long eventId,
     String reason,
     boolean failed,
-    boolean dataLost)
+    boolean dataLost,
+    boolean stopUnobserved)
     implements ControlRecord {
+  public NodeChanged(
+      long timeMillis,
+      long elapsedMillis,
+      String node,
+      String agent,
+      NodeState state,
+      @Nullable Long eventId,
+      String reason,
+      boolean failed,
+      boolean dataLost) {
+    this(timeMillis, elapsedMillis, node, agent, state, eventId, reason, failed, dataLost, false);
+  }
 
   /** Returns whether the node's server ended on its own or abnormally. */
   public boolean describesExit() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The states of each database node over a run. A node without a record, such as an attached one,
@@ -135,9 +136,18 @@ public final class NodeTimeline {
 
   /** Returns the changes in which a node ended as no correct one does, by their time. */
   public List<NodeChanged> listFailures() {
+    return listChanges(NodeChanged::failed);
+  }
+
+  /** Returns the requested stops whose result is not known, by their time. */
+  public List<NodeChanged> listUnobservedStops() {
+    return listChanges(NodeChanged::stopUnobserved);
+  }
+
+  private List<NodeChanged> listChanges(Predicate<NodeChanged> filter) {
     return observedByNode.values().stream()
         .flatMap(List::stream)
-        .filter(NodeChanged::failed)
+        .filter(filter)
         .sorted(Comparator.comparingLong(NodeChanged::elapsedMillis))
         .toList();
   }

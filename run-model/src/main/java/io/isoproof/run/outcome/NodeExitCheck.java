@@ -7,6 +7,7 @@ import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.HealthCheck.Status;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The health check {@code node-exits}. */
 final class NodeExitCheck {
@@ -26,9 +27,14 @@ final class NodeExitCheck {
     NodeTimeline timeline = log.getNodeTimeline();
     ExemptNodes exemptNodes = log.getExemptNodes();
     HealthCheck.Evidence evidence = new HealthCheck.Evidence(includedNodes);
-    for (NodeChanged change : timeline.listUnobserved()) {
+    for (NodeChanged change :
+        Stream.concat(timeline.listUnobserved().stream(), timeline.listUnobservedStops().stream())
+            .toList()) {
       String text =
-          " " + change.reason() + " since " + Quantities.formatMillis(change.elapsedMillis());
+          " "
+              + change.reason()
+              + (change.stopUnobserved() ? " at " : " since ")
+              + Quantities.formatMillis(change.elapsedMillis());
       if (exemptNodes.isExempt(change.node())) {
         evidence.addNodeText(Status.PARTLY_CHECKED, change.node(), " is lost or stuck, and" + text);
       } else {

@@ -79,4 +79,13 @@ class NodeExitCheckTest {
     assertThat(evaluateCheck(new LogMatched(0, "n2", true, "terminated by signal 11")))
         .isEqualTo(new HealthCheck("node-exits", Status.FAILED, "n2: terminated by signal 11"));
   }
+
+  @Test
+  void stopWithoutAnExitCodeIsNotCheckedEvenIfTheNodeIsUpAgain() {
+    var stop =
+        new NodeChanged(
+            0, 5_000, "n1", "a1", NodeState.HELD, 1L, "has no code", false, false, true);
+    assertThat(evaluateCheck(stop, createChange(NodeState.UP, 2L, false)))
+        .isEqualTo(new HealthCheck("node-exits", Status.NOT_CHECKED, "n1 has no code at 5s"));
+  }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
@@ -206,6 +207,112 @@ class NodeJournalTest {
         assertThatThrownBy(() -> agent.markReady("n1")).hasMessageContaining("outside the tree");
       }
       assertThat(agent.getProcess("n1").events()).isEmpty();
+    }
+  }
+
+  private static List<ProcessEvent> listExitsOfRestart(
+      Environment environment, Path directory, String wrapper) throws Exception {
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      agent.queryNode("n1", "shutdown-code 101");
+      agent.applyFault(1, new Fault.Restart(N1));
+      return agent.listExits("n1");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void wrapperHasTimeToPassOnItsServersExitCode(Environment environment, @TempDir Path directory)
+      throws Exception {
+    assertThat(
+            listExitsOfRestart(
+                environment, directory, "SERVER; code=$?; sleep 0.3; exit $((code + 1))"))
+        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
+        .containsExactly(tuple(Kind.STOP_FAILED, 102));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void wrapperThatExitsWithZeroDoesNotHideAFailedStop(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assertThat(listExitsOfRestart(environment, directory, "SERVER; sleep 0.3"))
+        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
+        .containsExactly(tuple(Kind.STOP_FAILED, 101));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void wrapperThatOutlivesItsServerDoesNotHideAFailedStop(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assertThat(listExitsOfRestart(environment, directory, "SERVER; exec sleep 600"))
+        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
+        .containsExactly(tuple(Kind.STOP_FAILED, 101));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void cleanStopUnderAWrapperThatRestartsItsServerIsNoExit(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "while :; do timeout 1h SERVER; done")) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      agent.applyFault(1, new Fault.Restart(N1));
+      assertThat(agent.listExits("n1")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void stopWithoutAnExitWatcherIsNotClean(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      killProcess(findServer(agent).parentPid());
+      agent.applyFault(1, new Fault.Restart(N1));
+      assertThat(agent.listExits("n1"))
+          .extracting(ProcessEvent::kind)
+          .containsExactly(Kind.STOP_UNOBSERVED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void exitCodeIsKeptOnAFullDisk(Environment environment, @TempDir Path directory)
+      throws Exception {
+    String disk = Files.createDirectory(directory.resolve("data")).toString();
+    Commands.runCommand(List.of("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk));
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      agent.queryNode("n1", "shutdown-code 101");
+      Path filler = Path.of(disk, "filler");
+      assertThatThrownBy(() -> Files.write(filler, new byte[1 << 20]))
+          .isInstanceOf(IOException.class);
+      agent.call(new AgentRequest.StopProcess("n1", AgentFixture.TIMEOUT));
+      Files.delete(filler);
+      assertThat(agent.listExits("n1")).extracting(ProcessEvent::exitCode).containsExactly(101);
+    } finally {
+      Commands.runCommand(List.of("umount", "--lazy", disk));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedAgentJournalsTheFailedStopOfARestart(
+      Environment environment, @TempDir Path directory) throws Exception {
+    String wrapper =
+        "trap : TERM; SERVER; touch stopping; until test -e finish; do sleep 0.1; done; exit 101";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      ProcessEntry root = agent.listTree("n1").getFirst();
+      agent.sendWithoutWaiting(
+          new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
+      waitUntil(
+          "the stop has begun", () -> Files.exists(agent.resolveRunFile("nodes/n1/stopping")));
+      agent.killAgent();
+      Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
+      waitUntil("the node has exited", () -> !root.isAlive());
+      restartAgent(agent);
+      assertThat(agent.listExits("n1"))
+          .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
+          .containsExactly(tuple(Kind.STOP_FAILED, 101));
     }
   }
 }

@@ -1,0 +1,11 @@
+# A full disk hid a failed stop
+
+**Found by** an independent tester of faults.
+
+**How it showed.** Three servers exited with 101 in their final stop on a full disk, and the run exited with 0.
+
+**Cause.** The exit watcher could not write the code, and `CleanStop` took a missing code as a clean exit.
+
+**Fix.** The code's file is allocated at the start and overwritten in place. A code that is still missing makes the stop unobserved, and `node-exits` is not checked.
+
+**Test.** `NodeJournalTest.exitCodeIsKeptOnAFullDisk` and `stopWithoutAnExitWatcherIsNotClean`, and `NodeExitCheckTest`.
