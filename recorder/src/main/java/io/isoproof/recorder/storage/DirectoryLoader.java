@@ -9,6 +9,7 @@ import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.protocol.InvocationCounter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -49,7 +50,7 @@ final class DirectoryLoader {
       if (catalog.contains(number)) {
         disk.deleteFile(RunLayout.getLogName(number));
       } else {
-        disk.readFile(RunLayout.getLogName(number)).ifPresent(bytes -> loadLog(number, bytes));
+        readLog(number).ifPresent(bytes -> loadLog(number, bytes));
       }
     }
   }
@@ -67,9 +68,23 @@ final class DirectoryLoader {
       samples.addSegment(segment);
       catalog.put(new DataFile(number, true, StreamRanges.of(segment), byteCount));
     } catch (HistoryFormatException e) {
-      LOGGER.warn("{} is damaged: {}", name, e.getMessage());
-      catalog.quarantineFile(name);
+      quarantineFile(name, e);
     }
+  }
+
+  private Optional<byte[]> readLog(long number) {
+    String name = RunLayout.getLogName(number);
+    try {
+      return disk.readFile(name);
+    } catch (HistoryFormatException e) {
+      quarantineFile(name, e);
+      return Optional.empty();
+    }
+  }
+
+  private void quarantineFile(String name, HistoryFormatException cause) {
+    LOGGER.warn("{} is damaged: {}", name, cause.getMessage());
+    catalog.quarantineFile(name);
   }
 
   private void loadLog(long number, byte[] bytes) {

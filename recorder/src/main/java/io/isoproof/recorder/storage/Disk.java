@@ -21,7 +21,12 @@ public interface Disk {
   /** Returns the length in bytes, or nothing if the file does not exist. */
   OptionalLong getLength(String name);
 
-  /** Returns up to {@code maxLength} leading bytes, or nothing if the file does not exist. */
+  /**
+   * Returns up to {@code maxLength} leading bytes, or nothing if the file does not exist.
+   *
+   * @throws io.isoproof.history.HistoryFormatException if the file opens but cannot be read, as on
+   *     a bad sector
+   */
   Optional<byte[]> readPrefix(String name, int maxLength);
 
   default Optional<byte[]> readFile(String name) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.isoproof.history.HistoryFormatException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,7 +81,11 @@ public final class FileDisk implements Disk, AutoCloseable {
           Path file = directory.resolve(name);
           try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
             byte[] bytes = new byte[(int) Math.min(maxLength, Files.size(file))];
-            input.readFully(bytes);
+            try {
+              input.readFully(bytes);
+            } catch (IOException e) {
+              throw new HistoryFormatException("its contents are unreadable: " + e, e);
+            }
             return Optional.of(bytes);
           } catch (NoSuchFileException _) {
             return Optional.empty();

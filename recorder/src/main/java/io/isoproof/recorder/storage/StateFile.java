@@ -2,6 +2,7 @@ package io.isoproof.recorder.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.codec.Checksums;
 import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
@@ -12,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +38,7 @@ final class StateFile {
     this.membership = membership;
     identity = RunLayout.formatIdentity(membership, runId, VERSION);
     state =
-        disk.readFile(NAME)
-            .filter(StateFile::hasValidChecksum)
+        readIntactFile()
             .map(this::decodeState)
             .orElseGet(() -> DurableState.createInitial(membership.recorderCount()));
   }
@@ -60,7 +61,7 @@ final class StateFile {
 
   /** Rewrites the file from memory if it is missing or corrupt. */
   void repairIfDamaged() {
-    if (disk.readFile(NAME).filter(StateFile::hasValidChecksum).isEmpty()) {
+    if (readIntactFile().isEmpty()) {
       saveState(state);
     }
   }
@@ -70,6 +71,15 @@ final class StateFile {
     disk.deleteFile(RunLayout.MEMBERSHIP_FILE);
     if (state.complete()) {
       saveState(state.withDamage());
+    }
+  }
+
+  private Optional<byte[]> readIntactFile() {
+    try {
+      return disk.readFile(NAME).filter(StateFile::hasValidChecksum);
+    } catch (HistoryFormatException e) {
+      LOGGER.warn("The state file is unreadable and will be rebuilt: {}", e.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -47,6 +47,7 @@ public final class QuorumWriter implements StateMachine {
 
   private final BitSet answeredRecorders = new BitSet();
   private final long[] sortedLengths;
+  private final long[] sortedIntervalNanos;
   private CrashVector vector;
   private long recordedLength;
   private long recordedInvocationCount;
@@ -72,6 +73,7 @@ public final class QuorumWriter implements StateMachine {
     recorders =
         endpoints.stream().map(endpoint -> new RecorderProgress(endpoint, sendNanos)).toList();
     sortedLengths = new long[recorders.size()];
+    sortedIntervalNanos = new long[recorders.size()];
     vector = CrashVector.createInitial(recorders.size());
   }
 
@@ -202,14 +204,16 @@ public final class QuorumWriter implements StateMachine {
     }
   }
 
+  /**
+   * Selects the shortest interval that a majority accepts, so that no minority slows the writer.
+   */
   private void updateBatchInterval() {
-    long longestNanos = 0;
-    for (RecorderProgress recorder : recorders) {
-      longestNanos = Math.max(longestNanos, recorder.batchIntervalNanos);
-    }
-    if (longestNanos != batchIntervalNanos) {
-      batchIntervalNanos = longestNanos;
-      listener.onBatchInterval(Duration.ofNanos(longestNanos));
+    Arrays.setAll(sortedIntervalNanos, i -> recorders.get(i).batchIntervalNanos);
+    Arrays.sort(sortedIntervalNanos);
+    long majorityNanos = sortedIntervalNanos[Quorums.getMajoritySize(recorders.size()) - 1];
+    if (majorityNanos != batchIntervalNanos) {
+      batchIntervalNanos = majorityNanos;
+      listener.onBatchInterval(Duration.ofNanos(majorityNanos));
     }
   }
 

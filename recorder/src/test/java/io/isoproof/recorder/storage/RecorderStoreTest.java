@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store on a real directory. */
 final class RecorderStoreTest {
@@ -112,6 +115,28 @@ final class RecorderStoreTest {
 
     assertThat(store.getState().complete()).isFalse();
     assertThat(copyMissingBatches(peer, store)).isOne();
+    assertThat(readAllBatches("a")).containsExactlyInAnyOrderElementsOf(readAllBatches("peer"));
+  }
+
+  /** A directory opens like a file, and every read of it fails. */
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".log"})
+  void unreadableFileIsQuarantinedAndFetchedAgain(String suffix) throws IOException {
+    RecorderStore peer = createFilledStore("peer", 1, 200);
+    createFilledStore("a", 1, 200);
+    String name =
+        disks.get("a").listFiles().stream()
+            .filter(file -> file.endsWith(suffix))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    Files.delete(root.resolve("a").resolve(name));
+    Files.createDirectories(root.resolve("a").resolve(name).resolve("entry"));
+
+    RecorderStore store = openStore("a");
+
+    assertThat(store.getState().complete()).isFalse();
+    assertThat(disks.get("a").listFiles()).contains(name + ".damaged").doesNotContain(name);
+    copyMissingBatches(peer, store);
     assertThat(readAllBatches("a")).containsExactlyInAnyOrderElementsOf(readAllBatches("peer"));
   }
 

@@ -38,6 +38,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
   private CrashVector vector = TestVectors.createVector(1, 1, 1);
   private long acknowledgedCount;
   private FlowControl flowControl = new FlowControl(1, 0, 0);
+  private Duration batchInterval = Duration.ZERO;
   private Reason failure;
 
   @Override
@@ -48,6 +49,11 @@ final class QuorumWriterTest implements StreamWriter.Listener {
   @Override
   public void onFailed(RecordingException exception) {
     failure = exception.getReason();
+  }
+
+  @Override
+  public void onBatchInterval(Duration interval) {
+    batchInterval = interval;
   }
 
   @BeforeEach
@@ -79,6 +85,16 @@ final class QuorumWriterTest implements StreamWriter.Listener {
 
     receiveReply(2, STORED, 1);
     assertThat(acknowledgedCount).isOne();
+  }
+
+  @Test
+  void batchIntervalAppliesOnlyIfNoMajorityAcceptsAShorterOne() {
+    flowControl = new FlowControl(1, 0, 5_000_000);
+    receiveReply(2, STORED, 0);
+    assertThat(batchInterval).isZero();
+
+    receiveReply(1, STORED, 0);
+    assertThat(batchInterval).hasMillis(5);
   }
 
   @Test
