@@ -250,7 +250,11 @@ public final class RecorderSupervisor {
 
   /** Returns why the workload must end. Low space still leaves room for the final sweep. */
   public Optional<String> findWorkloadStopReason() {
-    return findRecordingFailure().or(() -> findSpaceShortage(SpaceShortage::endsWorkload));
+    return findRecordingFailure()
+        .or(
+            () ->
+                findSpaceShortage(
+                    SpaceShortage::endsWorkload, shortage -> !shortage.hasSpaceForWorkload()));
   }
 
   /** Returns whether the test's {@code recording.max-size} leaves no space on a majority. */
@@ -259,7 +263,13 @@ public final class RecorderSupervisor {
   }
 
   private Optional<String> findSpaceShortage(Predicate<SpaceShortage> lacksSpace) {
-    return shortages.stream().anyMatch(lacksSpace)
+    return findSpaceShortage(lacksSpace, lacksSpace);
+  }
+
+  /** Finds a shortage if one recorder {@code isLasting}, and no active majority has space. */
+  private Optional<String> findSpaceShortage(
+      Predicate<SpaceShortage> isLasting, Predicate<SpaceShortage> lacksSpace) {
+    return shortages.stream().anyMatch(isLasting)
             && !holdsForMajority(
                 status -> isActive(status) && !lacksSpace.test(shortages.get(status.index())))
         ? Optional.of("the recorders are out of disk space")

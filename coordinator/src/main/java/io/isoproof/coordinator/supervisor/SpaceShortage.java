@@ -58,6 +58,11 @@ final class SpaceShortage {
     return endsWorkload;
   }
 
+  /** A full disk ends no workload by itself, but cannot stand in for one that does. */
+  boolean hasSpaceForWorkload() {
+    return !endsWorkload && fullSinceMillis == null;
+  }
+
   /** Returns whether the recorder refuses workers, and cannot be expected to accept them again. */
   boolean endsRecording() {
     return endsRecording;
