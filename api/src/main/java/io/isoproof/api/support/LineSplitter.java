@@ -6,24 +6,40 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes each line of UTF-8 text to a consumer, without its line feed. An overlong line is
- * discarded, with an exception after which writing can continue. Owned by one thread at a time.
+ * discarded, with an exception after which writing can continue, unless another stream takes it.
+ * Owned by one thread at a time.
  */
 public final class LineSplitter extends OutputStream {
-  private static final int MAX_LINE_BYTES = 16 << 20;
+  public static final int MAX_LINE_BYTES = 16 << 20;
 
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
-
   private final Consumer<String> consumer;
+  private final OverflowHandler overflowHandler;
 
-  /** Whether the rest of an overlong line is still to come. */
-  private boolean discardsLine;
+  /** Takes the rest of an overlong line, if that is still to come. */
+  private @Nullable OutputStream overflow;
+
+  /** Receives the lines that exceed {@link #MAX_LINE_BYTES}. */
+  public interface OverflowHandler {
+    /** Returns a stream for one whole line, which is closed at the line's end. */
+    OutputStream openLine() throws IOException;
+  }
 
   public LineSplitter(Consumer<String> consumer) {
+    this(
+        consumer,
+        () -> {
+          throw new IOException("a line is longer than " + MAX_LINE_BYTES + " bytes");
+        });
+  }
 
+  public LineSplitter(Consumer<String> consumer, OverflowHandler overflowHandler) {
     this.consumer = consumer;
+    this.overflowHandler = overflowHandler;
   }
 
   @Override
@@ -36,22 +52,30 @@ public final class LineSplitter extends OutputStream {
     int start = offset;
     for (int index = offset; index < offset + length; index++) {
       if (bytes[index] == '\n') {
-        if (!discardsLine) {
-          line.write(bytes, start, index - start);
+        getTarget().write(bytes, start, index - start);
+        if (overflow == null) {
           emitLine();
+        } else {
+          overflow.close();
+          overflow = null;
         }
-        discardsLine = false;
         start = index + 1;
       }
     }
-    if (!discardsLine) {
-      line.write(bytes, start, offset + length - start);
-    }
+    getTarget().write(bytes, start, offset + length - start);
     if (line.size() > MAX_LINE_BYTES) {
-      line.reset();
-      discardsLine = true;
-      throw new IOException("a line is longer than " + MAX_LINE_BYTES + " bytes");
+      try {
+        overflow = OutputStream.nullOutputStream(); // Remains if the handler refuses the line.
+        overflow = overflowHandler.openLine();
+        line.writeTo(overflow);
+      } finally {
+        line.reset();
+      }
     }
+  }
+
+  private OutputStream getTarget() {
+    return overflow == null ? line : overflow;
   }
 
   private void emitLine() {

@@ -23,6 +23,7 @@ final class ProofFormatter {
   private static final int MAX_UNABBREVIATED_COUNT = 8;
   private static final int MAX_UNCITED_OPERATION_COUNT = 64;
   private static final int TRAILING_ELEMENT_COUNT = 3;
+  private static final int MAX_OCCURRENCE_COUNT = 3;
 
   private final List<ProofTransaction> transactions;
   private final Map<Long, Integer> indexesByRank = new HashMap<>();
@@ -124,16 +125,22 @@ final class ProofFormatter {
     };
   }
 
-  /** Formats a list; of a long one, only the first element, the witnesses and the last elements. */
+  /**
+   * Formats a list; of a long one, only the first element, the first occurrences of each witness
+   * and the last elements.
+   */
   private static Sentence formatList(List<String> elements, Collection<String> witnesses) {
     List<Span> spans = new ArrayList<>(List.of(new Span(Span.Kind.VALUE, "[")));
+    Map<String, Integer> countsByWitness = new HashMap<>();
     boolean previousShown = false;
     for (int index = 0; index < elements.size(); index++) {
       boolean shown =
           elements.size() <= MAX_UNABBREVIATED_COUNT
               || index == 0
               || index >= elements.size() - TRAILING_ELEMENT_COUNT
-              || witnesses.contains(elements.get(index));
+              || (witnesses.contains(elements.get(index))
+                  && countsByWitness.merge(elements.get(index), 1, Integer::sum)
+                      <= MAX_OCCURRENCE_COUNT);
       if (shown) {
         if (index > 0) {
           spans.add(new Span(Span.Kind.VALUE, ", "));

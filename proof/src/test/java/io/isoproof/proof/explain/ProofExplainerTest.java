@@ -74,6 +74,16 @@ class ProofExplainerTest {
   }
 
   @Test
+  void showsOnlyTheFirstOccurrencesOfARepeatedWitness() {
+    Proof proof =
+        createProof(
+            "r70" + "3".repeat(1_000) + "789", new Claim.GarbageRead(new ReadReference(0, 0), "3"));
+
+    assertThat(ProofExplainer.explainProof(proof).toPlainText())
+        .contains("read(7) = [0, 3, 3, 3, ..., 7, 8, 9]");
+  }
+
+  @Test
   void treatsPlaceholdersAndControlCharactersInValuesAsText() {
     Sentence sentence =
         Sentence.fromTemplate("{} and {}", new Span(Span.Kind.KEY, "{}\u001b[2J\n"), 1);

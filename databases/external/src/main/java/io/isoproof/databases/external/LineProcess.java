@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * A shell command that exchanges lines on its standard streams. Each stream has a thread of its
@@ -45,10 +44,20 @@ final class LineProcess {
     threads.start(this::writeLines);
     Thread outputReader =
         threads.start(
-            () -> readLines(process.getInputStream(), listener::acceptOutputLine, listener));
+            () ->
+                readLines(
+                    process.getInputStream(),
+                    new LineSplitter(
+                        listener::acceptOutputLine,
+                        () -> new ReplyAbbreviator(listener::acceptOutputLine)),
+                    listener));
     Thread errorReader =
         threads.start(
-            () -> readLines(process.getErrorStream(), listener::acceptErrorLine, listener));
+            () ->
+                readLines(
+                    process.getErrorStream(),
+                    new LineSplitter(listener::acceptErrorLine),
+                    listener));
     Thread.startVirtualThread(() -> reportExit(List.of(outputReader, errorReader), listener));
   }
 
@@ -72,10 +81,9 @@ final class LineProcess {
   }
 
   /** Unlike {@code BufferedReader.readLine}, this has a limit on the length of a line. */
-  private static void readLines(InputStream stream, Consumer<String> consumer, Listener listener) {
-
+  private static void readLines(InputStream stream, LineSplitter lines, Listener listener) {
     try (stream;
-        OutputStream lines = new LineSplitter(consumer)) {
+        lines) {
       stream.transferTo(lines);
     } catch (IOException e) {
       listener.acceptFailure("has unreadable output: " + e.getMessage());

@@ -68,6 +68,24 @@ class ExternalPluginTest {
     assertThat(database.findPrimaries()).containsExactly(NODES.getLast());
   }
 
+  @Test
+  void overlongReplyKeepsTheStartOfItsCorruptList() throws Exception {
+    openDatabase("reply.update(reads=[[7777777777777] * 1500000, [5]], transactionId='t7')");
+    MicroOperation.Read corrupt = new MicroOperation.Read(FAULTY_KEY);
+    MicroOperation.Read intact = new MicroOperation.Read(2);
+    Transaction transaction = new Transaction(List.of(corrupt, intact), NODES.getFirst());
+    Client client = openClient(LONG_TIMEOUT);
+
+    client.executeTransaction(transaction);
+
+    assertThat(corrupt.getResult())
+        .hasSize(ReplyAbbreviator.MAX_ELEMENT_COUNT)
+        .startsWith(7777777777777L);
+    assertThat(intact.getResult()).containsExactly(5);
+    assertThat(transaction.getDatabaseTransactionId()).isEqualTo("t7");
+    assertThat(readProcessId(client, 2)).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
