@@ -30,11 +30,28 @@ record SavedRun(
       for (Path stateDirectory :
           DurableFiles.listDirectory(runDirectory.resolve(RunDirectory.AGENTS))) {
         if (existsIn(stateDirectory)) {
-          runs.add(DurableFiles.readJson(stateDirectory.resolve(FILE_NAME), SavedRun.class));
+          runs.add(readFile(stateDirectory).followMove(runDirectory));
         }
       }
     }
     return runs;
+  }
+
+  private static SavedRun readFile(Path stateDirectory) throws IOException {
+    return DurableFiles.readJson(stateDirectory.resolve(FILE_NAME), SavedRun.class);
+  }
+
+  /**
+   * Returns this run as it lies in {@code runDirectory}. A mere copy keeps the original's location,
+   * whose lock shows whether an agent still serves the run.
+   */
+  private SavedRun followMove(Path runDirectory) throws IOException {
+    Path storedLocation = resolveStateDirectory();
+    if (existsIn(storedLocation) && readFile(storedLocation).run.runId().equals(run.runId())) {
+      return this;
+    }
+    Path directory = configuration.ownerPid() == null ? runDirectory.resolve("..") : runDirectory;
+    return new SavedRun(configuration.withDirectory(directory), run, usesSecrets, ended);
   }
 
   static boolean existsIn(Path stateDirectory) {

@@ -173,6 +173,13 @@ public record AgentConfiguration(
         AgentConfiguration.class);
   }
 
+  public AgentConfiguration withDirectory(Path newDirectory) {
+    return YAML.convertValue(
+            YAML.<ObjectNode>valueToTree(this).put("directory", newDirectory.toString()),
+            AgentConfiguration.class)
+        .withDatabaseOptions(databaseOptions);
+  }
+
   public @Nullable Path resolveCredentials() {
     return credentials == null ? null : Path.of(credentials);
   }
