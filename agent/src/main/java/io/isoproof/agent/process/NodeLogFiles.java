@@ -15,7 +15,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
 /** The nodes' output, and the log files that their plugin names. Thread-safe. */
@@ -43,24 +46,41 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
   }
 
   /**
-   * Copies the node's log files to {@code logs/NAME.FILE}, and redacts all of its logs.
+   * Copies the node's log files to {@code logs/NAME.FILE}, or {@code logs/NAME.N.FILE} if several
+   * have one name, and redacts all of its logs. Rotated files outside the node's directory are left
+   * out, because they may be much older than the run.
    *
    * @throws IOException after all files were tried, if one failed
    */
   void copyLogFiles(String name) throws IOException {
-    SecretRedactor redactor = settings.createRedactor();
+    storeLogs(runDirectory, name, listLogFiles(name), settings.createRedactor());
+  }
+
+  static void storeLogs(
+      RunDirectory runDirectory, String name, List<Path> logFiles, SecretRedactor redactor)
+      throws IOException {
     List<IOException> failures = new ArrayList<>();
-    Path output = resolveOutput(name);
+    Path output = runDirectory.resolveLog(name);
     storeLog(redactor, output, output, failures);
-    for (Path logFile : listLogFiles(name)) {
-      for (Path source : LogPaths.expandPath(logFile)) {
-        storeLog(
-            redactor, source, output.resolveSibling(name + "." + source.getFileName()), failures);
+    Path nodeDirectory = runDirectory.resolveNode(name);
+    Set<Path> sources = new LinkedHashSet<>();
+    for (Path logFile : logFiles) {
+      LogPaths.expandPath(logFile).forEach(file -> sources.add(file.normalize()));
+      LogPaths.listAllFiles(logFile).stream()
+          .map(Path::normalize)
+          .filter(file -> file.startsWith(nodeDirectory))
+          .forEach(sources::add);
+    }
+    sources.remove(output);
+    Set<Path> targets = new HashSet<>(Set.of(output));
+    for (Path source : sources) {
+      Path target = output.resolveSibling(name + "." + source.getFileName());
+      for (int number = 2; !targets.add(target); number++) {
+        target = output.resolveSibling(name + "." + number + "." + source.getFileName());
       }
-      for (Path source : LogPaths.listAllFiles(logFile)) {
-        if (source.normalize().startsWith(runDirectory.resolveNode(name))) {
-          storeLog(redactor, source, source, failures);
-        }
+      storeLog(redactor, source, target, failures);
+      if (source.startsWith(nodeDirectory)) {
+        storeLog(redactor, source, source, failures);
       }
     }
     if (!failures.isEmpty()) {
