@@ -27,13 +27,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Removes secrets from text, also where JSON, a string literal or a URL has escaped their
- * characters. Each line of a secret counts as a secret, because logs are redacted line by line.
- * Immutable.
+ * Removes secrets from text, also where JSON, XML, SQL, a shell, a string literal or a URL has
+ * escaped their characters. Each line of a secret counts as a secret, because logs are redacted
+ * line by line. Immutable.
  */
 public final class SecretRedactor {
   private static final String ESCAPED_CHARACTER =
-      "(?:\\\\{1,4}(?:u\\p{XDigit}{4}|x\\p{XDigit}{2}|t)|%\\p{XDigit}{2}){1,4}|\\+";
+      "(?:\\\\{1,4}(?:u\\p{XDigit}{4}|x\\p{XDigit}{2}|t)|%\\p{XDigit}{2}|&#?\\w{2,6};){1,4}|\\+";
+
+  /** SQL and CSV double a quote, and a shell ends its string around one. */
+  private static final String ESCAPED_QUOTE = "[\"'\\\\]{1,8}";
 
   private final List<Pattern> patterns;
 
@@ -70,12 +73,17 @@ public final class SecretRedactor {
         secret
             .codePoints()
             .mapToObj(Character::toString)
-            .map(
-                character ->
-                    character.matches("\\w")
-                        ? character
-                        : "(?:" + ESCAPED_CHARACTER + "|\\\\{0,4}" + Pattern.quote(character) + ")")
+            .map(SecretRedactor::formatCharacterPattern)
             .collect(Collectors.joining()));
+  }
+
+  private static String formatCharacterPattern(String character) {
+    if (character.matches("\\w")) {
+      return character;
+    }
+    String literal =
+        character.matches("[\"']") ? ESCAPED_QUOTE : "\\\\{0,4}" + Pattern.quote(character);
+    return "(?:" + ESCAPED_CHARACTER + "|" + literal + ")";
   }
 
   public boolean hasSecrets() {

@@ -58,4 +58,19 @@ class SecretRedactorTest {
     assertThat(file)
         .hasContent("start\n[redacted: a line is longer than 16777216 bytes]\nend [redacted]\n");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "it''s \"me",
+        "it's \"\"me",
+        "it''''s \"me",
+        "it'\\''s \"me",
+        "it'\"'\"'s \"me",
+        "it&#39;s &quot;me"
+      })
+  void redactsQuotesAsSqlCsvShellsAndXmlEscapeThem(String form) {
+    assertThat(new SecretRedactor(List.of("it's \"me")).redactSecrets("PASSWORD '" + form + "'"))
+        .isEqualTo("PASSWORD '[redacted]'");
+  }
 }

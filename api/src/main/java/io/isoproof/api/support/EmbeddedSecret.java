@@ -1,7 +1,11 @@
 package io.isoproof.api.support;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A password or key inside a longer option value, such as a query string, a URL or a command.
@@ -11,37 +15,67 @@ import java.util.regex.Pattern;
 public record EmbeddedSecret(String name, String value) {
   /** The end of a parameter's name. A name such as {@code password-file} does not match. */
   private static final String NAME_SUFFIX =
-      "(?:password[0-9]?|passwd|passphrase|[_-]pwd|secret|(?:secret|api|access|account)[_-]?key"
-          + "|(?:session|access|api|auth|bearer|refresh|security)[_-]?token|sst[_-]auth|requirepass|masterauth)";
+      "(?:password[0-9]?|passwd|passphrase|(?-i:_PASS)|[_-]pwd|(?<=[;&?])pwd|secret"
+          + "|(?:secret|api|access|account)[_-]?key|(?<!(?:cluster|initial)[_-])token"
+          + "|sst[_-]auth|requirepass|masterauth)";
 
   /**
    * Excludes switches, and references to a value: {@code $NAME}, {@code $(command)}, {@code %s}.
    */
   private static final String NOT_LITERAL =
-      "(?![\"']?(?:(?:on|off|true|false|yes|no|null|0|1)(?![^\\s&,;\"'}])|\\$(?:(?-i:[A-Z0-9_]++)\\b|[{(])|%s))";
+      "(?!(?:\\\\?[\"'])?(?:(?:on|off|true|false|yes|no|null|0|1)(?![^\\s&,;\"'}])|\\$(?:(?-i:[A-Z0-9_]++)\\b|[{(])|%s))";
 
-  private static final String VALUE = NOT_LITERAL + "[\"']?([^\\s&\"']++)";
+  private static final String VALUE_START = NOT_LITERAL + "(?=[^\\s&\"']|[\"'][^\\s\"'])";
 
-  private static final List<Pattern> PATTERNS =
+  /** Each match ends where the value starts. */
+  private static final List<Pattern> PARAMETER_PATTERNS =
       List.of(
           // NAME=VALUE, or NAME: VALUE as in JSON and YAML.
           Pattern.compile(
-              "(?i)(?<![\\w/-])([\\w-]*" + NAME_SUFFIX + ")[\"']?(?:=| += *| *: *)" + VALUE),
+              "(?i)(?<![\\w/-])([\\w-]*"
+                  + NAME_SUFFIX
+                  + ")(?:\\\\?[\"'])?(?:=| += *| *: *)"
+                  + VALUE_START),
           // --NAME VALUE
           Pattern.compile(
               "(?i)(?<![\\w-])(--(?!no-|skip-|ask-)[\\w-]*"
                   + NAME_SUFFIX
-                  + ") ++(?![-<>|;\\\\])"
-                  + VALUE),
-          // SCHEME://USER:VALUE@HOST
-          Pattern.compile("(?<!\\w)(\\w++://[^\\s:/@]*+):" + NOT_LITERAL + "([^\\s/]+)@"));
+                  + ") ++(?![-<>|;]|\\\\\\s)"
+                  + VALUE_START));
 
-  /** Returns the secrets in {@code text}, recognized by the names of their parameters. */
+  /** SCHEME://USER:VALUE@HOST */
+  private static final Pattern URL_PATTERN =
+      Pattern.compile("(?<!\\w)(\\w++://[^\\s:/@]*+):" + NOT_LITERAL + "([^\\s/]+)@");
+
+  /**
+   * Returns the secrets in {@code text}, recognized by the names of their parameters. If a value
+   * depends on the syntax of {@code text}, which is unknown, each possible value is returned.
+   */
   public static List<EmbeddedSecret> findSecrets(String text) {
-    return PATTERNS.stream()
-        .flatMap(pattern -> pattern.matcher(text).results())
-        .map(match -> new EmbeddedSecret(match.group(1), match.group(2)))
+    Stream<EmbeddedSecret> parameters =
+        PARAMETER_PATTERNS.stream()
+            .flatMap(pattern -> pattern.matcher(text).results())
+            .flatMap(
+                match ->
+                    ParameterValues.listValues(text, match.start(), match.end()).stream()
+                        .map(value -> new EmbeddedSecret(match.group(1), value)));
+    Stream<EmbeddedSecret> urls =
+        URL_PATTERN
+            .matcher(text)
+            .results()
+            .map(match -> new EmbeddedSecret(match.group(1), match.group(2)));
+    return Stream.concat(parameters, urls)
+        .flatMap(secret -> Stream.of(secret, secret.decodePercentEscapes()))
+        .distinct()
         .toList();
+  }
+
+  private EmbeddedSecret decodePercentEscapes() {
+    try {
+      return new EmbeddedSecret(name, URLDecoder.decode(value.replace("+", "%2B"), UTF_8));
+    } catch (IllegalArgumentException _) {
+      return this;
+    }
   }
 
   /** Omits the value. */

@@ -3,6 +3,7 @@ package io.isoproof.api.support;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbeddedSecretTest {
@@ -12,6 +13,10 @@ class EmbeddedSecretTest {
         "sslmode=require&sslpassword=0nly-me&sslkey=/key",
         "PASSWORD=0nly-me",
         "authToken=0nly-me",
+        "token=0nly-me",
+        "VAULT_TOKEN=0nly-me",
+        "DB_PASS=0nly-me",
+        "Server=db;Pwd=0nly-me",
         "AccountKey=0nly-me",
         "trustStorePassword=0nly-me",
         "credentialType=AWS-IAM&secretKey=0nly-me",
@@ -36,6 +41,8 @@ class EmbeddedSecretTest {
         "--default-authentication-plugin=mysql_native_password --port 1",
         "psql --no-password scratch",
         "PGPASSWORD= exec client",
+        "PGPASSWORD=; client --password=''",
+        "cd /data; PWD=/data cassandra -Dcassandra.initial_token=42",
         "etcd --initial-cluster-token test --listen-peer-urls http://host:2380",
         "redis-server --requirepass \"$ISOPROOF_PASSWORD\"",
         "PGPASSWORD=$(cat file) client redis://tester:${password}@db",
@@ -44,5 +51,31 @@ class EmbeddedSecretTest {
       })
   void ignoresReferencesSwitchesAndOtherParameters(String text) {
     assertThat(EmbeddedSecret.findSecrets(text)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          export DB_PASSWORD=0nly-me; exec server => 0nly-me
+          DB_PASSWORD=0nly,me;exec server => 0nly,me
+          (DB_PASSWORD=0nly-me)|tee => 0nly-me
+          password=0nly;me&user=tester => 0nly;me
+          password=first;token=0nly-me => 0nly-me
+          {password: 0nly-me, user: tester} => 0nly-me
+          --password "0nly me & you" --quiet => 0nly me & you
+          --password 'it'\\''s me' => it's me
+          PASSWORD 'x' password='it''s me' => it's me
+          {"password": "0nly \\"me"} => 0nly "me
+          PASSWORD=0nly\\ me server => 0nly me
+          sh -c "PASSWORD=\\"0nly me\\" server" => 0nly me
+          sh -c 'PASSWORD=0nly-me' && echo 'done' => 0nly-me
+          docker run -e "PASSWORD=0nly me" image => 0nly me
+          postgresql://tester:0nly%40me@db => 0nly@me
+          """)
+  void findsTheValueThatTheProgramReceives(String text, String expectedValue) {
+    assertThat(EmbeddedSecret.findSecrets(text)).map(EmbeddedSecret::value).contains(expectedValue);
   }
 }

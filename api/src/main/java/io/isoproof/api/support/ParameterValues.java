@@ -1,0 +1,74 @@
+package io.isoproof.api.support;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads a parameter's value from a shell command, a connection string, JSON or YAML. */
+final class ParameterValues {
+  /** These end an unquoted value in some syntaxes, and are part of it in others. */
+  private static final String SEPARATORS = ";,|<>)]}`\"'";
+
+  private static final int MAX_VALUE_COUNT = 16;
+
+  /** A double-quoted string, a single-quoted string, an escaped character or a plain one. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "\"((?:[^\"\\\\]|\\\\.|\"\")*+)\"|'((?:[^'\\\\]|\\\\.|'')*+)'|\\\\(\\W)|([^\\s&])",
+          Pattern.DOTALL);
+
+  private ParameterValues() {}
+
+  /**
+   * Returns each value that the parameter can have, without quotes and escapes.
+   *
+   * @param nameIndex the index in {@code text} at which the parameter's name starts
+   * @param valueIndex the index at which its value starts
+   */
+  static List<String> listValues(String text, int nameIndex, int valueIndex) {
+    List<String> values = new ArrayList<>();
+    String rest = text.substring(valueIndex);
+    // An outer string escapes the quotes of the command that it holds.
+    addWordPrefixes(rest.startsWith("\\\"") ? rest.replace("\\\"", "\"") : rest, values);
+    // "NAME=VALUE", where the value may have spaces.
+    char previous = nameIndex == 0 ? ' ' : text.charAt(nameIndex - 1);
+    if ((previous == '"' || previous == '\'')
+        && text.lastIndexOf(previous, valueIndex) == nameIndex - 1
+        && rest.indexOf(previous) > 0) {
+      values.add(rest.substring(0, rest.indexOf(previous)));
+    }
+    return values.stream().filter(value -> !isOnlySeparators(value)).toList();
+  }
+
+  /** Adds the first word of {@code text}, and its part before each separator. */
+  private static void addWordPrefixes(String text, List<String> values) {
+    StringBuilder value = new StringBuilder();
+    Matcher token = TOKEN.matcher(text);
+    boolean followsQuote = false;
+    for (int index = 0; token.region(index, text.length()).lookingAt(); index = token.end()) {
+      String plain = token.group(4);
+      if (followsQuote && plain != null && isOnlySeparators(plain)) {
+        break;
+      }
+      if (isOnlySeparators(text.substring(index, index + 1)) && values.size() < MAX_VALUE_COUNT) {
+        values.add(value.toString());
+      }
+      followsQuote = token.group(1) != null || token.group(2) != null;
+      if (token.group(1) != null) {
+        value.append(token.group(1).replaceAll("\\\\([\"\\\\$`/])|\"(\")", "$1$2"));
+      } else if (token.group(2) != null) {
+        value.append(token.group(2).replaceAll("[\\\\']'", "'"));
+      } else if (plain == null) {
+        value.append(token.group(3));
+      } else if (!plain.equals("\"") && !plain.equals("'")) {
+        value.append(plain);
+      }
+    }
+    values.add(value.toString());
+  }
+
+  private static boolean isOnlySeparators(String text) {
+    return text.chars().allMatch(character -> SEPARATORS.indexOf(character) >= 0);
+  }
+}
