@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.history.digest.ReleasedDigests;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.storage.Membership;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -64,6 +65,20 @@ class StoredRunTest {
     if (exitCode != 0) {
       runCommand(0, "verify", "--history", run, expected.resolve("proofs"));
     }
+  }
+
+  /** Without a seal, nothing shows that the copies have not all lost an end with anomalies. */
+  @ParameterizedTest
+  @CsvSource({"valid, 2", "lost-write, 1"})
+  void unsealedRunAndItsExportCanFailButNotPass(String name, int exitCode) throws Exception {
+    Path run = extractArchive(name, directory);
+    Files.delete(run.resolve("recorders/r1/seal"));
+    Files.write(run.resolve("recorders/r1/membership"), new Membership(0, 1).toBytes());
+    assertThat(RunHistory.findGaps(run)).isEmpty();
+
+    runCommand(exitCode, "check", run);
+    Path export = Files.writeString(directory.resolve("history.edn"), runCommand(0, "export", run));
+    runCommand(exitCode, "check", export, "--consistency-models=snapshot-isolation");
   }
 
   @Test

@@ -61,6 +61,8 @@ public final class RunLog {
   /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
   private boolean hasMeasuredEarlyEnd;
 
+  private boolean lacksSeal;
+
   /** The time of the current coordinator's last sample or phase, on its own wall clock. */
   private @Nullable Long progressTimeMillis;
 
@@ -81,7 +83,14 @@ public final class RunLog {
 
   /** Replays a history's control streams. The log of an imported history has no run start. */
   public static RunLog readFromHistory(HistorySource history) {
-    return new RunLog(ControlStreams.readRecords(history));
+    RunLog log = new RunLog(ControlStreams.readRecords(history));
+    log.lacksSeal = history.lacksSeal();
+    return log;
+  }
+
+  /** Returns whether the log was read from a history that {@link HistorySource#lacksSeal}. */
+  public boolean lacksSeal() {
+    return lacksSeal;
   }
 
   private void applyRecord(ControlRecord record) {

@@ -47,7 +47,10 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
                 .map(Finding::createUnknown)
                 .stream()
                 .toList()
-            : run.listFindings(log);
+            : Stream.concat(
+                    run.listFindings(log).stream(),
+                    findMissingSeal(log).map(Finding::createUnknown).stream())
+                .toList();
     RunOutcome.Kind kind =
         result.verdict() == Verdict.UNKNOWN
             ? RunOutcome.Kind.UNKNOWN
@@ -66,7 +69,8 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
   }
 
   /**
-   * Returns the record with which an export cannot be valid if its sweep failed or found a loss.
+   * Returns the record with which an export cannot be valid if its sweep failed or found a loss, or
+   * if its run is not sealed.
    */
   public static Optional<ControlRecord.DurabilityUndecided> summarizeDurability(RunLog log) {
     return log.listSweeps().stream()
@@ -76,7 +80,15 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
                     Stream.ofNullable(sweep.lostKey()).map(ClusterOutcome::describeUnprovenLoss),
                     Stream.ofNullable(sweep.failure()).map(ClusterOutcome::describeSweepFailure)))
         .findFirst()
+        .or(() -> findMissingSeal(log))
         .map(ControlRecord.DurabilityUndecided::new)
         .or(log::findUndecidedDurability);
+  }
+
+  private static Optional<String> findMissingSeal(RunLog log) {
+    return log.lacksSeal()
+        ? Optional.of(
+            "The history is not sealed, so its end may be missing. 'isoproof heal' finishes the run.")
+        : Optional.empty();
   }
 }
