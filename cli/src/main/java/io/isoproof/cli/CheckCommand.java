@@ -5,6 +5,7 @@ import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.Quantities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -236,7 +237,7 @@ final class CheckCommand implements Callable<Integer> {
     }
     for (int index = 0; index < paths.size(); index++) {
       Path outputDirectory = resolveOutputDirectory(directory, index);
-      if (OutputDirectories.holdsRun(outputDirectory)
+      if (ReportDirectory.holdsRun(outputDirectory)
           && !isSameFile(outputDirectory, paths.get(index))) {
         throw new BadInputException(
             "--directory %s is a run, and the results of %s would replace its own. Name another directory."

@@ -7,6 +7,7 @@ import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.CellResult;
 import io.isoproof.report.MergedReport;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.state.RunFiles;
@@ -106,7 +107,7 @@ record DividedRun(Path directory, RunManifest manifest) {
         reason = FileErrors.createBadInput(cellDirectory, exception).getMessage() + ".";
       }
     }
-    if (outputDirectory != null && OutputDirectories.holdsRun(outputDirectory)) {
+    if (outputDirectory != null && ReportDirectory.holdsRun(outputDirectory)) {
       return CellResult.readResult(
           cell, new RunFiles(outputDirectory), RunOutcome.Kind.UNKNOWN, reason);
     }

@@ -1,8 +1,6 @@
 package io.isoproof.cli;
 
-import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.output.ReportDirectory;
-import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,10 +8,6 @@ import java.nio.file.Path;
 /** Keeps a command that fails from leaving a passing junit.xml. */
 final class OutputDirectories {
   private OutputDirectories() {}
-
-  static boolean holdsRun(Path directory) {
-    return new RunFiles(directory).hasManifest() || RunHistory.isRunDirectory(directory);
-  }
 
   /**
    * Creates {@code directory}, and replaces a passing result there until the check has its own. A
@@ -33,7 +27,7 @@ final class OutputDirectories {
   /** Deletes an earlier check's report with the verdict valid, but never a run's. */
   static void deleteValidReport(Path directory) {
     try {
-      if (!holdsRun(directory)) {
+      if (!ReportDirectory.holdsRun(directory)) {
         ReportDirectory.deleteValidReport(directory);
       }
     } catch (IOException exception) {

@@ -133,7 +133,9 @@ final class RunCommand implements Callable<Integer> {
     try {
       return executeRun();
     } catch (RuntimeException e) {
-      if (directory != null && !dryRun && Files.exists(directory.resolve(JunitXml.FILE_NAME))) {
+      if (directory != null
+          && !dryRun
+          && JunitXml.isOwnSuite(directory.resolve(JunitXml.FILE_NAME))) {
         OutputDirectories.ensureError(
             directory,
             "A later run in this directory did not start. Read that command's error output.");

@@ -62,6 +62,15 @@ public final class JunitXml {
         List.of(new TestCase("the command finishes", Status.ERROR, message, "")));
   }
 
+  /** Returns whether {@code file} is a readable suite that Isoproof wrote. */
+  public static boolean isOwnSuite(Path file) {
+    try {
+      return Files.readString(file).contains("<testsuite name=\"isoproof");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns whether {@code file} exists and has a failure or an error. */
   public static boolean hasProblem(Path file) throws IOException {
     return Files.exists(file) && PROBLEM_ELEMENT.matcher(Files.readString(file)).find();

@@ -5,16 +5,20 @@ import static io.isoproof.report.RunFixture.SERIAL;
 import static io.isoproof.report.RunFixture.WRITE_SKEW;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.isoproof.checker.Verdict;
+import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.proof.verify.ProofVerifier;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -238,5 +242,41 @@ class ReportDirectoryTest {
     assertThat(sample.get("key-count").asInt()).isEqualTo(900);
     assertThat(sample.at("/nodes/0/read-key-count").asInt()).isEqualTo(350);
     assertThat(sample.get("exempt-nodes")).hasToString("[\"n2\"]");
+  }
+
+  @Test
+  void runKeepsTheProofsThatANewReportLacks() throws IOException {
+    Files.createDirectory(directory.resolve("recorders"));
+    new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    assertThat(directory.resolve("earlier-reports")).doesNotExist();
+    JsonNode proof = readJson("proofs/G-single-item-1.json");
+
+    new RunFixture().addTransactions(SERIAL).addGap().writeReport(directory);
+
+    assertThat(directory.resolve("proofs")).isEmptyDirectory();
+    assertThat(readJson("earlier-reports/1/proofs/G-single-item-1.json")).isEqualTo(proof);
+    assertThat(readJson("earlier-reports/1/results.json").get("valid?")).hasToString("false");
+  }
+
+  @Test
+  void reportThatCannotBeWrittenLeavesTheEarlierProofs() throws IOException {
+    CheckReport report = new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
+    String[] names = directory.toFile().list();
+    HistorySource unreadableHistory =
+        (HistorySource)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {HistorySource.class},
+                (_, _, _) -> {
+                  throw new UncheckedIOException(new IOException("Input/output error"));
+                });
+
+    assertThatThrownBy(() -> ReportDirectory.writeReport(report, unreadableHistory, directory))
+        .hasMessageContaining("Input/output error");
+
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder(names);
+    assertThat(readJson("results.json").at("/anomalies/G-single-item/0"))
+        .isEqualTo(readJson("proofs/G-single-item-1.json"));
   }
 }

@@ -84,6 +84,17 @@ class CommandFailureTest {
   }
 
   @Test
+  void refusedRunLeavesTheUsersSuite() throws Exception {
+    String suite = "<testsuite name=\"unit\" failures=\"0\" errors=\"0\"/>";
+    Path file = Files.createDirectory(directory.resolve("out")).resolve("junit.xml");
+    Files.writeString(file, suite);
+
+    assertThat(runScript("\"$0\" run --directory out", 254)).contains("is not empty");
+
+    assertThat(file).hasContent(suite);
+  }
+
+  @Test
   void replayWithoutATestFileNeedsTheDatabaseOfItsRun() throws Exception {
     StoredRunTest.extractArchive("lost-write", directory);
     String replay = "\"$0\" run --dry-run --replay lost-write";

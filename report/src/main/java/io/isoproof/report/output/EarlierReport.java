@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * lists, if they are unchanged. Every other file in the proof directories is the user's.
  */
 record EarlierReport(Path directory, JsonNode results) {
+  private static final String ARCHIVE_DIRECTORY = "earlier-reports";
 
   static EarlierReport readReport(Path directory) throws IOException {
     return new EarlierReport(directory, readDocument(directory.resolve(ResultsJson.FILE_NAME)));
@@ -47,20 +49,66 @@ record EarlierReport(Path directory, JsonNode results) {
     return paths;
   }
 
+  /**
+   * Copies this report to {@code earlier-reports/N} if it proves an anomaly with a proof that is
+   * not among {@code nextProofs}.
+   */
+  void archiveUnlessRepeated(List<ProofFile> nextProofs) throws IOException {
+    Set<String> nextDigests =
+        nextProofs.stream()
+            .filter(file -> provesAnomaly(file.path()))
+            .map(ProofFile::computeDigest)
+            .collect(Collectors.toSet());
+    List<String> paths = listOwnProofs();
+    if (paths.stream()
+        .filter(EarlierReport::provesAnomaly)
+        .allMatch(path -> nextDigests.contains(findListedDigest(path).asText()))) {
+      return;
+    }
+    int number = 1;
+    while (Files.exists(directory.resolve(ARCHIVE_DIRECTORY, Integer.toString(number)))) {
+      number++;
+    }
+    Path archive = directory.resolve(ARCHIVE_DIRECTORY, Integer.toString(number));
+    for (String path :
+        Stream.concat(paths.stream(), Stream.of(HtmlReport.FILE_NAME, ResultsJson.FILE_NAME))
+            .filter(candidate -> Files.exists(directory.resolve(candidate)))
+            .toList()) {
+      Files.createDirectories(archive.resolve(path).getParent());
+      Files.copy(directory.resolve(path), archive.resolve(path));
+    }
+  }
+
+  private static boolean provesAnomaly(String path) {
+    return path.startsWith(ProofFile.DIRECTORY + "/");
+  }
+
   /** Deletes results.json last, because a repetition needs it. */
   void deleteFiles() throws IOException {
     Files.deleteIfExists(directory.resolve(JunitXml.FILE_NAME));
-    for (String path : listPaths()) {
-      if (isOwnProof(path)) {
-        Files.delete(directory.resolve(path));
-      }
+    for (String path : listOwnProofs()) {
+      Files.delete(directory.resolve(path));
     }
     Files.deleteIfExists(directory.resolve(HtmlReport.FILE_NAME));
     Files.deleteIfExists(directory.resolve(ResultsJson.FILE_NAME));
   }
 
+  private List<String> listOwnProofs() throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (String path : listPaths()) {
+      if (isOwnProof(path)) {
+        paths.add(path);
+      }
+    }
+    return paths;
+  }
+
+  private JsonNode findListedDigest(String path) {
+    return results.path(ResultsJson.PROOF_FILES_FIELD).path(path);
+  }
+
   private boolean isOwnProof(String path) throws IOException {
-    JsonNode digest = results.path(ResultsJson.PROOF_FILES_FIELD).path(path);
+    JsonNode digest = findListedDigest(path);
     return digest.isTextual() && hasDigest(path, digest.asText());
   }
 

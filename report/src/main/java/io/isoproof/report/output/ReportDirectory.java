@@ -1,6 +1,8 @@
 package io.isoproof.report.output;
 
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.CheckReport;
@@ -12,12 +14,15 @@ import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextFiles;
 import io.isoproof.report.html.HtmlReport;
 import io.isoproof.report.html.RunIndex;
+import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Writes a report in every format to an output directory, replacing an earlier report there. */
 public final class ReportDirectory {
@@ -28,6 +33,10 @@ public final class ReportDirectory {
    */
   public static CheckReport avoidUserFiles(CheckReport report, Path directory) throws IOException {
     return report.withReservedPaths(EarlierReport.readReport(directory).listUserFiles(report));
+  }
+
+  public static boolean holdsRun(Path directory) {
+    return new RunFiles(directory).hasManifest() || RunHistory.isRunDirectory(directory);
   }
 
   /** Replaces junit.xml with one whose only case has the error {@code message}. */
@@ -73,19 +82,46 @@ public final class ReportDirectory {
     writeFiles(report, () -> HtmlReport.formatReport(report), List.of(), directory);
   }
 
+  /** An earlier report that does not pass stays until every new file has been written. */
   private static void writeFiles(
       Report report, Supplier<String> page, List<ProofFile> proofFiles, Path directory)
       throws IOException {
-    EarlierReport.readReport(directory).deleteFiles();
-    CompletableFuture<String> html = CompletableFuture.supplyAsync(page);
-    CompletableFuture<JsonDocuments.Content> json =
-        CompletableFuture.supplyAsync(report::createJson);
-    writeProofs(proofFiles, directory);
-    TextFiles.replaceFile(directory.resolve(HtmlReport.FILE_NAME), html.join());
-    TextFiles.replaceFile(directory.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
-    TextFiles.replaceFile(directory.resolve(ResultsJson.FILE_NAME), json.join());
+    deleteValidReport(directory);
+    Path staging = Files.createTempDirectory(directory, ".report");
+    try {
+      CompletableFuture<String> html = CompletableFuture.supplyAsync(page);
+      CompletableFuture<JsonDocuments.Content> json =
+          CompletableFuture.supplyAsync(report::createJson);
+      writeProofs(proofFiles, staging);
+      TextFiles.replaceFile(staging.resolve(HtmlReport.FILE_NAME), html.join());
+      TextFiles.replaceFile(staging.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
+      TextFiles.replaceFile(staging.resolve(ResultsJson.FILE_NAME), json.join());
+      replaceReport(proofFiles, staging, directory);
+    } finally {
+      DurableFiles.deleteRecursively(staging);
+    }
     if (report.isRun()) {
       RunIndex.refreshParentIndex(directory);
+    }
+  }
+
+  private static void replaceReport(List<ProofFile> proofFiles, Path staging, Path directory)
+      throws IOException {
+    for (ProofFile file : proofFiles) {
+      Files.createDirectories(directory.resolve(file.path()).getParent());
+    }
+    EarlierReport earlier = EarlierReport.readReport(directory);
+    if (holdsRun(directory)) {
+      earlier.archiveUnlessRepeated(proofFiles);
+    }
+    earlier.deleteFiles();
+    for (String path :
+        Stream.concat(
+                proofFiles.stream().map(ProofFile::path),
+                Stream.of(HtmlReport.FILE_NAME, JunitXml.FILE_NAME, ResultsJson.FILE_NAME))
+            .toList()) {
+      Files.move(
+          staging.resolve(path), directory.resolve(path), StandardCopyOption.REPLACE_EXISTING);
     }
   }
 
