@@ -33,6 +33,7 @@ public record FaultSupport(
         Stream.concat(
                 options.randomFaults().stream(),
                 options.fixedFaults().stream().map(ScheduledFault::specification))
+            .distinct()
             .toList();
     for (FaultSpecification fault : faults) {
       Optional<String> problem = findProblem(fault);

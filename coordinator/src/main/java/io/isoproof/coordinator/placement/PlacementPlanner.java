@@ -66,8 +66,9 @@ public final class PlacementPlanner {
     if (agents.stream().noneMatch(agent -> agent.roles().contains(Role.WORKER))) {
       throw new ConfigurationException("no connected agent allows the role 'worker'.");
     }
-    if (configuration.faults().estimateRandomFaultCount(configuration.duration())
-        > ScheduleOptions.MAX_CELL_FAULT_COUNT / configuration.database().countClusters()) {
+    if (configuration
+        .faults()
+        .exceedsCellLimit(configuration.duration(), configuration.database().countClusters())) {
       throw new ConfigurationException(
           "one coordinator would have more than %d faults. Raise faults.interval, or on a fleet fleet.cells."
               .formatted(ScheduleOptions.MAX_CELL_FAULT_COUNT));

@@ -4,22 +4,54 @@ import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 
 /** Writes a schedule as the {@code faults} section of a test file, for dry runs and replays. */
 public final class ScheduleFormatter {
+  /** The most characters that are written, and that {@code --replay} reads. */
+  static final int MAX_LENGTH = 1 << 29;
+
   private ScheduleFormatter() {}
 
-  public static String formatSchedule(TestConfiguration configuration) {
+  /**
+   * Appends the schedule of {@code configuration} to {@code output}.
+   *
+   * @throws ConfigurationException if it is too long for a replay
+   */
+  public static void writeSchedule(TestConfiguration configuration, Appendable output)
+      throws IOException {
     List<ScheduledFault> schedule = configuration.generateSchedule();
-    return "duration: %s\nseed: %d\nfaults:\n  schedule:%s\n"
+    String header =
+        "duration: %s\nseed: %d\nfaults:\n  schedule:%s\n"
             .formatted(
                 Quantities.formatDuration(configuration.duration()),
                 configuration.seed(),
-                schedule.isEmpty() ? " []" : "")
-        + schedule.stream().map(ScheduleFormatter::formatFault).collect(Collectors.joining());
+                schedule.isEmpty() ? " []" : "");
+    output.append(header);
+    long length = header.length();
+    for (ScheduledFault fault : schedule) {
+      String line = formatFault(fault);
+      length += line.length();
+      if (length > MAX_LENGTH) {
+        throw new ConfigurationException(
+            "faults: the schedule would have more than %d characters. Plan fewer faults or targets."
+                .formatted(MAX_LENGTH));
+      }
+      output.append(line);
+    }
+  }
+
+  public static String formatSchedule(TestConfiguration configuration) {
+    StringBuilder text = new StringBuilder();
+    try {
+      writeSchedule(configuration, text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
   }
 
   private static String formatFault(ScheduledFault fault) {

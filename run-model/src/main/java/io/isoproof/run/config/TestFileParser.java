@@ -99,7 +99,7 @@ public final class TestFileParser {
 
   /** Takes the duration, the seed and the faults from a file of {@link ScheduleFormatter}. */
   public void addScheduleFile(Path file) {
-    new YamlValue(YamlValue.parseFile(file), "", Map.of())
+    new YamlValue(YamlValue.parseFile(file, ScheduleFormatter.MAX_LENGTH), "", Map.of())
         .asMapping(SCHEDULE_FILE_KEYS)
         .entries()
         .forEach((key, value) -> overrides.put(key, value.node()));

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.snakeyaml.engine.v2.api.LoadSettings;
-import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
@@ -35,12 +37,15 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 record YamlValue(Node node, String path, Map<String, Node> overrides) {
   private static final String OPTION_PREFIX = "--";
 
-  /** Holds the schedule file of a run with the most faults. */
   private static final int MAX_CODE_POINT_COUNT = 16 << 20;
 
   static Node parseFile(Path file) {
+    return parseFile(file, MAX_CODE_POINT_COUNT);
+  }
+
+  static Node parseFile(Path file, int maxCodePointCount) {
     try (InputStream input = Files.newInputStream(file)) {
-      return parseDocument(file.toString(), parser -> parser.composeInputStream(input));
+      return parseDocument(file.toString(), new YamlUnicodeReader(input), maxCodePointCount);
     } catch (IOException e) {
       throw new ConfigurationException(
           "cannot read "
@@ -53,22 +58,19 @@ record YamlValue(Node node, String path, Map<String, Node> overrides) {
 
   /** Parses the value of the command-line option {@code optionName}. */
   static Node parseOption(String optionName, String text) {
-    return parseDocument(optionName, parser -> parser.composeString(text));
+    return parseDocument(optionName, new StringReader(text), MAX_CODE_POINT_COUNT);
   }
 
   static Node createEmptyMapping() {
     return new MappingNode(Tag.MAP, List.of(), FlowStyle.BLOCK);
   }
 
-  private static Node parseDocument(String label, Function<Compose, Optional<Node>> parse) {
+  private static Node parseDocument(String label, Reader reader, int maxCodePointCount) {
     try {
-      return parse
-          .apply(
-              new Compose(
-                  LoadSettings.builder()
-                      .setLabel(label)
-                      .setCodePointLimit(MAX_CODE_POINT_COUNT)
-                      .build()))
+      return new CompactComposer(
+              LoadSettings.builder().setLabel(label).setCodePointLimit(maxCodePointCount).build(),
+              reader)
+          .getSingleNode()
           .filter(document -> !document.getTag().equals(Tag.NULL))
           .orElseGet(YamlValue::createEmptyMapping);
     } catch (MarkedYamlEngineException e) {

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Expands {@link ScheduleOptions} into a schedule that depends only on the arguments. */
 public final class ScheduleGenerator {
@@ -76,13 +79,27 @@ public final class ScheduleGenerator {
         LongStream.generate(new SplittableRandom(seed)::nextLong)
             .limit((long) firstClusterIndex + clusterCount)
             .toArray();
+    ScheduleOptions database = options.filterFaults(fault -> fault.role() == TargetRole.DATABASE);
+    List<ScheduledFault> fixedFaults = database.fixedFaults();
+    Map<Integer, List<Integer>> indexesByCluster =
+        IntStream.range(0, fixedFaults.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(index -> fixedFaults.get(index).specification().cluster()));
     for (int clusterIndex = firstClusterIndex; clusterIndex < seeds.length; clusterIndex++) {
       int number = clusterIndex + 1;
       ScheduleOptions clusterOptions =
-          options.filterFaults(
-              fault ->
-                  fault.role() == TargetRole.DATABASE
-                      && (fault.cluster() == 0 || fault.cluster() == number));
+          new ScheduleOptions(
+              database.randomFaults().stream()
+                  .filter(fault -> fault.cluster() == 0 || fault.cluster() == number)
+                  .toList(),
+              options.interval(),
+              options.duration(),
+              Stream.of(0, number)
+                  .flatMap(cluster -> indexesByCluster.getOrDefault(cluster, List.of()).stream())
+                  .sorted()
+                  .map(fixedFaults::get)
+                  .toList());
       for (ScheduledFault fault :
           generateSchedule(clusterOptions, processNames, runDuration, seeds[clusterIndex])) {
         schedule.add(

@@ -1,5 +1,7 @@
 package io.isoproof.run.schedule;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,7 +21,9 @@ public record ScheduleOptions(
     List<FaultSpecification> randomFaults,
     Duration interval,
     Duration duration,
-    List<ScheduledFault> fixedFaults,
+    @JsonSerialize(using = FaultListJson.Serializer.class)
+        @JsonDeserialize(using = FaultListJson.Deserializer.class)
+        List<ScheduledFault> fixedFaults,
     boolean defaultKinds) {
   /** With {@link #JITTER}, one round of these four faults takes at most 30 s. */
   public static final ScheduleOptions DEFAULT =
@@ -53,6 +57,20 @@ public record ScheduleOptions(
   /** Returns about how many random faults each cluster gets in {@code runDuration}. */
   public long estimateRandomFaultCount(Duration runDuration) {
     return randomFaults.isEmpty() ? 0 : runDuration.dividedBy(interval.plus(duration));
+  }
+
+  /**
+   * Returns whether {@code clusterCount} clusters have too many random faults for one coordinator.
+   * A replay has them as skippable fixed faults, whose number can exceed the estimate by chance.
+   */
+  public boolean exceedsCellLimit(Duration runDuration, int clusterCount) {
+    long replayedCount =
+        fixedFaults.stream()
+            .filter(
+                fault -> fault.skippable() && fault.specification().role() == TargetRole.DATABASE)
+            .count();
+    return estimateRandomFaultCount(runDuration) > MAX_CELL_FAULT_COUNT / clusterCount
+        || replayedCount > MAX_CELL_FAULT_COUNT / (1 - JITTER);
   }
 
   /** Returns whether any fault cuts worker processes from the recorders. */

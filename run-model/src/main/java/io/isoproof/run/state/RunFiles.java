@@ -12,6 +12,7 @@ import io.isoproof.run.placement.Cell;
 import io.isoproof.transport.Json;
 import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -123,8 +124,11 @@ public record RunFiles(Path directory) {
 
   public void writeManifest(RunManifest manifest) throws IOException {
     replaceFile(MANIFEST_FILE, manifest, StandardOpenOption.SYNC);
-    Files.writeString(
-        resolveScheduleFile(), ScheduleFormatter.formatSchedule(manifest.configuration()));
+    Path partialFile = directory.resolve(resolveScheduleFile().getFileName() + ".partial");
+    try (Writer output = Files.newBufferedWriter(partialFile)) {
+      ScheduleFormatter.writeSchedule(manifest.configuration(), output);
+    }
+    Files.move(partialFile, resolveScheduleFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Returns the latest status. It is not synced to disk, so a power loss can leave it empty. */
