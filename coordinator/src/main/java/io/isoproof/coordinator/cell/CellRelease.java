@@ -32,26 +32,36 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
                 .allMatch(name -> fleet.findConnectedAgent(name).isPresent()),
         requireNonNull(manifest.localSettings().fleet()).joinTimeout());
     List<String> problems = new ArrayList<>();
-    Map<String, CompletableFuture<List<FaultStatus>>> replies = new LinkedHashMap<>();
+    Map<AgentSession, AgentRequest.EndCellRun> requests = new LinkedHashMap<>();
     for (Cell cell : manifest.listCells()) {
-      List<FaultRecord> openFaults =
+      // The cell may have applied other faults since this status, on any of its agents.
+      List<FaultRecord> knownFaults =
           files.resolveCell(cell).readStatus().map(RunStatus::faults).orElse(List.of());
       for (String name : cell.agents()) {
         fleet
             .findConnectedAgent(name)
-            .ifPresent(
-                agent ->
-                    replies.put(
-                        name, agent.sendRequest(new AgentRequest.EndCellRun(cell.runId()))));
-        if (!replies.containsKey(name)
-            && openFaults.stream().anyMatch(fault -> fault.agents().contains(name))) {
-          problems.add(Fleet.describeMissingAgent(name, openFaults));
-        }
+            .ifPresentOrElse(
+                agent -> requests.put(agent, new AgentRequest.EndCellRun(cell.runId())),
+                () -> problems.add(Fleet.describeMissingAgent(name, knownFaults)));
       }
     }
+    // Until its own agent has killed it, a coordinator can open the run again on the others.
+    var replies = awaitReplies(requests);
+    requests
+        .keySet()
+        .removeIf(agent -> requireNonNull(replies.get(agent)).state() != Future.State.SUCCESS);
+    replies.putAll(awaitReplies(requests));
+    replies.forEach(
+        (agent, reply) -> problems.addAll(Fleet.describeEndReply(agent.getName(), reply)));
+    return problems;
+  }
+
+  private Map<AgentSession, CompletableFuture<List<FaultStatus>>> awaitReplies(
+      Map<AgentSession, AgentRequest.EndCellRun> requests) {
+    Map<AgentSession, CompletableFuture<List<FaultStatus>>> replies = new LinkedHashMap<>();
+    requests.forEach((agent, request) -> replies.put(agent, agent.sendRequest(request)));
     loop.runUntil(
         () -> replies.values().stream().allMatch(Future::isDone), AgentSession.REQUEST_TIMEOUT);
-    replies.forEach((name, reply) -> problems.addAll(Fleet.describeEndReply(name, reply)));
-    return problems;
+    return replies;
   }
 }

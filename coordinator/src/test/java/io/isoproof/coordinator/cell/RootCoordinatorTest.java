@@ -93,13 +93,14 @@ class RootCoordinatorTest {
     Kind kind = Kind.VALID;
     Kind kindAfterResumption = Kind.VALID;
     boolean writesResults = true;
+    boolean connected = true;
     int startCount;
     private RunManifest cellManifest;
     private long endMillis;
 
     @Override
     public boolean isOpen() {
-      return true;
+      return connected;
     }
 
     @Override
@@ -107,6 +108,9 @@ class RootCoordinatorTest {
     public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
       if (loop.getClockMillis() >= outageStartMillis && loop.getClockMillis() < outageEndMillis) {
         return CompletableFuture.failedFuture(new IOException("no route"));
+      }
+      if (request instanceof AgentRequest.EndCellRun) {
+        return CompletableFuture.completedFuture((R) List.of());
       }
       if (request instanceof AgentRequest.StartCoordinator start) {
         startCount++;
@@ -311,6 +315,20 @@ class RootCoordinatorTest {
     getCoordinator(0, 1).writesResults = false;
 
     assertThat(finishRun()).containsExactly(Kind.UNKNOWN, Kind.VALID);
+  }
+
+  @Test
+  void cleanUpNeedsTheAnswerOfAnAgentWithoutAKnownFault() throws IOException {
+    formCells();
+    CellRelease release = new CellRelease(loop, fleet, new RunFiles(directory));
+    assertThat(release.releaseAgents()).isEmpty();
+
+    agents.get("e").connected = false;
+
+    assertThat(release.releaseAgents())
+        .singleElement()
+        .asString()
+        .contains("agent e did not answer");
   }
 
   @Test
