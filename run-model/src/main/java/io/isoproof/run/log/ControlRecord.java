@@ -85,6 +85,7 @@ public sealed interface ControlRecord
    * @param faults the faults that this coordinator read after fencing its predecessors, except
    *     those whose heal a {@link Checkpoint} shows to be durable. The list replaces their records,
    *     whose unacknowledged tails may or may not reach the sealed history.
+   * @param rulesVersion 0 if absent: the run keeps the outcome that its release's rules gave it
    */
   record CoordinatorStarted(
       long timeMillis,
@@ -92,8 +93,19 @@ public sealed interface ControlRecord
       String runId,
       TestConfiguration configuration,
       Placement placement,
-      List<FaultRecord> faults)
-      implements ControlRecord {}
+      List<FaultRecord> faults,
+      int rulesVersion)
+      implements ControlRecord {
+    public CoordinatorStarted(
+        long timeMillis,
+        int epoch,
+        String runId,
+        TestConfiguration configuration,
+        Placement placement,
+        List<FaultRecord> faults) {
+      this(timeMillis, epoch, runId, configuration, placement, faults, /* rulesVersion= */ 1);
+    }
+  }
 
   /** A majority had acknowledged the stream's previous checkpoint, or else its first record. */
   record Checkpoint(long timeMillis) implements ControlRecord {}

@@ -88,6 +88,11 @@ public final class RunLog {
     return log;
   }
 
+  /** Returns whether the run predates the floors on its faults and windows. */
+  public boolean hasReleasedRules() {
+    return findRunStart().filter(start -> start.rulesVersion() == 0).isPresent();
+  }
+
   /** Returns whether the log was read from a history that {@link HistorySource#lacksSeal}. */
   public boolean lacksSeal() {
     return lacksSeal;
