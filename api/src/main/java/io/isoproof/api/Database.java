@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One process's handle on the cluster. Thread-safe. Workers call {@link #openClient}; the
- * coordinator calls the other methods.
+ * One process's handle on the cluster. Thread-safe. Workers call {@link #openClient} and {@link
+ * #openPinnedClient}. The coordinator calls the other methods, and an agent does so in its place
+ * for nodes that only it can reach.
  */
 public interface Database extends AutoCloseable {
   /**
@@ -43,13 +44,16 @@ public interface Database extends AutoCloseable {
   }
 
   /**
-   * Forms the cluster if necessary, and creates the run's tables. Called when all nodes are ready,
-   * and again after an exception or after half of {@code timeouts.startup}, so it must be
-   * idempotent.
+   * Forms the cluster if necessary, and creates the run's tables. Called when all nodes are ready
+   * but for a minority on lost machines, and again after an exception or after half of {@code
+   * timeouts.startup}, so it must be idempotent.
    */
   default void setUp() throws Exception {}
 
-  /** Drops the run's tables. Called after the final sweep, for attached clusters only. */
+  /**
+   * Drops the run's tables. Called for attached clusters only, and only after the outcome {@code
+   * valid}.
+   */
   default void tearDown() throws Exception {}
 
   /** Returns the nodes that now act as primaries, for faults that target them. */

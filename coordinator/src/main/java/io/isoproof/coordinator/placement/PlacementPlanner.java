@@ -27,6 +27,9 @@ public final class PlacementPlanner {
   /** A night of the standard workload takes 16. The rest is room for unmerged logs. */
   private static final int HISTORY_BYTES_PER_TRANSACTION = 20;
 
+  /** Several clusters have more keys and streams, which compress less. */
+  private static final int MULTI_CLUSTER_BYTES_PER_TRANSACTION = 26;
+
   /** The checker's own files take up to 30, and its copy of the history 17. */
   private static final int SCRATCH_BYTES_PER_TRANSACTION = 47;
 
@@ -84,15 +87,21 @@ public final class PlacementPlanner {
     double transactionCount =
         configuration.workload().rate() * configuration.duration().toSeconds();
     return Math.min(
-        (long) (transactionCount * HISTORY_BYTES_PER_TRANSACTION),
+        (long) (transactionCount * getBytesPerTransaction(configuration)),
         configuration.recording().maxBytes());
+  }
+
+  private static int getBytesPerTransaction(TestConfiguration configuration) {
+    return configuration.database().countClusters() > 1
+        ? MULTI_CLUSTER_BYTES_PER_TRANSACTION
+        : HISTORY_BYTES_PER_TRANSACTION;
   }
 
   /** Returns the disk space that the live checker needs, or 0 if the rate is unlimited. */
   public static long estimateScratchBytes(TestConfiguration configuration) {
     return (long)
         ((double) estimateHistoryBytes(configuration)
-            / HISTORY_BYTES_PER_TRANSACTION
+            / getBytesPerTransaction(configuration)
             * SCRATCH_BYTES_PER_TRANSACTION);
   }
 

@@ -136,6 +136,17 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void severalClustersNeedMoreSpaceForEachTransaction() {
+    freeDiskBytes = 8L << 30;
+    freeScratchBytes = 32L << 30;
+    addAgents("machine", 3, ALL_ROLES);
+
+    assertThat(planFleet("duration=2h", "workload.rate=50000").recorders()).hasSize(3);
+    assertThatThrownBy(() -> planFleet("duration=2h", "workload.rate=50000", "database.clusters=2"))
+        .hasMessageContaining("of free disk on each of 3 machines");
+  }
+
+  @Test
   void tooFewAgentsOrTooLittleDiskIsRefused() {
     addAgents("machine", 3, ALL_ROLES);
     assertThatThrownBy(() -> planFleet("recording.recorders=5"))
