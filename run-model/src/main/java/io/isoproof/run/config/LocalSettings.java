@@ -53,8 +53,12 @@ public record LocalSettings(
    *
    * @param testFile null if the run has none
    * @param overriddenNames the options whose values came from the command line instead
+   * @param digests the {@link OptionDigests} of the other options, or null in a run of an earlier release
    */
-  public record OptionSource(@Nullable String testFile, List<String> overriddenNames) {}
+  public record OptionSource(
+      @Nullable String testFile,
+      List<String> overriddenNames,
+      @Nullable Map<String, String> digests) {}
 
   /**
    * How agents on other machines join.

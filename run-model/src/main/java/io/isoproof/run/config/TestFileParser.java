@@ -1,5 +1,8 @@
 package io.isoproof.run.config;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.proof.ConsistencyModel;
@@ -135,7 +138,7 @@ public final class TestFileParser {
             localOptions,
             localOptions.isEmpty()
                 ? null
-                : createOptionSource(file == null ? null : absoluteFile, localOptions.keySet()),
+                : createOptionSource(file == null ? null : absoluteFile, localOptions),
             ignoredOptionNames,
             databaseParser.parseSecretSources(),
             databaseParser.usesHostNetwork(),
@@ -143,10 +146,17 @@ public final class TestFileParser {
             root.getInteger("metrics-port", 0, 65_535, 0)));
   }
 
-  private LocalSettings.OptionSource createOptionSource(@Nullable Path file, Set<String> names) {
+  private LocalSettings.OptionSource createOptionSource(@Nullable Path file, Map<String, String> options) {
+    Map<String, String> fileOptions = new TreeMap<>(options);
+    fileOptions.keySet().removeIf(this::isOptionOverridden);
     return new LocalSettings.OptionSource(
         file == null ? null : file.toString(),
-        names.stream().filter(name -> isOverridden("database.options." + name)).toList());
+        options.keySet().stream().filter(this::isOptionOverridden).toList(),
+        OptionDigests.computeDigests(fileOptions, String.valueOf(file)));
+  }
+
+  private boolean isOptionOverridden(String name) {
+    return isOverridden("database.options." + name);
   }
 
   private boolean isOverridden(String path) {
@@ -160,7 +170,7 @@ public final class TestFileParser {
       return stored.pluginOptions();
     }
     for (String name : source.overriddenNames()) {
-      if (!isOverridden("database.options." + name)) {
+      if (!isOptionOverridden(name)) {
         throw new ConfigurationException(
             "the run's command line set '%1$s', and command text is not stored. Add --set database.options.%1$s=VALUE."
                 .formatted(name));
@@ -176,8 +186,27 @@ public final class TestFileParser {
     YamlMapping root = new YamlValue(document, "", overrides).asMapping(ROOT_KEYS);
     Path baseDirectory =
         file == null ? Path.of("").toAbsolutePath() : requireNonNull(file.getParent());
-    return new DatabaseParser(root.getMapping("database", DatabaseParser.KEYS), baseDirectory)
-        .parseLocalOptions();
+    Map<String, String> options =
+        new DatabaseParser(root.getMapping("database", DatabaseParser.KEYS), baseDirectory)
+            .parseLocalOptions();
+    stored.ignoredOptionNames().forEach(options::remove);
+    if (source.digests() != null) {
+      requireUnchangedOptions(source.digests(), file, options);
+    }
+    return options;
+  }
+
+  /** An edited command may stop or start a server that is not the run's. */
+  private void requireUnchangedOptions(
+      Map<String, String> runDigests, @Nullable Path file, Map<String, String> options) {
+    Map<String, String> digests = OptionDigests.computeDigests(options, String.valueOf(file));
+    for (String name : Stream.concat(runDigests.keySet().stream(), digests.keySet().stream()).toList()) {
+      if (!isOptionOverridden(name) && !Objects.equals(runDigests.get(name), digests.get(name))) {
+        throw new ConfigurationException(
+            "'%1$s' in %2$s has changed since the run started. Restore it, or add --set database.options.%1$s=VALUE."
+                .formatted(name, file));
+      }
+    }
   }
 
   private static TestConfiguration parseConfiguration(

@@ -174,6 +174,22 @@ class TestFileParserTest {
         .containsExactly(Map.entry("program", "redis-cli -a hunter2"));
   }
 
+  @Test
+  void editedCommandIsRestoredOnlyIfTheCommandLineGivesIt() throws IOException {
+    LocalSettings stored = storeSettings("database: {options: {program: stop-a}}");
+    String plugin = new FakePlugin().getName();
+    parseText("{duration: 5s, database: {options: {program: stop-a}}}");
+    assertThat(new TestFileParser().restoreLocalOptions(plugin, stored)).containsValue("stop-a");
+
+    for (String edit : List.of("database: {options: {program: stop-b}}", "duration: 5s")) {
+      parseText(edit);
+      assertThatThrownBy(() -> new TestFileParser().restoreLocalOptions(plugin, stored))
+          .hasMessageContainingAll("'program' in", "has changed since the run started");
+    }
+    parser.addOverride("--set", "database.options.program", "stop-c");
+    assertThat(parser.restoreLocalOptions(plugin, stored)).containsValue("stop-c");
+  }
+
   private LocalSettings storeSettings(String text) throws IOException {
     String json = Json.MAPPER.writeValueAsString(parseText(text).localSettings());
     assertThat(json).doesNotContain("hunter2");

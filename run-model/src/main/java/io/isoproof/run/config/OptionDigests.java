@@ -1,0 +1,39 @@
+package io.isoproof.run.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+
+/**
+ * Shows whether an option has changed, without storing it. A command may contain a password, so a
+ * digest is salted, slow to compute, and too short to single out one guess among many.
+ */
+final class OptionDigests {
+  private static final int ITERATION_COUNT = 10_000;
+  private static final int DIGEST_BITS = 24;
+
+  private OptionDigests() {}
+
+  /** Returns the digest of each value, by the option's name. */
+  static Map<String, String> computeDigests(Map<String, String> options, String salt) {
+    Map<String, String> digests = new TreeMap<>();
+    options.forEach((name, value) -> digests.put(name, computeDigest(value, name + salt)));
+    return digests;
+  }
+
+  private static String computeDigest(String value, String salt) {
+    PBEKeySpec input =
+        new PBEKeySpec(value.toCharArray(), salt.getBytes(UTF_8), ITERATION_COUNT, DIGEST_BITS);
+    try {
+      SecretKeyFactory factory = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256");
+      return HexFormat.of().formatHex(factory.generateSecret(input).getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every Java runtime has PBKDF2WithHmacSHA256", e);
+    }
+  }
+}
