@@ -30,7 +30,7 @@ The tests of `lost-update` and `read-skew` ran for 5 s, and failed on 2 cores. S
 `lost-update` exactly when a pair of such transactions existed (64 runs), and `G-single-item` exactly when such a cycle did (12 runs on one busy core, of which 3 had one). So
 the tests were wrong: a slow machine commits 400 to 1,000 transactions in that time.
 
-**Wrong guess:** that 16 keys and 10 s are enough. With `read-skew`, 3 of 6 such runs still had no cycle. The tests now run until the live check has proven the expected type.
+**Wrong guess:** that 16 keys and 10 s are enough. With `read-skew`, 3 of 6 such runs still had no cycle. The tests now run [a fixed number of transactions](test-reliability.md).
 
 ## `lost-write` on two cores
 

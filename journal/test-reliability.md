@@ -16,10 +16,15 @@ A read is provably stale only if the write was acknowledged, by more than the sk
 has every such write once transactions take about that long. So the checker was right. A count by the export's `:time` found 90 stale reads
 in the third run, but that is wall time, and only line order is proven.
 
-Tests that need an anomaly now run until the live check proves it. The live check doesn't report `lost-write`, so those tests repeat their crash until it proves
-`incompatible-order`. `ClockAuditTest` keeps 50 ms, because that sensitivity is what it audits.
-Its live proof can date from before the recorders' restarts, so it also exports the running history until the part after them has the anomaly.
-A run that stops at its first proof gives the verifiers few proofs to compare, so `StandaloneVerifierTest` also keeps its former duration as a minimum.
+For a while, the tests that need an anomaly ran until the live check had proven it, for up to five minutes. That is a rerun: a checker 30 times less sensitive would have passed.
+Each now has a budget that does not depend on what the run has shown, or on the machine's speed:
+
+| Tests | Budget |
+|---|---|
+| Planted isolation bugs, the verifiers' agreement, the relays, the examples' races | A number of transactions, at most what the former duration gave on idle cores |
+| Lost writes | One or two crashes, each after a second with commits |
+| `ClockAuditTest`, which keeps 50 ms because it audits that sensitivity | 15 s after the recorders' restarts in which the median transaction took under 25 ms |
+| The default faults | The first four applied faults have the four kinds, and at most three are skipped for each applied one. A cap of one failed at a load average of 150, where a reference node took 20 s to restart |
 
 ## Ports
 

@@ -41,7 +41,7 @@ class DatabaseExampleTest {
   @Test
   void mariaDbLosesUpdatesAtRepeatableRead() throws Exception {
     InstalledDatabases.assumeInstalled("mariadb-10.11");
-    verifyExampleUntilProof("mariadb", 0, "lost-update", "G-single-item");
+    verifyRace("mariadb", 0, 5_000, "lost-update", "G-single-item");
   }
 
   @ExtendedTest
@@ -61,13 +61,14 @@ class DatabaseExampleTest {
   @ExtendedTest
   @ParameterizedTest
   @CsvSource({
-    "postgresql-12.3, postgresql-12.3, 0, G2-item",
-    "galera, mariadb-10.11, 60, lost-update"
+    "postgresql-12.3, postgresql-12.3, 0, 240000, G2-item",
+    "galera, mariadb-10.11, 60, 20000, lost-update"
   })
   void exampleProvesItsDocumentedRace(
-      String example, String installation, int minSeconds, String anomaly) throws Exception {
+      String example, String installation, int minSeconds, long transactionCount, String anomaly)
+      throws Exception {
     InstalledDatabases.assumeInstalled(installation);
-    verifyExampleUntilProof(example, minSeconds, anomaly);
+    verifyRace(example, minSeconds, transactionCount, anomaly);
   }
 
   @ExtendedTest
@@ -108,12 +109,13 @@ class DatabaseExampleTest {
     }
   }
 
-  /** A slow machine needs longer for the interleaving that an anomaly consists of. */
-  private void verifyExampleUntilProof(String name, int minSeconds, String... expectedAnomalies)
+  /** {@code transactionCount} is at most what the example's own duration gives on idle cores. */
+  private void verifyRace(
+      String name, int minSeconds, long transactionCount, String... expectedAnomalies)
       throws Exception {
     try (TestRun run = startExample(name, "--duration=5m")) {
       run.awaitElapsedSeconds(minSeconds);
-      run.stopAfterProof(expectedAnomalies);
+      run.stopAfterTransactions(transactionCount);
       verifyResults(run, List.of(expectedAnomalies));
     }
   }

@@ -31,14 +31,14 @@ class HarnessFailureTest {
         "faults: {schedule: [{at: 5s, duration: 1m, kind: crash, role: recorder, target: majority}, {at: 20s, kind: crash, target: n1}]}";
     try (TestRun run = new TestRun(directory.resolve("run"), ENDLESS_RUN + faults)) {
       run.awaitStatus(
-          "the recorders are back",
-          status -> status.elapsedMillis() > 65_000 && status.faults().isEmpty());
+          "the outage is less than half of the run",
+          status -> status.elapsedMillis() > 130_000 && status.faults().isEmpty());
       run.awaitCommits();
       run.requestStop();
-      // The outage takes most of the run and prevents its only database fault. The sweep finishes.
+      // The outage prevents the only database fault, and that is the only shortfall.
       assertThat(run.awaitExit(2).standardOutput())
           .containsPattern(
-              ": unknown\n  (The database had no running worker .* windows. )?Only 0 of 1 planned database faults .* 'isoproof doctor'. The history has no forbidden anomaly.\n");
+              ": unknown\n  Only 0 of 1 planned database faults .* 'isoproof doctor'. The history has no forbidden anomaly.\n");
       run.verifyHistoryIsWhole();
       RunLog log = run.readLog();
       assertThat(log.getSamples())

@@ -12,19 +12,19 @@ import org.junit.jupiter.api.io.TempDir;
 class MultipleClustersTest {
   @TempDir private Path directory;
 
-  /** On a slow machine, transactions take longer than the 50 ms of staleness until it warms up. */
+  /** Real-time order needs a staleness above the transactions' latency plus the skew bound. */
   @Test
   void everyOutputNamesTheClusterWithStaleReads() throws Exception {
     String testFile =
         """
     duration: 5m
-    database: {nodes: 1, clusters: 3, cluster-options: {c2: {bug: stale-read}}}
+    database: {nodes: 1, clusters: 3, cluster-options: {c2: {bug: stale-read, staleness-ms: 1000}}}
     workload: {workers: 24, rate: 1500, live-keys: 16}
     faults: none
     """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
-      run.awaitCoverage();
-      run.stopAfterProof("G-single-item-realtime");
+      run.awaitTransactions(15_000);
+      run.stopAfterCoverage();
       assertThat(run.awaitExit(1).standardOutput()).contains("In cluster c2:");
       JsonNode results = run.readResults();
       assertThat(results.get("anomaly-types"))

@@ -34,17 +34,19 @@ class ReferenceBugTest {
     "stale-read, G-single-item-realtime"
   })
   void provesTheAnomalyOfAnIsolationBug(String bug, String expectedAnomaly) throws Exception {
-    // A slow machine needs longer for the interleaving that an anomaly consists of.
     String testFile =
         Boolean.getBoolean("defaultRuns")
             ? DEFAULT_TEST
             : """
             duration: 5m
             database: {plugin: reference, nodes: 1}
+            workload: {live-keys: 16, rate: 2000}
             faults: none
             """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=" + bug)) {
-      run.stopAfterProof(expectedAnomaly);
+      if (!Boolean.getBoolean("defaultRuns")) {
+        run.stopAfterTransactions(10_000);
+      }
       assertAnomalyProven(run, expectedAnomaly);
     }
   }
@@ -60,8 +62,10 @@ class ReferenceBugTest {
             faults: {interval: 4s, duration: 2s, random: [{kind: crash, target: primaries}]}
             """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=lost-write")) {
-      // Only the final result has lost-write, but the live check sees the loss's effect.
-      run.stopAfterProof("incompatible-order");
+      if (!Boolean.getBoolean("defaultRuns")) {
+        run.awaitFaultsAfterCommits(2);
+        run.requestStop();
+      }
       assertAnomalyProven(run, "lost-write");
     }
   }

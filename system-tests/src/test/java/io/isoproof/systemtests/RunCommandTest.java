@@ -180,19 +180,19 @@ class RunCommandTest {
   void defaultRunAppliesAndHealsEachKindOfFault(int seed) throws Exception {
     try (TestRun run =
         new TestRun(directory.resolve("run"), "", "--duration=5m", "--seed=" + seed)) {
-      // On a slow machine, a fault is skipped while a node recovers, so this can take over 30 s.
-      for (String kind : List.of("crash", "restart", "pause", "partition")) {
-        run.awaitStatus(
-            "a " + kind + " is healed",
-            status ->
-                status.elapsedMillis() > 30_000 && run.readProgress().contains(" healed: " + kind));
-      }
+      run.awaitStatus(
+          "30 s have passed, and four faults are healed",
+          status ->
+              status.elapsedMillis() > 30_000
+                  && run.readProgress().lines().filter(line -> line.contains(" healed: ")).count()
+                      >= 4);
       run.requestStop();
       run.awaitExit(0);
-      assertThat(run.readLog().getFaults())
-          .filteredOn(RunCommandTest::isHealedAfterEffect)
+      assertThat(run.readLog().getFaults().subList(0, 4))
+          .allMatch(RunCommandTest::isHealedAfterEffect)
           .map(fault -> fault.specification().kind())
-          .contains(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
+          .containsExactlyInAnyOrder(
+              FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
       verifySkippedFaults(run.readLog());
       assertThat(run.runCommand("check").exitCode()).isZero();
     }
@@ -209,6 +209,7 @@ class RunCommandTest {
             .toList();
     assertThat(ids).isEqualTo(IntStream.rangeClosed(1, ids.size()).boxed().toList());
     assertThat(log.getSkippedFaults())
+        .hasSizeLessThanOrEqualTo(3 * faults.size())
         .filteredOn(skip -> !skip.reason().endsWith("is no longer ready"))
         .allMatch(
             skip ->

@@ -151,11 +151,38 @@ public final class TestRun implements AutoCloseable {
     IsoproofProcess.waitUntil("the harness has exited", () -> findProcesses("cli.Main").isEmpty());
   }
 
-  /** Stops the workload once the live check has proven each of {@code anomalyTypes}. */
-  public void stopAfterProof(String... anomalyTypes) throws Exception {
-    List<String> types = List.of(anomalyTypes);
-    awaitStatus(types + " are proven", status -> status.anomalyTypes().containsAll(types));
+  /**
+   * Stops the workload after {@code count} transactions, whatever they showed. Unlike a duration,
+   * that gives an anomaly the same number of chances on every machine.
+   */
+  public void stopAfterTransactions(long count) throws Exception {
+    awaitTransactions(count);
     requestStop();
+  }
+
+  /** Waits until the run has recorded {@code count} transactions in all. */
+  public RunStatus awaitTransactions(long count) throws Exception {
+    return awaitStatus(
+        count + " transactions are recorded",
+        status -> status.sample() != null && status.sample().recordedTotal() >= count);
+  }
+
+  /** Waits until {@code count} faults have each interrupted commits, and have been healed. */
+  public void awaitFaultsAfterCommits(int count) throws Exception {
+    for (int index = 0; index < count; index++) {
+      long healedMillis =
+          awaitStatus("no fault is open", status -> status.faults().isEmpty()).elapsedMillis();
+      awaitStatus(
+          "transactions commit between faults",
+          status ->
+              status.faults().isEmpty()
+                  && status.sample() != null
+                  && status.sample().elapsedMillis() - status.sample().intervalMillis()
+                      > healedMillis
+                  && status.sample().okCount() > 10);
+      awaitStatus("a fault is open", status -> !status.faults().isEmpty());
+    }
+    awaitStatus("no fault is open", status -> status.faults().isEmpty());
   }
 
   public RunStatus awaitStatus(String description, Predicate<RunStatus> condition)

@@ -53,7 +53,8 @@ public record LocalSettings(
    *
    * @param testFile null if the run has none
    * @param overriddenNames the options whose values came from the command line instead
-   * @param digests the {@link OptionDigests} of the other options, or null in a run of an earlier release
+   * @param digests the {@link OptionDigests} of the other options, or null in a run of an earlier
+   *     release
    */
   public record OptionSource(
       @Nullable String testFile,

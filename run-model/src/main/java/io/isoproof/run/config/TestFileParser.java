@@ -1,8 +1,5 @@
 package io.isoproof.run.config;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.proof.ConsistencyModel;
@@ -24,10 +21,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.Node;
 
@@ -146,7 +146,8 @@ public final class TestFileParser {
             root.getInteger("metrics-port", 0, 65_535, 0)));
   }
 
-  private LocalSettings.OptionSource createOptionSource(@Nullable Path file, Map<String, String> options) {
+  private LocalSettings.OptionSource createOptionSource(
+      @Nullable Path file, Map<String, String> options) {
     Map<String, String> fileOptions = new TreeMap<>(options);
     fileOptions.keySet().removeIf(this::isOptionOverridden);
     return new LocalSettings.OptionSource(
@@ -200,7 +201,8 @@ public final class TestFileParser {
   private void requireUnchangedOptions(
       Map<String, String> runDigests, @Nullable Path file, Map<String, String> options) {
     Map<String, String> digests = OptionDigests.computeDigests(options, String.valueOf(file));
-    for (String name : Stream.concat(runDigests.keySet().stream(), digests.keySet().stream()).toList()) {
+    for (String name :
+        Stream.concat(runDigests.keySet().stream(), digests.keySet().stream()).toList()) {
       if (!isOptionOverridden(name) && !Objects.equals(runDigests.get(name), digests.get(name))) {
         throw new ConfigurationException(
             "'%1$s' in %2$s has changed since the run started. Restore it, or add --set database.options.%1$s=VALUE."

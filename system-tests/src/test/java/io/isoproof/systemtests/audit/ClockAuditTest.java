@@ -3,15 +3,19 @@ package io.isoproof.systemtests.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.TestRun;
 import io.isoproof.transport.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,9 +74,8 @@ class ClockAuditTest {
       Duration restartTime =
           Duration.ofMillis(
               audit.getRun().awaitStatus("there is a status", _ -> true).elapsedMillis());
-      audit.getRun().awaitElapsedSeconds((int) restartTime.toSeconds() + 15);
-      awaitStaleRead(audit, restartTime);
-      audit.getRun().stopAfterProof("G-single-item-realtime");
+      awaitFastSamples(audit.getRun(), restartTime, 15);
+      audit.getRun().requestStop();
       audit.getRun().awaitExit(1);
       Evidence evidence = audit.collectEvidence();
       evidence.verifyHistory();
@@ -95,35 +98,37 @@ class ClockAuditTest {
   }
 
   /**
-   * Waits until the history from {@code start} on shows a stale read, which needs transactions that
-   * take less than the staleness. An export fails if a recorder replaces a file meanwhile.
+   * Waits for {@code count} samples after {@code start} whose median transaction took less than
+   * half of the staleness. A slower transaction cannot show a stale read to any checker.
    */
-  private void awaitStaleRead(AuditedRun audit, Duration start) throws Exception {
-    IsoproofProcess.waitUntil(
-        "the history from " + start + " on has a stale read in real-time order",
-        () -> {
-          audit.getRun().awaitCommits();
-          IsoproofProcess.Result export = runExport(audit, start);
-          Path history = Files.writeString(directory.resolve("live.edn"), export.standardOutput());
-          IsoproofProcess.Result check = runCheck(history);
-          return export.exitCode() == 0
-              && check.exitCode() == 1
-              && parseAnomalyTypes(check).contains("G-single-item-realtime");
+  private static void awaitFastSamples(TestRun run, Duration start, int count) throws Exception {
+    Set<Long> sampleTimes = new HashSet<>();
+    run.awaitStatus(
+        count + " samples have a median latency below 25 ms",
+        status -> {
+          MetricsSample sample = status.sample();
+          if (sample != null
+              && sample.elapsedMillis() > start.toMillis()
+              && sample.okCount() > 0
+              && sample.transactionLatency().p50Micros() < 25_000) {
+            sampleTimes.add(sample.elapsedMillis());
+          }
+          return sampleTimes.size() >= count;
         });
   }
 
-  private IsoproofProcess.Result runExport(AuditedRun audit, Duration start) throws Exception {
-    return IsoproofProcess.runCommand(
-        directory, "export", audit.getRun().getDirectory(), "--from=" + start.toMillis() + "ms");
-  }
-
   private Path exportHistory(AuditedRun audit, Duration start) throws Exception {
-    IsoproofProcess.Result export = runExport(audit, start);
+    IsoproofProcess.Result export =
+        IsoproofProcess.runCommand(
+            directory,
+            "export",
+            audit.getRun().getDirectory(),
+            "--from=" + start.toMillis() + "ms");
     assertThat(export.exitCode()).as(export.standardError()).isZero();
     return Files.writeString(directory.resolve("history.edn"), export.standardOutput());
   }
 
-  private IsoproofProcess.Result runCheck(Path history, String... options) throws Exception {
+  private List<String> listAnomalyTypes(Path history, String... options) throws Exception {
     List<Object> arguments =
         new ArrayList<>(
             List.of(
@@ -132,19 +137,16 @@ class ClockAuditTest {
                 "--output=json",
                 "--consistency-models=strong-snapshot-isolation"));
     Collections.addAll(arguments, options);
-    return IsoproofProcess.runCommand(directory, arguments.toArray());
-  }
-
-  private List<String> listAnomalyTypes(Path history, String... options) throws Exception {
-    IsoproofProcess.Result check = runCheck(history, options);
+    IsoproofProcess.Result check = IsoproofProcess.runCommand(directory, arguments.toArray());
     assertThat(check.exitCode()).as(check.standardError()).isIn(0, 1);
-    List<String> types = parseAnomalyTypes(check);
+    List<String> types =
+        Json.MAPPER
+            .readTree(check.standardOutput())
+            .get("anomaly-types")
+            .valueStream()
+            .map(JsonNode::asText)
+            .toList();
     System.out.printf("Audited the export with options %s: %s%n", List.of(options), types);
     return types;
-  }
-
-  private static List<String> parseAnomalyTypes(IsoproofProcess.Result check) throws Exception {
-    JsonNode types = Json.MAPPER.readTree(check.standardOutput()).get("anomaly-types");
-    return types.valueStream().map(JsonNode::asText).toList();
   }
 }

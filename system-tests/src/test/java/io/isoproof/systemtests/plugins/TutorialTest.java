@@ -126,8 +126,8 @@ class TutorialTest {
             "--set=faults={interval: 3s, duration: 1s, random: [crash]}");
 
     try (TestRun run = new TestRun(directory.resolve("run"), builder)) {
-      // Only the final result has lost-write, but the live check sees the loss's effect.
-      run.stopAfterProof("incompatible-order");
+      run.awaitFaultsAfterCommits(1);
+      run.requestStop();
       assertThat(run.awaitExit(1).standardOutput()).contains("lost-write");
     }
   }

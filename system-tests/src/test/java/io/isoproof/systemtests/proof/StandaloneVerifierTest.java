@@ -165,51 +165,51 @@ class StandaloneVerifierTest {
     "dirty-read, G1a"
   })
   void agreesOnTheProofsOfEachOtherBug(String bug, String expectedType) throws Exception {
-    runUntilProof(DEFAULT_RUN_SECONDS, expectedType, "--bug", bug);
+    try (TestRun run = startRun("--bug", bug)) {
+      run.awaitElapsedSeconds(DEFAULT_RUN_SECONDS);
+      run.stopAfterTransactions(100_000);
+      run.awaitExit(1);
+    }
 
     assertThat(verifyProofs()).contains(expectedType);
   }
 
-  /** Only the final result has {@code lost-write}, but the live check sees the loss's effect. */
   @ExtendedTest
   @Test
   void agreesOnTheProofsOfARunWithLostWrites() throws Exception {
-    runUntilProof(
-        DEFAULT_RUN_SECONDS,
-        "incompatible-order",
-        "--bug=lost-write",
-        "--set=faults={interval: 5s, duration: 2s, random: [{kind: crash, target: primaries}]}");
-
+    try (TestRun run =
+        startRun(
+            "--bug=lost-write",
+            "--set=faults={interval: 5s, duration: 2s, random: [{kind: crash, target: primaries}]}")) {
+      run.awaitFaultsAfterCommits(2);
+      run.requestStop();
+      run.awaitExit(1);
+    }
     assertThat(verifyProofs()).contains("lost-write");
   }
 
   /** Real-time order needs a staleness above the transactions' latency plus the skew bound. */
   @Test
   void agreesOnTheProofsOfARunWithStaleReads() throws Exception {
-    runUntilProof(
-        5,
-        "G-single-item-realtime",
-        "--bug=stale-read",
-        "--set=database.options.staleness-ms=1000",
-        "--set=database.nodes=1",
-        "--set=faults=none");
-
+    try (TestRun run =
+        startRun(
+            "--bug=stale-read",
+            "--set=database.options.staleness-ms=1000",
+            "--set=database.nodes=1",
+            "--set=workload.rate=1000",
+            "--set=faults=none")) {
+      run.stopAfterTransactions(5_000);
+      run.awaitExit(1);
+    }
     assertThat(verifyProofs()).contains("G-single-item-realtime");
   }
 
-  /**
-   * Runs the default test until the live check proves {@code liveType}, and for at least {@code
-   * minSeconds}, so that the proofs also have the rarer types.
-   */
-  private void runUntilProof(int minSeconds, String liveType, String... options) throws Exception {
+  /** Starts the default test with a duration that its caller cuts short. */
+  private TestRun startRun(String... options) throws IOException {
     ProcessBuilder builder =
         IsoproofProcess.createBuilder("run", "--duration=5m", "--directory=output");
     builder.command().addAll(List.of(options));
-    try (TestRun run = new TestRun(directory.resolve("output"), builder)) {
-      run.awaitElapsedSeconds(minSeconds);
-      run.stopAfterProof(liveType);
-      run.awaitExit(1);
-    }
+    return new TestRun(directory.resolve("output"), builder);
   }
 
   /**

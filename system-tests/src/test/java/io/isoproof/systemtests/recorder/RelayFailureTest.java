@@ -12,8 +12,11 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RelayPlan;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.systemtests.ExtendedTest;
+import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.TestRun;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,9 +53,7 @@ final class RelayFailureTest implements StreamWriter.Listener {
     }
   }
 
-  /**
-   * Stale reads are rare, because one in a cycle of process order hides those of real-time order.
-   */
+  /** The staleness exceeds the clock-skew bound of 25 processes on a busy machine. */
   @Test
   @ExtendedTest
   void runLosesNothingAndProvesStaleReadsWhileRelaysCrashAndHang() throws Exception {
@@ -62,17 +63,33 @@ final class RelayFailureTest implements StreamWriter.Listener {
         database:
           plugin: reference
           nodes: 1
-          options: {bug: stale-read, staleness-ms: 50, bug-probability: 0.01}
-        workload: {workers: 50, processes: 25, live-keys: 100, rate: 1000}
+          options: {bug: stale-read, staleness-ms: 1000, bug-probability: 0.01}
+        workload: {workers: 50, processes: 25, rate: 1000}
         faults:
           schedule:
             - {at: 5s, duration: 2s, kind: crash, role: worker, target: w1}
             - {at: 8s, duration: 2s, kind: pause, role: worker, target: w2}
         """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
-      run.awaitStatus("the faults are over", status -> status.elapsedMillis() > 15_000);
-      run.stopAfterProof("G-single-item-realtime");
+      RunStatus healed =
+          run.awaitStatus(
+              "the faults are over",
+              status ->
+                  status.elapsedMillis() > 10_000
+                      && status.faults().isEmpty()
+                      && status.sample() != null);
+      run.stopAfterTransactions(healed.sample().recordedTotal() + 10_000);
       assertThat(run.awaitExit(1).standardOutput()).contains("G-single-item-realtime");
+      String export =
+          IsoproofProcess.runCommand(
+                  directory,
+                  "export",
+                  run.getDirectory(),
+                  "--from=" + healed.elapsedMillis() + "ms")
+              .standardOutput();
+      Path history = Files.writeString(directory.resolve("after-faults.edn"), export);
+      assertThat(IsoproofProcess.runCommand(directory, "check", history).standardOutput())
+          .contains("G-single-item-realtime");
       run.verifyHistoryIsWhole();
     }
   }
