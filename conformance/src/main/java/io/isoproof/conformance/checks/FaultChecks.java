@@ -71,6 +71,13 @@ final class FaultChecks {
             // A server may abort an idle transaction before the client times out.
             List.of(ProxyFault.REQUEST_DELAY, ProxyFault.DISCONNECTED_REQUEST_DELAY),
             "A commit that was sent can arrive after any timeout, rollback or read, so it is indeterminate."));
+    // The other faults deliver every request, so a transaction that is one request always commits.
+    for (ProxyFault fault :
+        List.of(ProxyFault.REQUEST_LOSS, ProxyFault.DISCONNECTED_REQUEST_LOSS)) {
+      if (!proxyBypassed) {
+        observations.addAll(observeRound(fault));
+      }
+    }
     listener.accept(
         checkObservations(
             "retries",

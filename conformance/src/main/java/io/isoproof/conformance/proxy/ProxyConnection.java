@@ -43,8 +43,9 @@ final class ProxyConnection implements Closeable {
     try (Closeable _ = server::shutdownOutput) {
       byte[] buffer = new byte[BUFFER_BYTES];
       for (int length; (length = client.getInputStream().read(buffer)) >= 0; ) {
-        awaitRequestAdmission();
-        server.getOutputStream().write(buffer, 0, length);
+        if (admitRequest()) {
+          server.getOutputStream().write(buffer, 0, length);
+        }
       }
     } catch (IOException | InterruptedException _) {
       // The server reads the end of the stream and closes the connection.
@@ -52,7 +53,7 @@ final class ProxyConnection implements Closeable {
   }
 
   private synchronized boolean admitReply() throws IOException {
-    if (fault == null || fault.delaysRequests()) {
+    if (fault == null || !fault.discardsReplies()) {
       return true;
     }
     affected = true;
@@ -62,7 +63,14 @@ final class ProxyConnection implements Closeable {
     return false;
   }
 
-  private synchronized void awaitRequestAdmission() throws IOException, InterruptedException {
+  private synchronized boolean admitRequest() throws IOException, InterruptedException {
+    if (fault == ProxyFault.DISCONNECTED_REQUEST_LOSS) {
+      close();
+    }
+    if (fault == ProxyFault.REQUEST_LOSS || fault == ProxyFault.DISCONNECTED_REQUEST_LOSS) {
+      affected = true;
+      return false;
+    }
     if (fault == ProxyFault.DISCONNECTED_REQUEST_DELAY) {
       client.close();
     }
@@ -70,6 +78,7 @@ final class ProxyConnection implements Closeable {
       affected = true;
       wait();
     }
+    return true;
   }
 
   synchronized void applyFault(ProxyFault newFault) {
@@ -79,7 +88,7 @@ final class ProxyConnection implements Closeable {
   /** Returns whether the fault affected any data. A connection that lost data is closed. */
   synchronized boolean healFault() throws IOException {
     boolean wasAffected = affected;
-    if (affected && fault == ProxyFault.REPLY_LOSS) {
+    if (affected && (fault == ProxyFault.REPLY_LOSS || fault == ProxyFault.REQUEST_LOSS)) {
       close();
     }
     fault = null;

@@ -53,6 +53,10 @@ final class ListClient implements Client {
 
   String sendCommand(String command) throws IOException {
     socket.getOutputStream().write((command + "\n").getBytes(UTF_8));
+    return readReply();
+  }
+
+  private String readReply() throws IOException {
     return Optional.ofNullable(input.readLine()).orElseThrow(EOFException::new);
   }
 
@@ -68,13 +72,20 @@ final class ListClient implements Client {
       if (defect == PluginDefect.DRIVER_RETRY) {
         openSocket();
         sendTransaction(transaction);
-      } else if (defect != PluginDefect.SWALLOWED_ERROR) {
+      } else if (defect != PluginDefect.SWALLOWED_ERROR
+          && !(defect == PluginDefect.SWALLOWED_TIMEOUT_OF_ONE_REQUEST
+              && e instanceof SocketTimeoutException)) {
         throw e;
       }
     }
   }
 
   private void sendTransaction(Transaction transaction) throws IOException {
+    if (defect == PluginDefect.SWALLOWED_TIMEOUT_OF_ONE_REQUEST
+        && transaction.getOperations().stream().allMatch(MicroOperation.Append.class::isInstance)) {
+      sendAsOneRequest(transaction);
+      return;
+    }
     int readCount = 0;
     int rowCount = 0;
     for (MicroOperation operation : transaction.getOperations()) {
@@ -97,6 +108,20 @@ final class ListClient implements Client {
     }
     if (defect != PluginDefect.NO_COMMIT) {
       sendCommit(transaction);
+    }
+  }
+
+  private void sendAsOneRequest(Transaction transaction) throws IOException {
+    StringBuilder commands = new StringBuilder();
+    for (MicroOperation operation : transaction.getOperations()) {
+      commands.append(
+          "append %s%d %d\n"
+              .formatted(keyPrefix, operation.key(), ((MicroOperation.Append) operation).value()));
+    }
+    transaction.markCommitSent();
+    sendCommand(commands + "commit");
+    for (int index = 0; index < transaction.getOperations().size(); index++) {
+      readReply();
     }
   }
 

@@ -11,6 +11,7 @@ enum PluginDefect {
   DRIVER_RETRY("retries"),
   AUTO_COMMIT("atomicity"),
   SWALLOWED_ERROR("acknowledgement"),
+  SWALLOWED_TIMEOUT_OF_ONE_REQUEST("acknowledgement"),
   IGNORED_TIMEOUT("blocking"),
   UNREPORTED_DISCONNECTION("reconnection"),
   NO_RESULT_FOR_MISSING_KEY("read-results"),
