@@ -170,6 +170,24 @@ class MariaDbTest {
 
   @Test
   @ExtendedTest
+  void privilegedClientLeavesADemotedPrimary() throws Exception {
+    var servers = new LoopbackCluster("mariadb", 2, directory);
+    servers.setOption("server-arguments", "--skip-grant-tables");
+    try (var cluster = servers.startAndSetUp(LoopbackCluster::startNodes);
+        Client client =
+            cluster.getDatabase().openClient(cluster.getNode(0), LoopbackCluster.TIMEOUT)) {
+      client.executeTransaction(new Transaction(List.of(new Append(1, 1)), cluster.getNode(0)));
+      cluster.executeSql(0, "SET GLOBAL read_only = 1");
+      Transaction transaction = new Transaction(List.of(new Append(1, 2)), cluster.getNode(0));
+
+      assertThat(catchException(() -> client.executeTransaction(transaction)))
+          .hasMessageContaining("READ ONLY transaction");
+      assertThat(client.isConnected()).isFalse();
+    }
+  }
+
+  @Test
+  @ExtendedTest
   void runOnAttachedGaleraNodesNeedsAnExplicitModel() throws Exception {
     try (var cluster = startGalera();
         TestRun run = cluster.startRun()) {

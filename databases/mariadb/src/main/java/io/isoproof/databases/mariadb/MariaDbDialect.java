@@ -72,12 +72,19 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
         queryValues(
             statement,
             """
-            SHOW VARIABLES WHERE variable_name IN ('read_only', 'wsrep_sync_wait',
+            SHOW VARIABLES WHERE variable_name IN ('read_only', 'tx_read_only', 'wsrep_sync_wait',
               'innodb_snapshot_isolation', 'innodb_lock_wait_timeout', 'idle_transaction_timeout')
             """);
     // These servers have no variables of transaction scope. Their proxies track session variables.
     List<String> beginStatements = new ArrayList<>();
     List<String> assignments = listAssignments(variables.keySet(), timeout);
+    boolean isReplica = !variables.getOrDefault("read_only", "OFF").matches("OFF|0");
+    if (!isReplica && cluster.nodes().size() > 1) {
+      // A demoted primary's read_only does not stop a privileged account, but this does.
+      assignments.add(
+          (variables.containsKey("tx_read_only") ? "tx_read_only" : "transaction_read_only")
+              + " = (CAST(@@global.read_only AS CHAR) NOT IN ('0', 'OFF'))");
+    }
     if (!assignments.isEmpty()) {
       beginStatements.add("SET SESSION " + String.join(", ", assignments));
     }
@@ -86,8 +93,7 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     beginStatements.add("START TRANSACTION");
     // No reply to COMMIT proves an abort. InnoDB alone reports conflicts before the commit, and
     // Galera can answer ER_LOCK_DEADLOCK for a transaction that it has replicated.
-    return new ServerProfile(
-        !variables.getOrDefault("read_only", "OFF").matches("OFF|0"), beginStatements, Set.of());
+    return new ServerProfile(isReplica, beginStatements, Set.of());
   }
 
   /** A Galera node accepts connections while it joins, and outside the primary component. */
