@@ -11,14 +11,19 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/futex.h>
+#include <mqueue.h>
 #include <pthread.h>
 #include <semaphore.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
+#include <threads.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -112,10 +117,18 @@ int clock_gettime(clockid_t clock_id, struct timespec *result) {
 }
 
 int gettimeofday(struct timeval *result, void *time_zone) {
-  struct timespec now;
-  clock_gettime(CLOCK_REALTIME, &now);
-  TIMESPEC_TO_TIMEVAL(result, &now);
+  /* The header declares `result` non-null, so the compiler would remove a plain test. */
+  struct timeval *volatile optional_result = result;
+  if (optional_result) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    TIMESPEC_TO_TIMEVAL(result, &now);
+  }
   return time_zone ? (int)syscall(SYS_gettimeofday, NULL, time_zone) : 0;
+}
+
+int timespec_get(struct timespec *result, int base) {
+  return base == TIME_UTC && clock_gettime(CLOCK_REALTIME, result) == 0 ? base : 0;
 }
 
 time_t time(time_t *result) {
@@ -127,42 +140,124 @@ time_t time(time_t *result) {
   return now.tv_sec;
 }
 
-/* The kernel compares deadlines with the real clock, so the offset is taken out of them. */
-static struct timespec convert_deadline(const struct timespec *deadline) {
-  return deadline->tv_sec < MIN_WALL_CLOCK_SECONDS ? *deadline
-                                                   : add_nanos(*deadline, -get_offset_nanos());
+/*
+ * The kernel compares deadlines with the real clock, so the offset is taken out of them. Returns
+ * `buffer`, or `deadline` if that is null or not on the wall clock.
+ */
+static const struct timespec *convert_deadline(const struct timespec *volatile deadline,
+                                               struct timespec *buffer) {
+  if (!deadline || deadline->tv_sec < MIN_WALL_CLOCK_SECONDS) {
+    return deadline;
+  }
+  *buffer = add_nanos(*deadline, -get_offset_nanos());
+  return buffer;
 }
 
-/* Without a version, dlsym may return the condition variables of glibc before 2.3.2. */
+static const struct itimerspec *convert_timer(const struct itimerspec *volatile timer,
+                                              struct itimerspec *buffer) {
+  if (!timer) {
+    return NULL;
+  }
+  buffer->it_interval = timer->it_interval;
+  buffer->it_value = *convert_deadline(&timer->it_value, &buffer->it_value);
+  return buffer;
+}
+
+/* Without a version, dlsym may return the oldest condition variables or timers of glibc. */
 static void *find_real_function(const char *name) {
   void *function = dlvsym(RTLD_NEXT, name, "GLIBC_2.3.2");
+  function = function ? function : dlvsym(RTLD_NEXT, name, "GLIBC_2.3.3");
   return function ? function : dlsym(RTLD_NEXT, name);
 }
 
-/* Defines `name` to call the real function, with `converted` as the converted `deadline`. */
-#define WRAP_TIMED_WAIT(name, parameters, arguments)        \
-  int name parameters {                                     \
-    static int(*_Atomic real_function) parameters;          \
-    if (!real_function) {                                   \
-      real_function = find_real_function(#name);            \
-    }                                                       \
-    struct timespec converted = convert_deadline(deadline); \
-    return real_function arguments;                         \
+/* Defines `name` to call the real function with `arguments`. */
+#define WRAP_FUNCTION(type, name, parameters, arguments) \
+  type name parameters {                                 \
+    static type(*_Atomic real_function) parameters;      \
+    if (!real_function) {                                \
+      real_function = find_real_function(#name);         \
+    }                                                    \
+    return real_function arguments;                      \
   }
 
-WRAP_TIMED_WAIT(pthread_cond_timedwait,
-                (pthread_cond_t *condition, pthread_mutex_t *mutex,
-                 const struct timespec *deadline),
-                (condition, mutex, &converted))
-WRAP_TIMED_WAIT(pthread_cond_clockwait,
-                (pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock_id,
-                 const struct timespec *deadline),
-                (condition, mutex, clock_id, &converted))
-WRAP_TIMED_WAIT(pthread_mutex_timedlock, (pthread_mutex_t *mutex, const struct timespec *deadline),
-                (mutex, &converted))
-WRAP_TIMED_WAIT(sem_timedwait, (sem_t *semaphore, const struct timespec *deadline),
-                (semaphore, &converted))
-WRAP_TIMED_WAIT(clock_nanosleep,
-                (clockid_t clock_id, int flags, const struct timespec *deadline,
-                 struct timespec *remaining),
-                (clock_id, flags, flags & TIMER_ABSTIME ? &converted : deadline, remaining))
+#define DEADLINE const struct timespec *deadline
+#define CONVERTED_DEADLINE convert_deadline(deadline, &(struct timespec){0})
+#define CONVERTED_TIMER convert_timer(timer, &(struct itimerspec){0})
+
+/* Wraps a wait for one object, and one that also names its clock. */
+#define WRAP_TIMED_WAIT(name, type) \
+  WRAP_FUNCTION(int, name, (type object, DEADLINE), (object, CONVERTED_DEADLINE))
+#define WRAP_CLOCK_WAIT(name, type)                                    \
+  WRAP_FUNCTION(int, name, (type object, clockid_t clock_id, DEADLINE), \
+                (object, clock_id, CONVERTED_DEADLINE))
+
+WRAP_TIMED_WAIT(pthread_mutex_timedlock, pthread_mutex_t *)
+WRAP_TIMED_WAIT(pthread_rwlock_timedrdlock, pthread_rwlock_t *)
+WRAP_TIMED_WAIT(pthread_rwlock_timedwrlock, pthread_rwlock_t *)
+WRAP_TIMED_WAIT(sem_timedwait, sem_t *)
+WRAP_TIMED_WAIT(mtx_timedlock, mtx_t *)
+WRAP_CLOCK_WAIT(pthread_mutex_clocklock, pthread_mutex_t *)
+WRAP_CLOCK_WAIT(pthread_rwlock_clockrdlock, pthread_rwlock_t *)
+WRAP_CLOCK_WAIT(pthread_rwlock_clockwrlock, pthread_rwlock_t *)
+WRAP_CLOCK_WAIT(sem_clockwait, sem_t *)
+WRAP_FUNCTION(int, pthread_cond_timedwait,
+              (pthread_cond_t *condition, pthread_mutex_t *mutex, DEADLINE),
+              (condition, mutex, CONVERTED_DEADLINE))
+WRAP_FUNCTION(int, pthread_cond_clockwait,
+              (pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock_id, DEADLINE),
+              (condition, mutex, clock_id, CONVERTED_DEADLINE))
+WRAP_FUNCTION(int, cnd_timedwait, (cnd_t *condition, mtx_t *mutex, DEADLINE),
+              (condition, mutex, CONVERTED_DEADLINE))
+WRAP_FUNCTION(int, pthread_timedjoin_np, (pthread_t thread, void **result, DEADLINE),
+              (thread, result, CONVERTED_DEADLINE))
+WRAP_FUNCTION(int, pthread_clockjoin_np,
+              (pthread_t thread, void **result, clockid_t clock_id, DEADLINE),
+              (thread, result, clock_id, CONVERTED_DEADLINE))
+WRAP_FUNCTION(int, mq_timedsend,
+              (mqd_t queue, const char *message, size_t length, unsigned priority, DEADLINE),
+              (queue, message, length, priority, CONVERTED_DEADLINE))
+WRAP_FUNCTION(ssize_t, mq_timedreceive,
+              (mqd_t queue, char *message, size_t length, unsigned *priority, DEADLINE),
+              (queue, message, length, priority, CONVERTED_DEADLINE))
+WRAP_FUNCTION(int, clock_nanosleep,
+              (clockid_t clock_id, int flags, DEADLINE, struct timespec *remaining),
+              (clock_id, flags, flags & TIMER_ABSTIME ? CONVERTED_DEADLINE : deadline, remaining))
+WRAP_FUNCTION(int, timer_settime,
+              (timer_t id, int flags, const struct itimerspec *timer, struct itimerspec *previous),
+              (id, flags, flags & TIMER_ABSTIME ? CONVERTED_TIMER : timer, previous))
+WRAP_FUNCTION(int, timerfd_settime,
+              (int id, int flags, const struct itimerspec *timer, struct itimerspec *previous),
+              (id, flags, flags & TFD_TIMER_ABSTIME ? CONVERTED_TIMER : timer, previous))
+
+#ifdef __x86_64__
+/*
+ * C++'s futures pass their deadline to futex through this function. It enters the kernel itself,
+ * because allocators call it before dlsym can work.
+ */
+long syscall(long number, ...) {
+  long arguments[6];
+  va_list list;
+  va_start(list, number);
+  for (int index = 0; index < 6; index++) {
+    arguments[index] = va_arg(list, long);
+  }
+  va_end(list);
+  struct timespec buffer;
+  if (number == SYS_futex &&
+      ((int)arguments[1] & ~FUTEX_PRIVATE_FLAG) == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
+    arguments[3] = (long)convert_deadline((const struct timespec *)arguments[3], &buffer);
+  }
+  long result = number;
+  register long r10 __asm__("r10") = arguments[3], r8 __asm__("r8") = arguments[4],
+                    r9 __asm__("r9") = arguments[5];
+  __asm__ volatile("syscall"
+                   : "+a"(result)
+                   : "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]), "r"(r10), "r"(r8), "r"(r9)
+                   : "rcx", "r11", "memory");
+  if (result < 0 && result >= -4095) {
+    errno = (int)-result;
+    return -1;
+  }
+  return result;
+}
+#endif
