@@ -68,6 +68,11 @@ public final class ClockLibrary {
             "%s is not loaded in process %d: the program is statically linked, or a wrapper or service manager dropped LD_PRELOAD"
                 .formatted(libraryName, server.pid()));
       }
+      if (!Files.exists(Path.of("/proc/" + server.pid() + "/root" + directory.toAbsolutePath()))) {
+        throw new IOException(
+            "process %d has another root directory, so it cannot read its offset from %s"
+                .formatted(server.pid(), directory));
+      }
       if (ElfFile.readSectionNames(Path.of("/proc/" + server.pid() + "/exe"))
           .contains(GO_SECTION)) {
         throw new IOException(

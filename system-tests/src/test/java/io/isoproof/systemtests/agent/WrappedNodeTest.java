@@ -34,7 +34,9 @@ class WrappedNodeTest {
   /** Listens on the port in its last argument but one. READ_CLOCK is an expression. */
   private static final String C_SERVER =
       """
+      #define _GNU_SOURCE
       #include <netinet/in.h>
+      #include <sched.h>
       #include <stdio.h>
       #include <stdlib.h>
       #include <time.h>
@@ -175,13 +177,15 @@ class WrappedNodeTest {
     compileServer(directory.resolve("n2"), "0", ".other");
     compileServer(directory.resolve("n3"), "time(0)", ".go.buildinfo");
     compileServer(directory.resolve("n4"), "time(0)", ".other");
+    compileServer(
+        directory.resolve("n5"), "(time(0), unshare(CLONE_NEWUSER), chroot(\".\"))", ".other");
     String wrapper =
         "node=${PWD##*/}; test $node != n4 || unset LD_PRELOAD; "
             + directory
             + "/$node SERVER; echo exited";
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
-      agent.openRun(RUN_ID, 4, Map.of());
-      for (String name : List.of("n1", "n2", "n3", "n4")) {
+      agent.openRun(RUN_ID, 5, Map.of());
+      for (String name : List.of("n1", "n2", "n3", "n4", "n5")) {
         agent.call(new AgentRequest.StartNode(name));
         waitUntil(
             name + " listens",
@@ -194,6 +198,8 @@ class WrappedNodeTest {
           .contains("Go program");
       assertThat(agent.expectNoEffect(4, new Fault.ClockOffset(List.of("n4"), 5_000)))
           .contains("is not loaded");
+      assertThat(agent.expectNoEffect(5, new Fault.ClockOffset(List.of("n5"), 5_000)))
+          .contains("another root directory");
     }
   }
 
