@@ -93,6 +93,21 @@ class DatabaseExampleTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "postgresql, postgresql-18, -c logging_collector=on",
+    "mariadb, mariadb-10.11, --log-error=server.log",
+    "mongodb, mongodb-8.0, --logpath server.log"
+  })
+  void argumentThatHidesTheLogIsRefused(String example, String installation, String arguments)
+      throws Exception {
+    InstalledDatabases.assumeInstalled(installation);
+    try (TestRun run =
+        startExample(example, "--set=database.options.server-arguments=" + arguments)) {
+      assertThat(run.awaitExit(254).standardError()).contains("hides the server's log");
+    }
+  }
+
   private static Path resolveExample(String name) {
     return IsoproofProcess.HOME.resolve("examples/" + name + ".yaml");
   }

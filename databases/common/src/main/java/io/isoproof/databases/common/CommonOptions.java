@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -68,8 +70,15 @@ public final class CommonOptions {
         .collect(Collectors.joining("&"));
   }
 
-  public static List<String> getServerArguments(Cluster cluster) {
+  /** Throws IllegalArgumentException if {@code logRedirection} is found in the arguments. */
+  public static List<String> getServerArguments(Cluster cluster, Pattern logRedirection) {
     String text = cluster.options().getOrDefault(SERVER_ARGUMENTS, "").strip();
+    Matcher redirection = logRedirection.matcher(text);
+    if (redirection.find()) {
+      throw new IllegalArgumentException(
+          "'%s' in the option '%s' hides the server's log from the health checks. Remove it: the log is stored as logs/NODE.log."
+              .formatted(redirection.group(), SERVER_ARGUMENTS));
+    }
     return text.isEmpty() ? List.of() : List.of(text.split("\\s+"));
   }
 

@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Starts a single server or the members of a Galera cluster. */
 record MariaDbLauncher(Cluster cluster, Installation installation) implements NodeLauncher {
+  private static final Pattern LOG_REDIRECTION = Pattern.compile("--log[_-]error(?![\\w-])");
+
   static final int PORT_COUNT = 4;
   private static final int GROUP_PORT_OFFSET = 1;
   private static final int INCREMENTAL_TRANSFER_PORT_OFFSET = 2;
@@ -41,7 +44,7 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
         command.add("--wsrep-new-cluster");
       }
     }
-    command.addAll(CommonOptions.getServerArguments(cluster));
+    command.addAll(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));
     return new NodeCommand.Foreground(
         StartScript.createCommand(this, command),
         StartScript.createEnvironment(cluster, node, installation),

@@ -11,9 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Starts mongod and mongos. Immutable. */
 final class MongoDbLauncher implements NodeLauncher {
+  private static final Pattern LOG_REDIRECTION = Pattern.compile("--(logpath|syslog)\\b");
+
   /** From this version, a clean stop first waits 15 seconds unless a parameter shortens that. */
   private static final int FIRST_QUIESCING_VERSION = 5;
 
@@ -69,7 +72,7 @@ final class MongoDbLauncher implements NodeLauncher {
     if (hasQuiescePeriod()) {
       arguments.add("--setParameter=shutdownTimeoutMillisForSignaledShutdown=1000");
     }
-    arguments.addAll(CommonOptions.getServerArguments(cluster));
+    arguments.addAll(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));
   }
 
   private void addRouterArguments(List<String> arguments) throws IOException {

@@ -12,9 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Starts the primary and its streaming replicas. */
 record PostgreSqlLauncher(Cluster cluster, Installation installation) implements NodeLauncher {
+  private static final Pattern LOG_REDIRECTION =
+      Pattern.compile("(?i)logging[_-]collector=(?!of|f|n|0)|log[_-]destination=(?!\\S*stderr)");
+
   /** Requests a fast shutdown. After SIGTERM, the server would wait for its clients to leave. */
   private static final String STOP_SIGNAL = "INT";
 
@@ -39,7 +43,7 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
                 "--dynamic_shared_memory_type=mmap",
                 "--hot_standby_feedback=on",
                 "--wal_retrieve_retry_interval=200ms"));
-    command.addAll(CommonOptions.getServerArguments(cluster));
+    command.addAll(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));
     Map<String, String> environment = StartScript.createEnvironment(cluster, node, installation);
     Node primary = cluster.nodes().getFirst();
     environment.put("PRIMARY_HOST", node.equals(primary) ? "" : primary.host());
