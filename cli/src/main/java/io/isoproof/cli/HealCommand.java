@@ -82,7 +82,7 @@ final class HealCommand implements Callable<Integer> {
     List<String> problems =
         manifest.usesFleet()
             ? releaseAgents(files)
-            : cleanUpMachine(files.directory(), localOptions);
+            : cleanUpMachine(files.directory(), addSecrets(localOptions, manifest));
     if (manifest.usesFleet() && problems.isEmpty()) {
       markHealed(files);
     }
@@ -117,6 +117,23 @@ final class HealCommand implements Callable<Integer> {
           "isoproof: warning: services get a signal instead of their stop command: "
               + e.getMessage());
       return Map.of();
+    }
+  }
+
+  /** The clean-up needs all of the run's secrets to redact the nodes' logs. */
+  private static Map<String, String> addSecrets(
+      Map<String, String> localOptions, RunManifest manifest) {
+    Map<String, String> options = new LinkedHashMap<>(localOptions);
+    try {
+      manifest
+          .localSettings()
+          .secrets()
+          .forEach((name, source) -> options.put(name, source.readSecret()));
+      return options;
+    } catch (ConfigurationException e) {
+      System.err.println(
+          "isoproof: warning: node logs that are not redacted yet are deleted: " + e.getMessage());
+      return localOptions;
     }
   }
 

@@ -30,11 +30,17 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
 
   @Override
   public List<Path> listLogFiles(String name) throws IOException {
+    settings.requireSecrets(); // A matched line is reported, so it must be redacted.
+    return askLogFiles(name);
+  }
+
+  private List<Path> askLogFiles(String name) throws IOException {
     RunAssignment run = settings.getPublicAssignment();
     Node node = run.toClusterNode(run.getNode(name));
     Path directory = runDirectory.resolveNode(name);
     return DatabaseHandles.callLauncher(
-            "getLogFiles", () -> settings.createLauncher(name).getLogFiles(node, directory))
+            "getLogFiles",
+            () -> settings.createLauncherWithKnownOptions(name).getLogFiles(node, directory))
         .stream()
         .map(directory::resolve)
         .toList();
@@ -53,7 +59,23 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
    * @throws IOException after all files were tried, if one failed
    */
   void copyLogFiles(String name) throws IOException {
+    if (settings.isAwaitingSecrets()) {
+      deleteLogs(name);
+      throw new IOException("the logs were deleted, because the secrets to redact are unknown");
+    }
     storeLogs(runDirectory, name, listLogFiles(name), settings.createRedactor());
+  }
+
+  /** Earlier copies were redacted when they were made. */
+  private void deleteLogs(String name) throws IOException {
+    Files.deleteIfExists(resolveOutput(name));
+    for (Path logFile : askLogFiles(name)) {
+      for (Path file : LogPaths.listAllFiles(logFile)) {
+        if (file.normalize().startsWith(runDirectory.resolveNode(name))) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
   }
 
   static void storeLogs(

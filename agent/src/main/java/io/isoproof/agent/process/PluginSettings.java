@@ -54,6 +54,7 @@ public final class PluginSettings {
             run.clusterOptions().stream().map(this::selectOverrides).toList(),
             run.logPatterns());
     this.awaitingSecrets = awaitingSecrets;
+    acceptSecretOptions(configured);
     acceptSecrets(run);
   }
 
@@ -110,7 +111,11 @@ public final class PluginSettings {
 
   /** Keeps the secret options of {@code run}, if it has any. */
   public void acceptSecrets(RunAssignment run) {
-    Map<String, String> received = selectOptions(Scope.SECRET, run.cluster().options());
+    acceptSecretOptions(run.cluster().options());
+  }
+
+  private void acceptSecretOptions(Map<String, String> options) {
+    Map<String, String> received = selectOptions(Scope.SECRET, options);
     if (!received.isEmpty()) {
       secrets = received;
       awaitingSecrets = false;
@@ -137,6 +142,10 @@ public final class PluginSettings {
     return plugin.getCrashLogPatterns(publicAssignment.resolveNodeOptions(node));
   }
 
+  boolean isAwaitingSecrets() {
+    return awaitingSecrets;
+  }
+
   public boolean usesSecrets() {
     return awaitingSecrets || !secrets.isEmpty();
   }
@@ -154,9 +163,17 @@ public final class PluginSettings {
 
   /** Returns the cluster with the options of all scopes. */
   Cluster createCluster(int clusterIndex) throws IOException {
+    requireSecrets();
+    return createClusterWithKnownOptions(clusterIndex);
+  }
+
+  void requireSecrets() throws IOException {
     if (awaitingSecrets) {
       throw new IOException("No coordinator has sent the secret options since the agent restarted");
     }
+  }
+
+  private Cluster createClusterWithKnownOptions(int clusterIndex) {
     Cluster cluster = publicAssignment.cluster();
     Map<String, String> options = new HashMap<>(cluster.options());
     options.putAll(localOptions);
@@ -169,9 +186,14 @@ public final class PluginSettings {
   }
 
   NodeLauncher createLauncher(String nodeName) throws IOException {
+    requireSecrets();
+    return createLauncherWithKnownOptions(nodeName);
+  }
+
+  NodeLauncher createLauncherWithKnownOptions(String nodeName) throws IOException {
     Node node = publicAssignment.getNode(nodeName);
     return plugin
-        .createLauncher(createCluster(publicAssignment.computeClusterIndex(node)))
+        .createLauncher(createClusterWithKnownOptions(publicAssignment.computeClusterIndex(node)))
         .orElseThrow(
             () ->
                 new IOException(

@@ -20,6 +20,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a client that crashes, hangs and prints its password, against a node that prints it too. */
 @Requires(Prerequisite.REDIS)
@@ -41,6 +43,52 @@ class SecretsTest {
   @ExtendedTest
   void keepsASecretFromTheEnvironmentOutOfEveryOutput() throws Exception {
     assertSecretConfined("{env: DATABASE_PASSWORD}", Map.of("DATABASE_PASSWORD", password));
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cleanUpLeavesNoSecretInTheLogs(boolean isSecretReadable) throws Exception {
+    Path secretFile = Files.writeString(directory.resolve("password.txt"), marker);
+    Path testFile =
+        RedisRuns.writeTestFile(
+            directory,
+            IsoproofProcess.HOME.resolve(
+                "system-tests/src/test/resources/unreliable_redis_client.py"),
+            """
+        nodes: 1
+        options:
+          password: {file: password.txt}
+          log-files: configuration.log
+          start-command: |
+            echo "password: $ISOPROOF_PASSWORD" | tee configuration.log
+            exec sleep 600
+        """);
+    Path runDirectory = directory.resolve("run");
+    List<Path> logs =
+        Stream.of("logs/n1.log", "nodes/n1/configuration.log").map(runDirectory::resolve).toList();
+    try (TestRun run =
+        new TestRun(
+            runDirectory,
+            IsoproofProcess.createBuilder("run", testFile, "--directory", runDirectory))) {
+      IsoproofProcess.waitUntil(
+          "the node has logged", () -> logs.stream().allMatch(log -> log.toFile().length() > 0));
+      run.killHarness();
+      if (!isSecretReadable) {
+        Files.delete(secretFile);
+      }
+
+      var heal = IsoproofProcess.runCommand(directory, "heal", "--clean-up-only", runDirectory);
+
+      assertThat(heal.exitCode()).as("%s", heal).isZero();
+      for (Path log : logs) {
+        if (isSecretReadable) {
+          assertThat(log).content().contains("password: [redacted]").doesNotContain(marker);
+        } else {
+          assertThat(log).doesNotExist();
+        }
+      }
+    }
   }
 
   private void assertSecretConfined(String source, Map<String, String> environment)
