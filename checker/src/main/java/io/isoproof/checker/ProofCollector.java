@@ -105,6 +105,7 @@ final class ProofCollector {
             : AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT;
     return Stream.of(
             factory.proveFindings(findings),
+            hasGaps ? List.<Proof>of() : collectDeferredLosses(),
             factory.proveConflicts(selectEvenly(conflicts, conflictCount)),
             factory.proveCycles(cycles))
         .flatMap(List::stream)
@@ -157,25 +158,15 @@ final class ProofCollector {
   }
 
   private List<Finding> selectFindings(AnomalyType type) {
-    List<Finding> findings = inference.getFindings().listFindings(type);
-    int count = policy.getExampleCount(type);
-    if (!findings.isEmpty() || type != AnomalyType.LOST_WRITE) {
-      return selectEvenly(findings, count);
-    }
-    List<Finding> certain =
-        policy.mayPermitDirtyReads()
-            ? selectIndeterminateLosses(/* permitsDirtyReads= */ true, count)
-            : List.of();
-    return certain.isEmpty() && policy.mayForbidDirtyReads()
-        ? selectIndeterminateLosses(/* permitsDirtyReads= */ false, count)
-        : certain;
+    return selectEvenly(inference.getFindings().listFindings(type), policy.getExampleCount(type));
   }
 
-  private List<Finding> selectIndeterminateLosses(boolean permitsDirtyReads, int count) {
-    return inference.getLostWriteDetector().listIndeterminateCandidates().stream()
-        .filter(finding -> factory.hasCommittedBeforeSweep(finding, permitsDirtyReads))
-        .limit(count)
-        .toList();
+  /** The lost write of an ok transaction violates every model, so it needs no other example. */
+  private List<Proof> collectDeferredLosses() {
+    return selectFindings(AnomalyType.LOST_WRITE).isEmpty()
+        ? factory.proveDeferredLosses(
+            policy.mayForbidDirtyReads(), AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT)
+        : List.of();
   }
 
   /** Returns the first finding in each of {@code count} equal ranges of ranks. */

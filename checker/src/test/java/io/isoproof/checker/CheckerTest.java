@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckerTest {
   private static final CheckOptions OPTIONS = CheckOptions.forModels(SNAPSHOT_ISOLATION);
@@ -58,22 +60,21 @@ class CheckerTest {
     assertThat(result.violatedModels().not()).containsExactly(STRONG_SNAPSHOT_ISOLATION);
   }
 
-  @Test
-  void missingAppendThatOnlyWallClocksPlaceBeforeSweepGivesUnknown() {
+  @ParameterizedTest
+  @ValueSource(longs = {10, 4_900_000, 5_000_000, 65_000_000, Timing.UNKNOWN})
+  void missingAppendWithoutProvenOrderGivesUnknownAtAnyWallTime(long wallMicros) {
     Timing sweep = new Timing(0, 50, 60, 5_000_000, 10);
 
-    assertThat(checkMissingAppend(new Timing(0, 1, Timing.NO_END, 4_900_000, 10), sweep).verdict())
-        .isEqualTo(Verdict.UNKNOWN);
-    assertThat(checkMissingAppend(new Timing(0, 1, 70, 1_000_000, 10), sweep).reason())
-        .contains("writer appended 7 to key 1");
     assertThat(
-            checkMissingAppend(
-                    new Timing(0, 1, 2, 10, 10), new Timing(0, Timing.NO_START, 60, 100, 10))
-                .verdict())
-        .isEqualTo(Verdict.UNKNOWN);
-    assertThat(checkMissingAppend(new Timing(0, 1, 70, 4_900_000, 10), sweep).verdict())
-        .isEqualTo(Verdict.VALID);
-    assertThat(checkMissingAppend(new Timing(0, 1, Timing.NO_END, 5_000_000, 10), sweep).verdict())
+            List.of(
+                checkMissingAppend(new Timing(0, 1, Timing.NO_END, wallMicros, 10), sweep),
+                checkMissingAppend(new Timing(0, 1, 70, wallMicros, 10), sweep),
+                checkMissingAppend(
+                    new Timing(0, 1, 2, wallMicros, 10),
+                    new Timing(0, Timing.NO_START, 60, 100, 10))))
+        .allMatch(result -> result.verdict() == Verdict.UNKNOWN)
+        .allMatch(result -> result.reason().contains("writer appended 7 to key 1"));
+    assertThat(checkMissingAppend(new Timing(0, 61, 70, wallMicros, 10), sweep).verdict())
         .isEqualTo(Verdict.VALID);
   }
 

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepTest {
   @Test
@@ -110,6 +112,45 @@ class SweepTest {
   void confirmationThatReadsTheElementShowsLag() {
     assertThat(checkHistory("@0-1 ax1", "@2-3 sweep-pinned rx", "@4-5 sweep ax2 rx12").verdict())
         .isEqualTo(Verdict.VALID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@0-9 ax1; @4-5 sweep ax2 rx2",
+        "@0-1 info ax1 ay1; @2-9 ry1; @4-5 sweep ax2 rx2; @2-9 sweep-pinned ry1",
+        "@0-1 info ax1 ay1; @2-9 sweep-pinned rx ry1",
+        "@0-1 sweep-pinned rx; @2-3 ax1; @4-5 sweep-pinned rx"
+      })
+  void missingAppendThatMayPrecedeASweepReadIsUnknown(String history) {
+    CheckResult result = checkHistory(history.split("; "));
+
+    assertThat(result.modelVerdicts().values()).containsOnly(Verdict.UNKNOWN);
+    assertThat(result.reason()).contains("appended 1 to key 120");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@0-1 sweep rx; @2-3 ax1; @4-5 sweep rx",
+        "@0-1 info ax1 ay1; @0-1 sweep rx; @2-3 sweep-pinned ry1; @4-5 sweep rx",
+        "@0-1 info ax1; @0-9 rx1; @0-1 rx1; @4-5 sweep rx"
+      })
+  void anyWitnessBeforeAnyConclusiveReadProvesALoss(String history) {
+    assertThat(findAnomalies(history.split("; "))).contains(AnomalyType.LOST_WRITE);
+  }
+
+  @Test
+  void timeoutThatIsFirstReadAfterTheSweepIsNotMissing() {
+    assertThat(checkHistory("@0-1 info ax1", "@2-3 sweep rx", "@4-5 rx1").verdict())
+        .isEqualTo(Verdict.VALID);
+  }
+
+  @Test
+  void dirtyReadOfAMissingAppendLeavesReadUncommittedValid() {
+    assertThat(checkHistory("@0-1 info ax1", "@0-1 rx1", "@2-3 sweep-pinned rx").modelVerdicts())
+        .containsEntry(ConsistencyModel.READ_UNCOMMITTED, Verdict.VALID)
+        .containsEntry(ConsistencyModel.READ_COMMITTED, Verdict.UNKNOWN);
   }
 
   @Test

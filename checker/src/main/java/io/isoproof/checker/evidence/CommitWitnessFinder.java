@@ -10,6 +10,7 @@ import io.isoproof.proof.ReadReference;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -49,34 +50,31 @@ final class CommitWitnessFinder {
   /** Returns a read of one of the appends of {@code writer}. */
   Optional<CommitWitness> findWitness(long writer, boolean prefersSweep) {
     Optional<CommitWitness> inSweep =
-        prefersSweep ? selectWitness(writer, true, OptionalLong.empty()) : Optional.empty();
-    return inSweep.or(() -> selectWitness(writer, false, OptionalLong.empty()));
+        prefersSweep ? selectWitness(writer, this::findSweepReader) : Optional.empty();
+    return inSweep.or(
+        () ->
+            selectWitness(
+                writer, append -> keyLoader.apply(append.key()).findReader(append.value())));
   }
 
-  /** Returns such a read by a transaction that ended before {@code successor} started. */
-  Optional<CommitWitness> findWitnessBefore(long writer, long successor, boolean requiresSweep) {
-    int blockIndex = history.findBlockIndex(successor);
-    decodeBlock(blockIndex);
-    long start = block.getEarliestStarts()[(int) (successor - history.getBlockBase(blockIndex))];
-    return selectWitness(writer, requiresSweep, OptionalLong.of(start));
+  /** Returns such a read by the transaction {@code reader}. */
+  Optional<CommitWitness> findWitnessIn(long writer, long reader) {
+    LoadedTransaction transaction = history.loadTransaction(reader);
+    return selectWitness(
+        writer,
+        append ->
+            transaction.getReads(append.key()).stream()
+                    .anyMatch(read -> read.values().contains(append.value()))
+                ? OptionalLong.of(reader)
+                : OptionalLong.empty());
   }
 
   private Optional<CommitWitness> selectWitness(
-      long writer, boolean requiresSweep, OptionalLong endLimit) {
+      long writer, Function<MicroOperation.Append, OptionalLong> readerFinder) {
     LoadedTransaction transaction = history.loadTransaction(writer);
     for (long key : transaction.getKeys()) {
-      KeyView view = keyLoader.apply(key);
       for (long value : transaction.getAppends(key)) {
-        OptionalLong reader = view.findReader(value);
-        if (reader.isEmpty() || (requiresSweep && !view.isAnySwept(LongList.of(value)))) {
-          continue;
-        }
-        if (requiresSweep || endLimit.isPresent()) {
-          long firstRank = requiresSweep ? inference.getFirstSweepRank() : reader.getAsLong();
-          reader =
-              scanForReader(
-                  new MicroOperation.Append(key, value), firstRank, requiresSweep, endLimit);
-        }
+        OptionalLong reader = readerFinder.apply(new MicroOperation.Append(key, value));
         if (reader.isPresent()) {
           ReadReference reference =
               history
@@ -90,18 +88,17 @@ final class CommitWitnessFinder {
     return Optional.empty();
   }
 
-  private OptionalLong scanForReader(
-      MicroOperation.Append append, long firstRank, boolean requiresSweep, OptionalLong endLimit) {
-    for (int index = history.findBlockIndex(firstRank); index < history.getBlockCount(); index++) {
-      if (endLimit.isPresent()
-          && inference.getEndRanges().loadRange(index).minEnd() >= endLimit.getAsLong()) {
-        continue;
-      }
+  private OptionalLong findSweepReader(MicroOperation.Append append) {
+    if (!keyLoader.apply(append.key()).isAnySwept(LongList.of(append.value()))) {
+      return OptionalLong.empty();
+    }
+    for (int index = history.findBlockIndex(inference.getFirstSweepRank());
+        index < history.getBlockCount();
+        index++) {
       decodeBlock(index);
       for (int row = 0; row < block.getRowCount(); row++) {
         if (block.getOutcomes()[row] == TransactionBlock.OK
-            && (!requiresSweep || block.getSweepKind(row) != SweepKind.NONE)
-            && (endLimit.isEmpty() || block.getLatestEnds()[row] < endLimit.getAsLong())
+            && block.getSweepKind(row) != SweepKind.NONE
             && readsElement(row, append)) {
           return OptionalLong.of(history.getBlockBase(index) + row);
         }

@@ -107,14 +107,19 @@ public final class ProofFactory {
   }
 
   /**
-   * Returns whether a read before the sweep shows that the writer of a missing append committed.
+   * Classifies the missing appends that inference has deferred, and returns verified proofs of up
+   * to {@code count} lost writes among them.
    *
-   * @param permitsDirtyReads whether only an earlier read of the sweep shows that
+   * @param mayForbidDirtyReads whether a read outside the sweep can show a commit
    */
-  public boolean hasCommittedBeforeSweep(Finding lostWrite, boolean permitsDirtyReads) {
-    return createWitnessFinder(0)
-        .findWitnessBefore(lostWrite.other(), lostWrite.reader(), permitsDirtyReads)
-        .isPresent();
+  public List<Proof> proveDeferredLosses(boolean mayForbidDirtyReads, int count) {
+    return pool.mapInputs(
+        new MissingAppendResolver(history, inference, pool, keys)
+            .resolveAppends(mayForbidDirtyReads, count),
+        (worker, loss) ->
+            assembleProof(
+                new DirectClaims(history, loss.finding()).createClaim(),
+                writer -> createWitnessFinder(worker).findWitnessIn(writer, loss.witness())));
   }
 
   private List<Proof> tryProveCycle(CycleCandidate candidate) {
@@ -176,24 +181,16 @@ public final class ProofFactory {
             candidate.type());
   }
 
-  /** Prefers a witness in the sweep, with which the proof also holds where reads are dirty. */
-  private static Optional<CommitWitness> findEarlierWitness(
-      CommitWitnessFinder finder, long writer, long reader) {
-    return finder
-        .findWitnessBefore(writer, reader, /* requiresSweep= */ true)
-        .or(() -> finder.findWitnessBefore(writer, reader, /* requiresSweep= */ false));
-  }
-
   private Proof proveClaim(int workerIndex, Claim claim) {
     CommitWitnessFinder finder = createWitnessFinder(workerIndex);
     // The sweep's transactions are large. As witnesses, they make these claims hold with dirty
     // reads.
     boolean prefersSweep =
         !claim.classifyAnomaly().isCycle() || claim.classifyAnomaly().isWriteCycle();
-    LongFunction<Optional<CommitWitness>> witnesses =
-        claim instanceof Claim.LostWrite lostWrite
-            ? rank -> findEarlierWitness(finder, rank, lostWrite.read().transaction())
-            : rank -> finder.findWitness(rank, prefersSweep);
+    return assembleProof(claim, rank -> finder.findWitness(rank, prefersSweep));
+  }
+
+  private Proof assembleProof(Claim claim, LongFunction<Optional<CommitWitness>> witnesses) {
     Proof proof = assembler.assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());
 
     try {

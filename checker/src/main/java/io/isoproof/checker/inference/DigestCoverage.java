@@ -63,6 +63,13 @@ final class DigestCoverage {
     return false;
   }
 
+  /** Returns the ranks of the transactions whose digests stand for a read of {@code key}. */
+  LongStream streamReaders(long key) {
+    return listEntries(key).stream()
+        .filter(entry -> entry.coversKey(key))
+        .mapToLong(entry -> entry.read().rank());
+  }
+
   /** Returns the keys that a digest of their range leaves out. */
   LongStream streamExcludedKeys() {
     return entries.stream()

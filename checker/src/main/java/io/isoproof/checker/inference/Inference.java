@@ -257,10 +257,6 @@ public final class Inference {
     heapLimiter.enforceLimit();
   }
 
-  public BlockEndRanges getEndRanges() {
-    return endRanges;
-  }
-
   /** Returns the lowest rank in the final sweep, which must have begun. */
   public long getFirstSweepRank() {
     return context.firstSweepRank().get();
@@ -302,6 +298,11 @@ public final class Inference {
     }
     return sweepPlanner.listIncompleteKeys(
         firstKeyByCluster, pageSize, digestResolver.resolveDigests());
+  }
+
+  /** See {@link DigestCoverage#streamReaders}. */
+  public LongStream streamDigestReaders(long key) {
+    return digestResolver.resolveDigests().streamReaders(key);
   }
 
   public FindingSampler getFindings() {

@@ -58,7 +58,7 @@ record Oracle(List<RecordedTransaction> history) {
               ? history.stream().filter(reader -> !endsBefore(reader, sweep)).toList()
               : List.of(sweep);
       if (history.stream()
-          .filter(writer -> isConfirmedBefore(writer, sweep, model))
+          .filter(writer -> isConfirmedBy(witness -> endsBefore(witness, sweep), writer, model))
           .flatMap(Oracle::streamAppends)
           .anyMatch(
               append ->
@@ -68,6 +68,20 @@ record Oracle(List<RecordedTransaction> history) {
       }
     }
     return false;
+  }
+
+  /** Returns whether the sweep lacks an append whose commit is not known to follow it. */
+  boolean hasUnsweptAppend(ConsistencyModel model) {
+    return history.stream()
+        .filter(RecordedTransaction::sweep)
+        .anyMatch(
+            sweep ->
+                history.stream()
+                    .filter(
+                        writer ->
+                            isConfirmedBy(witness -> !endsBefore(sweep, witness), writer, model))
+                    .flatMap(Oracle::streamAppends)
+                    .anyMatch(append -> !observes(sweep, append)));
   }
 
   /** Returns whether two committed transactions have unread appends to a key that neither read. */
@@ -149,10 +163,12 @@ record Oracle(List<RecordedTransaction> history) {
     return reader.sweep() || !model.toString().endsWith("read-uncommitted");
   }
 
-  private boolean isConfirmedBefore(
-      RecordedTransaction writer, RecordedTransaction sweep, ConsistencyModel model) {
+  private boolean isConfirmedBy(
+      Predicate<RecordedTransaction> witnessFilter,
+      RecordedTransaction writer,
+      ConsistencyModel model) {
     return history.stream()
-        .filter(witness -> endsBefore(witness, sweep))
+        .filter(witnessFilter)
         .anyMatch(
             witness ->
                 switch (writer.outcome()) {

@@ -104,8 +104,11 @@ final class OracleComparison {
     boolean isInvalid = hasLostWrite || violatedModels.containsAll(result.models());
     boolean hasCommit =
         oracle.history().stream().anyMatch(transaction -> transaction.outcome() == Outcome.OK);
+    Verdict verdictWithoutAnomaly =
+        oracle.hasUnsweptAppend(result.models().getFirst()) ? Verdict.UNKNOWN : Verdict.VALID;
     assertThat(result.verdict())
-        .isEqualTo(!hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : Verdict.VALID)
+        .isEqualTo(
+            !hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : verdictWithoutAnomaly)
         .isEqualTo(result.modelVerdicts().get(result.models().getFirst()));
   }
 

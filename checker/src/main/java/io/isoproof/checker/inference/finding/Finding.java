@@ -28,4 +28,8 @@ public record Finding(
   public long getRank() {
     return type == AnomalyType.LOST_WRITE ? other : reader;
   }
+
+  public Finding withReader(long newReader) {
+    return new Finding(type, key, newReader, other, element, failedWriter);
+  }
 }

@@ -6,7 +6,6 @@ import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.AnomalyType;
 import java.util.Comparator;
@@ -19,50 +18,57 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a committed append that the final sweep lacks had ended before a conclusive read
- * of its key. Any thread may use an instance.
+ * Classifies the committed appends that no read of the final sweep returned. One is a lost write if
+ * its commit precedes a conclusive read of its key, and harmless if the sweep's reads of that key
+ * precede every sign of its commit. Any other rules out the verdict valid. Only proven real-time
+ * order counts. Any thread may use an instance.
  */
 public final class LostWriteDetector {
-  /** Wall clocks are assumed to differ by less than this when they withhold a valid verdict. */
-  private static final long WALL_CLOCK_MARGIN_MICROS = 1_000_000;
-
   private final InferenceContext context;
   private final HistorySource history;
   private final FindingSampler findings;
   private final BlockEndRanges endRanges;
   private final Map<Integer, BlockTimes> timesByBlock = new ConcurrentHashMap<>();
-  private final Queue<Finding> indeterminateCandidates = new ConcurrentLinkedQueue<>();
+  private final Queue<MissingAppend> deferredAppends = new ConcurrentLinkedQueue<>();
   private volatile @Nullable UnprovenLoss firstUnprovenLoss;
 
+  /**
+   * An append that the sweep lacks.
+   *
+   * @param finding its reader is the key's first conclusive one, or else its first one in the
+   *     sweep, or else the sweep's first transaction
+   * @param readerEnd the latest end of that reader
+   */
+  public record MissingAppend(Finding finding, boolean isKeySwept, long readerEnd) {}
+
   /** {@code mayBeRolledBack} is whether only a read that may be dirty shows the commit. */
-  private record UnprovenLoss(Finding finding, boolean isKeySwept, boolean mayBeRolledBack) {
+  private record UnprovenLoss(MissingAppend append, boolean isDeferred, boolean mayBeRolledBack) {
     static final Comparator<UnprovenLoss> ORDER =
         Comparator.comparing(UnprovenLoss::mayBeRolledBack)
-            .thenComparing(UnprovenLoss::finding, Finding.ORDER);
+            .thenComparing(UnprovenLoss::isDeferred)
+            .thenComparing(loss -> loss.append().finding(), Finding.ORDER);
   }
 
   /** The time columns of one block. */
   private static final class BlockTimes {
-    final long baseRank;
-    final long[] starts;
-    final long[] ends;
-    final long[] wallStarts;
-    final long[] latencies;
+    private final long baseRank;
+    private final long[] starts;
+    private final long[] ends;
 
     BlockTimes(HistorySource history, int blockIndex) {
       TransactionBlock block = new TransactionBlock();
-      history.readBlockWithWallTimes(blockIndex, block);
+      history.readTimes(blockIndex, block);
       baseRank = history.getBlockBase(blockIndex);
       starts = block.getEarliestStarts();
       ends = block.getLatestEnds();
-      wallStarts = block.getWallStartMicros();
-      latencies = block.getLatencyMicros();
     }
 
-    /** Returns a timing whose stamps are times on the history's timeline. */
-    Timing getTiming(long rank) {
-      int row = (int) (rank - baseRank);
-      return new Timing(0, starts[row], ends[row], wallStarts[row], latencies[row]);
+    long getStart(long rank) {
+      return starts[(int) (rank - baseRank)];
+    }
+
+    long getEnd(long rank) {
+      return ends[(int) (rank - baseRank)];
     }
   }
 
@@ -73,9 +79,20 @@ public final class LostWriteDetector {
     this.endRanges = endRanges;
   }
 
-  /** Returns the missing appends whose timing depends on a witness of their commit. */
-  public List<Finding> listIndeterminateCandidates() {
-    return indeterminateCandidates.stream().sorted(Finding.ORDER).toList();
+  /**
+   * Returns the missing appends whose class depends on other reads than their key's state has:
+   * those of indeterminate writers, and those that follow the key's first read in the sweep.
+   */
+  public List<MissingAppend> listDeferredAppends() {
+    return deferredAppends.stream()
+        .filter(append -> mayChangeResult(append.finding().reader(), append.isKeySwept()))
+        .sorted(Comparator.comparing(MissingAppend::finding, Finding.ORDER))
+        .toList();
+  }
+
+  /** Records that one of {@link #listDeferredAppends} is neither provably lost nor harmless. */
+  public void addUnprovenLoss(MissingAppend append, boolean mayBeRolledBack) {
+    recordUnprovenLoss(new UnprovenLoss(append, /* isDeferred= */ true, mayBeRolledBack));
   }
 
   /**
@@ -85,25 +102,25 @@ public final class LostWriteDetector {
   public Optional<String> explainUnprovenLoss(boolean permitsDirtyReads) {
     return Optional.ofNullable(firstUnprovenLoss)
         .filter(loss -> !permitsDirtyReads || !loss.mayBeRolledBack())
-        .map(this::explainLoss);
+        .map(loss -> explainLoss(loss.append()));
   }
 
-  private String explainLoss(UnprovenLoss loss) {
-    Finding finding = loss.finding();
+  private String explainLoss(MissingAppend missing) {
+    Finding finding = missing.finding();
     String append =
         "transaction %s appended %s to key %s"
             .formatted(
                 history.getTransaction(finding.other()).id(),
                 history.formatElement(finding.element()),
                 history.formatKey(finding.key()));
-    if (!loss.isKeySwept()) {
+    if (!missing.isKeySwept()) {
       return "The final sweep did not read every written key: %s, which it never read. A lost write would go unnoticed."
           .formatted(append);
     }
     String reader = history.getTransaction(finding.reader()).id();
     return isConclusive(finding.reader())
-        ? ("A write was probably lost: %s and was acknowledged, but the final sweep (transaction %s) lacks it."
-                + " No clock measurement proves their order, as happens when a worker or all recorders die; inspect the database or repeat the run.")
+        ? ("A write was probably lost: %s and committed, but the final sweep (transaction %s) lacks it."
+                + " No clock measurement proves their order, as happens when a worker or a recorder is killed or cut off; inspect the database or repeat the run.")
             .formatted(append, reader)
         : ("A write is lost or delayed: %s and committed, but the final sweep (transaction %s) lacks it."
                 + " No transaction that appends to that key confirmed the loss; inspect the database or repeat the run.")
@@ -114,34 +131,43 @@ public final class LostWriteDetector {
   void checkMissingElement(KeyState state, int element) {
     long append = state.elements.getAppend(element);
     long writer = Append.getRank(append);
-    boolean isAcknowledged = Append.getStatus(append) == Append.OK;
-    boolean mayBeRolledBack =
-        context.settings().permitsDirtyReads() && context.graph().mayHaveAborted(writer);
-    if (mayBeRolledBack && !context.settings().mayForbidDirtyReads()) {
+    if (!context.settings().mayForbidDirtyReads() && context.graph().mayHaveAborted(writer)) {
       return;
     }
     boolean isKeySwept = state.sweepReader != KeyState.NONE;
     long reader = isKeySwept ? state.sweepReader : context.firstSweepRank().get();
-    boolean isProvable = isKeySwept && isConclusive(reader);
     Finding finding =
         new Finding(
             AnomalyType.LOST_WRITE, state.key, reader, writer, state.elements.getValue(element), 0);
-    UnprovenLoss loss = new UnprovenLoss(finding, isKeySwept, mayBeRolledBack);
-    long commitWitness = isAcknowledged ? writer : state.getReader(element);
-    if (isProvable && !isAcknowledged) {
-      indeterminateCandidates.add(finding);
-    } else if (isProvable
-        ? findings.mayKeep(AnomalyType.LOST_WRITE, writer)
-        : commitWitness != KeyState.UNREAD && isFirstUnprovenLoss(loss)) {
-      Timing sweep = loadTiming(reader);
-      boolean isOrdered = endsBefore(commitWitness, sweep.startStamp());
-      if (isProvable && isOrdered) {
-        findings.addFinding(finding);
-      } else if (isFirstUnprovenLoss(loss)
-          && (isOrdered || precedesByWallClock(loadTiming(commitWitness), sweep))) {
-        recordUnprovenLoss(loss);
+    BlockTimes readerTimes = loadTimes(reader);
+    MissingAppend missing = new MissingAppend(finding, isKeySwept, readerTimes.getEnd(reader));
+    if (!Append.isOk(append)) {
+      if (mayChangeResult(reader, isKeySwept)) {
+        deferredAppends.add(missing);
       }
+      return;
     }
+    boolean isProvable = isKeySwept && isConclusive(reader);
+    UnprovenLoss loss =
+        new UnprovenLoss(missing, /* isDeferred= */ false, /* mayBeRolledBack= */ false);
+    if (isProvable
+        ? !findings.mayKeep(AnomalyType.LOST_WRITE, writer)
+        : !isFirstUnprovenLoss(loss)) {
+      return;
+    }
+    boolean precedesReader = endsBefore(writer, readerTimes.getStart(reader));
+    if (precedesReader && isProvable) {
+      findings.addFinding(finding);
+    } else if (!precedesReader && missing.readerEnd() < loadTimes(writer).getStart(writer)) {
+      deferredAppends.add(missing);
+    } else {
+      recordUnprovenLoss(loss);
+    }
+  }
+
+  /** Returns false if a deferred append can give neither a proof nor the first unproven loss. */
+  private boolean mayChangeResult(long reader, boolean isKeySwept) {
+    return firstUnprovenLoss == null || (isKeySwept && isConclusive(reader));
   }
 
   private boolean isConclusive(long reader) {
@@ -151,18 +177,8 @@ public final class LostWriteDetector {
   /** Decodes the writer's block only if its range of ends contains {@code time}. */
   private boolean endsBefore(long writer, long time) {
     BlockEndRanges.Range range = endRanges.loadRange(history.findBlockIndex(writer));
-    return range.maxEnd() < time || (range.minEnd() < time && loadTiming(writer).endStamp() < time);
-  }
-
-  private static boolean precedesByWallClock(Timing writer, Timing sweep) {
-    if (writer.wallStartMicros() == Timing.UNKNOWN || sweep.wallStartMicros() == Timing.UNKNOWN) {
-      return false;
-    }
-    boolean isUnmeasured =
-        writer.endStamp() == Timing.NO_END || sweep.startStamp() == Timing.NO_START;
-    long distanceMicros =
-        sweep.wallStartMicros() - writer.wallStartMicros() - writer.latencyMicros();
-    return distanceMicros > (isUnmeasured ? 0 : WALL_CLOCK_MARGIN_MICROS);
+    return range.maxEnd() < time
+        || (range.minEnd() < time && loadTimes(writer).getEnd(writer) < time);
   }
 
   private boolean isFirstUnprovenLoss(UnprovenLoss loss) {
@@ -176,9 +192,8 @@ public final class LostWriteDetector {
     }
   }
 
-  private Timing loadTiming(long rank) {
-    return timesByBlock
-        .computeIfAbsent(history.findBlockIndex(rank), index -> new BlockTimes(history, index))
-        .getTiming(rank);
+  private BlockTimes loadTimes(long rank) {
+    return timesByBlock.computeIfAbsent(
+        history.findBlockIndex(rank), index -> new BlockTimes(history, index));
   }
 }
