@@ -1,5 +1,6 @@
 package io.isoproof.checker;
 
+import java.util.Set;
 import static io.isoproof.checker.Histories.findAnomalies;
 import static io.isoproof.proof.AnomalyType.G0;
 import static io.isoproof.proof.AnomalyType.G1C_PROCESS;
@@ -187,5 +188,37 @@ class CycleAnomalyTest {
 
     assertThat(result.proofs()).containsOnlyKeys(G_SINGLE_ITEM_PROCESS);
     assertThat(result.proofs().get(G_SINGLE_ITEM_PROCESS).getFirst().transactions()).hasSize(2);
+  }
+
+  @Test
+  void longForkDoesNotHideAStaleReadOfOneOfItsTransactions() {
+    CheckOptions options =
+        CheckOptions.forModels(ConsistencyModel.SERIALIZABLE)
+            .withExtraAnomalyTypes(Set.of(G_SINGLE_ITEM_REALTIME));
+
+    assertThat(
+            findAnomalies(
+                options, "@2-3 ax1", "@4-5 az1", "@6-7 ry rz", "@1-8 ay1", "@0-9 ry1 rx"))
+        .containsExactly(G_SINGLE_ITEM_REALTIME);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"G_SINGLE_ITEM", "G_SINGLE_ITEM_PROCESS", "G_SINGLE_ITEM_REALTIME"})
+  void widerForbiddenTypeDoesNotHideALongCycle(AnomalyType extraType) {
+    int firstKey = 1000;
+    int lastKey = 4000;
+    List<String> lines = new ArrayList<>(List.of("a%c1".formatted(firstKey)));
+    for (int key = firstKey; key < lastKey; key++) {
+      lines.add("r%c1 a%c1".formatted(key, key + 1));
+    }
+    lines.add("r%c1 r%c".formatted(lastKey, firstKey));
+
+    CheckResult result =
+        Checker.check(
+            Histories.parseHistory(lines.toArray(String[]::new)),
+            CheckOptions.forModels(ConsistencyModel.CONSISTENT_VIEW)
+                .withExtraAnomalyTypes(Set.of(extraType)));
+
+    assertThat(result.proofs()).containsOnlyKeys(G_SINGLE_ITEM);
   }
 }

@@ -37,7 +37,10 @@ final class DepthFirstSearch {
     OVER_BUDGET
   }
 
-  /** Receives a node on a cycle, and returns whether the search should go on. */
+  /**
+   * Receives a node on a cycle, and returns whether the search should go on. A search that runs to
+   * its end reports a node of every cycle, and no node twice.
+   */
   interface CycleListener {
     boolean acceptCycle(long node);
   }
@@ -197,13 +200,13 @@ final class DepthFirstSearch {
     if (predecessor == RealtimeCursor.NONE) {
       return true;
     }
-    if (marks.getMark(predecessor) == NodeMarks.UNVISITED) {
-      stack.add(node << ACTION_BITS | VISIT_REALTIME_PREDECESSORS);
-    }
+    stack.add(node << ACTION_BITS | VISIT_REALTIME_PREDECESSORS);
     return visitNode(predecessor);
   }
 
+  /** Removes {@code node} from the graph, so that the cursor moves on to other predecessors. */
   private boolean reportCycle(long node) {
+    marks.setMark(node, NodeMarks.FINISHED);
     status = Status.CYCLIC;
     return listener.acceptCycle(node);
   }

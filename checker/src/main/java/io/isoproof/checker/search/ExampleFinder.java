@@ -55,15 +55,17 @@ final class ExampleFinder {
             1,
             graph.getPageSize());
     remainingVisits = VISITS_PER_PAGE;
-    LongSet startNodes = new LongOpenHashSet();
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
         depthFirstBudget,
         node -> {
           int part = (int) ((long) graph.getRow(depthFirst.getRoot()) * count / rowCount);
-          if (!cycles.containsKey(part) && startNodes.add(node)) {
-            findCycleThrough(type, node, REALTIME_WINDOW_RANKS, VISITS_PER_START)
+          if (!cycles.containsKey(part)) {
+            RankedSubgraph subgraph = createSubgraph(type, REALTIME_WINDOW_RANKS);
+            findCycleThrough(type, subgraph, node, VISITS_PER_START)
+                .filter(vertices -> !hasNarrowerCycle(type, subgraph, vertices))
+                .map(vertices -> CycleCandidate.fromVertices(type, vertices, graph))
                 .ifPresent(cycle -> cycles.put(part, cycle));
           }
           return remainingVisits > 0 && cycles.size() < count;
@@ -122,40 +124,38 @@ final class ExampleFinder {
   }
 
   /**
-   * Returns a cycle with at most one rw edge if the page owns one. This can take quadratic time.
+   * Returns a cycle of {@code type} or of a type that it includes, if the page owns one. This can take quadratic time.
    */
   Optional<CycleCandidate> findSingleCycleExhaustively(AnomalyType type, int pageIndex) {
     List<CycleCandidate> cycles = new ArrayList<>();
-    LongSet startNodes = new LongOpenHashSet();
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
         Long.MAX_VALUE,
         node -> {
-          if (startNodes.add(node)) {
-            findCycleThrough(type, node, Long.MAX_VALUE / 2, Integer.MAX_VALUE)
-                .ifPresent(cycles::add);
-          }
+          findCycleThrough(type, createSubgraph(type, Long.MAX_VALUE / 2), node, Integer.MAX_VALUE)
+              .map(vertices -> CycleCandidate.fromVertices(type, vertices, graph))
+              .ifPresent(cycles::add);
           return cycles.isEmpty();
         });
     return cycles.stream().findFirst();
   }
 
-  private Optional<CycleCandidate> findCycleThrough(
-      AnomalyType type, long node, long realtimeWindow, int visitBudget) {
-    CycleAutomaton automaton = new CycleAutomaton(type);
+  private RankedSubgraph createSubgraph(AnomalyType type, long realtimeWindow) {
     long root = depthFirst.getRoot();
-    RankedSubgraph subgraph =
-        RankedSubgraph.create(
-            graph, timeline, root, automaton.usesRealtime() ? root + realtimeWindow : -1);
+    return RankedSubgraph.create(
+        graph, timeline, root, new CycleAutomaton(type).usesRealtime() ? root + realtimeWindow : -1);
+  }
+
+  private Optional<LongList> findCycleThrough(
+      AnomalyType type, RankedSubgraph subgraph, long node, int visitBudget) {
+    CycleAutomaton automaton = new CycleAutomaton(type);
     LongList vertices =
         breadthFirst.findCycle(
             subgraph.createSource(), automaton, getStartNode(type, node), visitBudget);
     remainingVisits -=
         breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
-    return vertices.isEmpty() || hasNarrowerCycle(type, subgraph, vertices)
-        ? Optional.empty()
-        : Optional.of(CycleCandidate.fromVertices(type, vertices, graph));
+    return vertices.isEmpty() ? Optional.empty() : Optional.of(vertices);
   }
 
   private static long getStartNode(AnomalyType type, long node) {

@@ -1,5 +1,6 @@
 package io.isoproof.checker.oracle;
 
+import io.isoproof.checker.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
@@ -38,6 +39,12 @@ class CheckerOracleTest {
     comparison.getCounts().forEach((name, count) -> System.out.printf("%,10d %s%n", count, name));
     for (ConsistencyModel model : ConsistencyModel.listReportedModels(List.of())) {
       assertThat(comparison.getCounts()).containsKeys(model + " valid", model + " invalid");
+    }
+    for (ConsistencyModel model : ConsistencyModel.values()) {
+      assertThat(comparison.getCounts())
+          .containsKeys(
+              model + " with extra types " + Verdict.VALID,
+              model + " with extra types " + Verdict.INVALID);
     }
   }
 

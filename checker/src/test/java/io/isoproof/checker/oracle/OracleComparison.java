@@ -1,5 +1,7 @@
 package io.isoproof.checker.oracle;
 
+import java.util.EnumSet;
+import io.isoproof.checker.search.CycleTypes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.checker.CheckOptions;
@@ -32,6 +34,11 @@ final class OracleComparison {
   private static final List<ConsistencyModel> DIRTY_READ_MODELS =
       MODELS.stream().filter(model -> model.toString().endsWith("read-uncommitted")).toList();
 
+  /** The types that have a search of their own. */
+  private static final AnomalyType[] SINGLE_TYPES = {
+    AnomalyType.G_SINGLE_ITEM, AnomalyType.G_SINGLE_ITEM_PROCESS, AnomalyType.G_SINGLE_ITEM_REALTIME
+  };
+
   private final SeededChecker checker;
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
 
@@ -57,6 +64,7 @@ final class OracleComparison {
     CheckResult result = checker.checkHistory(source, options, seed);
     assertVerdicts(new Oracle(history), result);
     assertProofs(source, result);
+    assertExtraAnomalyTypes(history, source, result, seed);
     switch (random.nextInt(VARIANT_ODDS)) {
       case 0 -> {
         CheckOptions otherResources =
@@ -110,6 +118,58 @@ final class OracleComparison {
         .isEqualTo(
             !hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : verdictWithoutAnomaly)
         .isEqualTo(result.modelVerdicts().get(result.models().getFirst()));
+  }
+
+  /** Forbids one more type twice, under any model. Forbidding more never passes more. */
+  private void assertExtraAnomalyTypes(
+      List<RecordedTransaction> history, HistorySource source, CheckResult allModels, long seed) {
+    SplittableRandom random = new SplittableRandom(seed).split().split();
+    ConsistencyModel model = selectAny(ConsistencyModel.values(), random);
+    CheckOptions options = CheckOptions.forModels(model).withThreadCount(1);
+    Verdict previousVerdict = checker.checkHistory(source, options, seed).verdict();
+    Set<AnomalyType> extraTypes = EnumSet.noneOf(AnomalyType.class);
+    for (int round = 0; round < 2; round++) {
+      AnomalyType type =
+          selectAny(random.nextInt(3) == 0 ? SINGLE_TYPES : AnomalyType.values(), random);
+      extraTypes.add(type);
+      options = options.withExtraAnomalyTypes(extraTypes).withAllModels(random.nextInt(4) == 0);
+      CheckResult result = checker.checkHistory(source, options, seed);
+      boolean hasType =
+          type.isCycle()
+              ? new CycleEnumeration(history).hasCycle(type)
+              : type != AnomalyType.LOST_WRITE
+                  && streamProofs(allModels).anyMatch(proof -> proof.type() == type);
+      if (hasType || previousVerdict == Verdict.INVALID) {
+        assertThat(result.verdict())
+            .as("missed violation under %s", options)
+            .isEqualTo(Verdict.INVALID);
+      } else if (previousVerdict == Verdict.UNKNOWN) {
+        assertThat(result.verdict()).as("verdict under %s", options).isNotEqualTo(Verdict.VALID);
+      }
+      assertThat(result.modelVerdicts()).containsEntry(model, result.verdict());
+      assertThat(result.proofs().values().stream().flatMap(List::stream))
+          .as("false anomaly under %s", options)
+          .allMatch(proof -> isForbidden(proof, model, extraTypes));
+      result.proofs().values().forEach(proofs -> proofs.forEach(ProofVerifier::verifyProof));
+      addCount(model + " with extra types " + result.verdict());
+      previousVerdict = result.verdict();
+    }
+  }
+
+  private static boolean isForbidden(
+      Proof proof, ConsistencyModel model, Set<AnomalyType> extraTypes) {
+    Set<AnomalyType> types = model.getForbiddenAnomalies();
+    types.add(AnomalyType.LOST_WRITE);
+    types.addAll(extraTypes);
+    extraTypes.forEach(type -> types.addAll(CycleTypes.listIncludedTypes(type)));
+    if (types.contains(AnomalyType.G1A) || types.contains(AnomalyType.G1C)) {
+      types.add(AnomalyType.INCOMPATIBLE_ORDER);
+    }
+    return proof.violates(types);
+  }
+
+  private static <T> T selectAny(T[] values, SplittableRandom random) {
+    return values[random.nextInt(values.length)];
   }
 
   /** Checks a model that permits dirty reads together with G1a or with any other model. */
