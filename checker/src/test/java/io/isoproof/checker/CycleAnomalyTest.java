@@ -1,6 +1,5 @@
 package io.isoproof.checker;
 
-import java.util.Set;
 import static io.isoproof.checker.Histories.findAnomalies;
 import static io.isoproof.proof.AnomalyType.G0;
 import static io.isoproof.proof.AnomalyType.G1C_PROCESS;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -197,8 +197,7 @@ class CycleAnomalyTest {
             .withExtraAnomalyTypes(Set.of(G_SINGLE_ITEM_REALTIME));
 
     assertThat(
-            findAnomalies(
-                options, "@2-3 ax1", "@4-5 az1", "@6-7 ry rz", "@1-8 ay1", "@0-9 ry1 rx"))
+            findAnomalies(options, "@2-3 ax1", "@4-5 az1", "@6-7 ry rz", "@1-8 ay1", "@0-9 ry1 rx"))
         .containsExactly(G_SINGLE_ITEM_REALTIME);
   }
 

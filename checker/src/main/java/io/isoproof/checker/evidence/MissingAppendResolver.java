@@ -105,7 +105,10 @@ final class MissingAppendResolver {
     }
     List<List<Long>> writersByBlock =
         List.copyOf(
-            witnessesByWriter.keySet().stream()
+            witnessesByWriter
+                .keySet()
+                .longStream()
+                .boxed()
                 .collect(Collectors.groupingBy(history::findBlockIndex))
                 .values());
     history.borrowDecodeBuffers();

@@ -124,7 +124,8 @@ final class ExampleFinder {
   }
 
   /**
-   * Returns a cycle of {@code type} or of a type that it includes, if the page owns one. This can take quadratic time.
+   * Returns a cycle of {@code type} or of a type that it includes, if the page owns one. This can
+   * take quadratic time.
    */
   Optional<CycleCandidate> findSingleCycleExhaustively(AnomalyType type, int pageIndex) {
     List<CycleCandidate> cycles = new ArrayList<>();
@@ -144,7 +145,10 @@ final class ExampleFinder {
   private RankedSubgraph createSubgraph(AnomalyType type, long realtimeWindow) {
     long root = depthFirst.getRoot();
     return RankedSubgraph.create(
-        graph, timeline, root, new CycleAutomaton(type).usesRealtime() ? root + realtimeWindow : -1);
+        graph,
+        timeline,
+        root,
+        new CycleAutomaton(type).usesRealtime() ? root + realtimeWindow : -1);
   }
 
   private Optional<LongList> findCycleThrough(

@@ -1,12 +1,12 @@
 package io.isoproof.checker.oracle;
 
-import io.isoproof.checker.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.RandomlyTunedChecker;
+import io.isoproof.checker.Verdict;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;

@@ -1,12 +1,11 @@
 package io.isoproof.checker.oracle;
 
-import java.util.EnumSet;
-import io.isoproof.checker.search.CycleTypes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
+import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
@@ -18,6 +17,7 @@ import io.isoproof.proof.Proof;
 import io.isoproof.proof.verify.HistoryVerifier;
 import io.isoproof.proof.verify.ProofVerifier;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
