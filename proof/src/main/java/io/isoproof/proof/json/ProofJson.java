@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.proof.InvalidProofException;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Reads and writes proof files. A file carries a digest of its content, because the logical rules
@@ -30,7 +32,6 @@ public final class ProofJson {
 
   private static final String FORMAT = "isoproof-proof";
   private static final int VERSION = 1;
-  private static final List<String> OUTCOMES = List.of("ok", "fail", "indeterminate");
   private static final JsonMapper MAPPER = ProofMapper.createMapper();
 
   private static final ObjectMapper TREE_MAPPER = LazyListSerializer.createMapper();
@@ -82,14 +83,14 @@ public final class ProofJson {
     }
   }
 
-  static String computeDigest(ObjectNode documentWithoutDigest) {
+  static String computeDigest(JsonNode content) {
     try {
       return JsonDocuments.computeDigest(
           output ->
               MAPPER
                   .writer()
                   .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
-                  .writeValue(output, documentWithoutDigest));
+                  .writeValue(output, content));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -109,18 +110,30 @@ public final class ProofJson {
       throw new InvalidProofException(
           "the digest does not match: the proof changed after it was written");
     }
-    // Jackson ignores the case of an enum constant, and whitespace around it.
-    for (JsonNode transaction : document.path("transactions")) {
-      if (!OUTCOMES.contains(transaction.path("outcome").asText())) {
+    Proof proof = MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
+    requireSameContent(document, proof);
+    return proof;
+  }
+
+  /**
+   * Jackson binds more than the format allows, such as a name in another case, or an array of a
+   * kind and its fields. So {@code proof} must give {@code document} again.
+   */
+  private static void requireSameContent(ObjectNode document, Proof proof) {
+    if (document.get("claim") instanceof ObjectNode claim
+        && claim.get("conflictingReads") instanceof ArrayNode reads
+        && reads.isEmpty()) {
+      claim.remove("conflictingReads");
+    }
+    ObjectNode expected = TREE_MAPPER.valueToTree(proof);
+    for (Map.Entry<String, JsonNode> field : document.properties()) {
+      if (!computeDigest(field.getValue()).equals(computeDigest(expected.path(field.getKey())))) {
         throw new InvalidProofException(
-            "malformed proof: outcome " + transaction.get("outcome") + " is none of " + OUTCOMES);
+            "malformed proof: field "
+                + field.getKey()
+                + " has a value that the format does not allow");
       }
     }
-    Proof proof = MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
-    if (!proof.type().toString().equals(document.path("type").asText())) {
-      throw new InvalidProofException("malformed proof: unknown type " + document.get("type"));
-    }
-    return proof;
   }
 
   private static void checkSize(long byteCount) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.ThreadMXBean;
 import io.isoproof.history.ClockEvidence;
@@ -123,6 +125,24 @@ class ProofJsonTest {
     assertRejected(
         () -> ProofDocuments.verifyDocument(ProofDocuments.recomputeDigest(document)),
         "malformed proof");
+  }
+
+  @ParameterizedTest
+  @MethodSource(Example.SOURCE)
+  void rejectsAnArrayOfKindAndFieldsInPlaceOfAnObject(Example example) {
+    ObjectNode document = ProofJson.toJsonTree(example.createProof());
+
+    for (JsonPointer pointer : ProofDocuments.listPointers(document, JsonPointer.empty())) {
+      if (document.at(pointer) instanceof ObjectNode object && object.has("kind")) {
+        JsonNode array =
+            document.arrayNode().add(object.get("kind")).add(object.deepCopy().without("kind"));
+        ObjectNode edited = ProofDocuments.replaceNode(document, pointer, array);
+
+        assertRejected(
+            () -> ProofDocuments.verifyDocument(ProofDocuments.recomputeDigest(edited)),
+            "malformed proof");
+      }
+    }
   }
 
   @Test
