@@ -114,6 +114,7 @@ final class CheckPipeline implements AutoCloseable {
                 .getLostWriteDetector()
                 .explainUnprovenLoss(AnomalyPolicy.permitsDirtyReads(types))
                 .or(() -> digestMismatch)
+                .or(() -> explainUnprovenGarbageRead(types))
                 .or(() -> explainUndecidedType(types))
                 .or(() -> explainUncertainCommit(types, proofs)));
   }
@@ -126,12 +127,29 @@ final class CheckPipeline implements AutoCloseable {
       search.updateWriteCycles();
     }
     List<Proof> proofs = new ArrayList<>(collector.collectFinalProofs(hasGaps, conflicts));
+    proofs.removeIf(
+        proof -> proof.type() == AnomalyType.GARBAGE_READ && history.hasMissingIndexes());
     if (policy.searchedTypes().stream().anyMatch(policy::needsUncertainWriteCycles)) {
       graph.assumeCommittedReads();
       search.updateWriteCycles();
       proofs.addAll(collector.collectWriteCycles());
     }
     return proofs;
+  }
+
+  /** Returns why a garbage read has no proof. */
+  private Optional<String> explainUnprovenGarbageRead(Set<AnomalyType> types) {
+    return inference.getFindings().listFindings(AnomalyType.GARBAGE_READ).stream()
+        .filter(finding -> types.contains(finding.type()) && history.hasMissingIndexes())
+        .findFirst()
+        .map(
+            finding ->
+                ("Transaction %s read element %s of key %s, which no transaction in the history appends."
+                        + " The history lacks some indexes, so its writer may have been removed; if none was, renumber the operations from 0.")
+                    .formatted(
+                        history.getTransaction(finding.reader()).id(),
+                        history.formatElement(finding.element()),
+                        history.formatKey(finding.key())));
   }
 
   /** Returns why one of {@code types} may occur in reads that those types otherwise permit. */

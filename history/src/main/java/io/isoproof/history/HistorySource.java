@@ -70,6 +70,14 @@ public interface HistorySource extends AutoCloseable {
    */
   List<Gap> getGaps();
 
+  /**
+   * Returns whether the indexes of a Jepsen file show that operations were removed. That is no gap,
+   * because they need not be transactions, but one of them could refute a garbage read.
+   */
+  default boolean hasMissingIndexes() {
+    return false;
+  }
+
   /** Returns the number of transactions in all blocks. */
   default long getTransactionCount() {
     return getBlockBase(getBlockCount());

@@ -4,6 +4,7 @@ import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +14,8 @@ import java.util.List;
  * Parses a compact notation. Semicolons separate transactions, whose ranks are their indexes.
  * {@code a71} appends 1 to key 7, and {@code r712} reads key 7 as [1, 2]. A transaction is ok, has
  * its own process and overlaps all others, unless it has the token {@code fail}, {@code info},
- * {@code sweep}, {@code p3} (process 3) or {@code t25} (stamps 2 and 5).
+ * {@code sweep}, {@code sweep-routed}, {@code sweep-pinned}, {@code p3} (process 3) or {@code t25}
+ * (stamps 2 and 5).
  */
 public final class TestHistories {
   private TestHistories() {}
@@ -43,7 +45,7 @@ public final class TestHistories {
 
   private static RecordedTransaction parseTransaction(int rank, String text) {
     Outcome outcome = Outcome.OK;
-    boolean sweep = false;
+    SweepKind sweep = SweepKind.NONE;
     long process = 10L + rank;
     Timing timing = Timing.of(0, 9);
     List<MicroOperation> operations = new ArrayList<>();
@@ -52,7 +54,13 @@ public final class TestHistories {
       switch (token.charAt(0)) {
         case 'f' -> outcome = Outcome.FAIL;
         case 'i' -> outcome = Outcome.INDETERMINATE;
-        case 's' -> sweep = true;
+        case 's' ->
+            sweep =
+                switch (token) {
+                  case "sweep-routed" -> SweepKind.ROUTED;
+                  case "sweep-pinned" -> SweepKind.PINNED;
+                  default -> SweepKind.CONCLUSIVE;
+                };
         case 'p' -> process = digits.getFirst();
         case 't' -> timing = Timing.of(digits.getFirst(), digits.getLast());
         case 'a' -> operations.add(new MicroOperation.Append(digits.getFirst(), digits.getLast()));

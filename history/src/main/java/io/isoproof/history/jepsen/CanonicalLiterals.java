@@ -19,8 +19,12 @@ final class CanonicalLiterals {
       Pattern.compile("\"\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\"");
   private static final int QUOTED_UUID_LENGTH = 38;
 
+  /** A keyword or symbol without a namespace, or with {@code _}, which stands for none. */
+  private static final Pattern UNQUALIFIED_NAME =
+      Pattern.compile("(?!(?:nil|true|false)$|-?\\d|[\"#\\[{\\\\])(:?+)(_/)?([^/]++)");
+
   /** From here on, a double stands for more than one integer. */
-  private static final BigDecimal MIN_AMBIGUOUS_DOUBLE = BigDecimal.valueOf(1L << 53);
+  private static final long MIN_AMBIGUOUS_DOUBLE = 1L << 53;
 
   private CanonicalLiterals() {}
 
@@ -48,7 +52,7 @@ final class CanonicalLiterals {
     }
     BigDecimal value = new BigDecimal(matcher.group(1));
     boolean isExact = token.endsWith("M") && value.scale() >= 0;
-    if (!isExact && value.abs().compareTo(MIN_AMBIGUOUS_DOUBLE) >= 0) {
+    if (!isExact && value.abs().compareTo(BigDecimal.valueOf(MIN_AMBIGUOUS_DOUBLE)) >= 0) {
       throw new SyntaxException(
           lineOffset,
           "the floating-point number "
@@ -56,6 +60,19 @@ final class CanonicalLiterals {
               + " is at least 2^53, so it may have been rounded; write it as an integer");
     }
     return formatDecimal(value);
+  }
+
+  static boolean isUnambiguousAsDouble(long value) {
+    return -MIN_AMBIGUOUS_DOUBLE < value && value < MIN_AMBIGUOUS_DOUBLE;
+  }
+
+  /** Returns the canonical text of {@code key} in a map that has the prefix {@code #:namespace}. */
+  static String qualifyKey(String namespace, String key) {
+    Matcher matcher = UNQUALIFIED_NAME.matcher(key);
+    if (!matcher.matches()) {
+      return key;
+    }
+    return matcher.group(1) + (matcher.group(2) == null ? namespace + "/" : "") + matcher.group(3);
   }
 
   /** Returns the string literal {@code literal}, in lower case if it is a UUID. */

@@ -35,6 +35,14 @@ final class Chunk {
   /** The number of operations, including those of the nemesis. */
   int ordinalCount;
 
+  /** The bounds of their {@code :index} fields. */
+  long minIndex;
+
+  long maxIndex;
+
+  /** Whether an export marks that its original had missing indexes. */
+  boolean hasSparseMarker;
+
   /** The number of bytes parsed. The rest of the text is the start of an incomplete value. */
   int parsedLength;
 
@@ -60,6 +68,9 @@ final class Chunk {
     controlRecords.clear();
     operationCount = 0;
     ordinalCount = 0;
+    minIndex = Long.MAX_VALUE;
+    maxIndex = Long.MIN_VALUE;
+    hasSparseMarker = false;
     parsedLength = 0;
     parsedLineCount = 0;
     openingBracketLine = NO_LINE;

@@ -24,6 +24,9 @@ final class ChunkParser {
         if (!scanner.trySkipComment(0)) {
           parseTopLevelValue();
         }
+        if (scanner.position - chunk.parsedLength > Sequencer.MAX_OPERATION_BYTES) {
+          throw new SyntaxException(chunk.parsedLineCount, Sequencer.OVERSIZED_OPERATION_MESSAGE);
+        }
       }
     } catch (SyntaxException exception) {
       chunk.error = exception.isEndOfChunk() ? null : exception;

@@ -1,7 +1,12 @@
 package io.isoproof.history.jepsen;
 
+import java.util.function.UnaryOperator;
+
 /** Scans EDN, and the other forms that Clojure's printer writes, such as {@code #object[...]}. */
 final class EdnScanner extends Scanner {
+  /** The depth of the value being scanned, from which a value after {@code #_} counts on. */
+  private int currentDepth;
+
   EdnScanner() {
     super(",;\"()[]{}", "nil");
   }
@@ -12,7 +17,7 @@ final class EdnScanner extends Scanner {
     while (next == ' ' || next == ',') {
       next = bytes[++position];
     }
-    return next > '#' && next != ';' ? next : skipIgnoredText(0);
+    return next > '#' && next != ';' ? next : skipIgnoredText(currentDepth);
   }
 
   @Override
@@ -62,12 +67,22 @@ final class EdnScanner extends Scanner {
   @Override
   String scanValue(int depth, boolean keepText) {
     requireDepth(depth);
+    int outerDepth = currentDepth;
+    currentDepth = depth;
+    try {
+      return scanForm(depth, keepText);
+    } finally {
+      currentDepth = outerDepth;
+    }
+  }
+
+  private String scanForm(int depth, boolean keepText) {
     return switch (skipIgnoredText(depth)) {
       case '"' -> scanString(keepText);
       case '[', '(' -> scanSequence(enterSequence(), depth, keepText);
       case '{' -> {
         position++;
-        yield scanUnordered(true, depth, keepText);
+        yield scanUnordered(UnaryOperator.identity(), depth, keepText);
       }
       case '#' -> scanDispatchForm(depth, keepText);
       case '\\' -> scanToken(2, keepText);
@@ -84,11 +99,17 @@ final class EdnScanner extends Scanner {
     int second = bytes[position + 1];
     if (second == '{') {
       position += 2;
-      return scanUnordered(false, depth, keepText);
+      return scanUnordered(null, depth, keepText);
     }
     String token = scanToken(1, keepText);
     if (second == '#' || second == '\'') {
       return token;
+    }
+    if (second == ':' && tryConsume('{')) {
+      return scanUnordered(
+          key -> CanonicalLiterals.qualifyKey(token.substring("#:".length()), key),
+          depth,
+          keepText);
     }
     String taggedValue = scanValue(depth + 1, keepText);
     return keepText ? CanonicalLiterals.normalizeTaggedValue(token, taggedValue) : "";

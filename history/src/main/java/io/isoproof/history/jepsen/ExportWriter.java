@@ -1,6 +1,5 @@
 package io.isoproof.history.jepsen;
 
-import io.isoproof.history.Gap;
 import io.isoproof.history.PendingTasks;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,9 +37,9 @@ final class ExportWriter implements AutoCloseable {
     formatExecutor = Executors.newFixedThreadPool(threadCount);
   }
 
-  void beginHistory(List<Gap> gaps, List<String> controlRecords) {
-    submitText(() -> formatter.formatHeader(gaps, controlRecords));
-    operationCount = (long) gaps.size() + controlRecords.size();
+  void beginHistory(List<OperationFormatter.Marker> markers) {
+    submitText(() -> formatter.formatHeader(markers));
+    operationCount = markers.size();
   }
 
   void writeOperation(ExportedOperation operation) {

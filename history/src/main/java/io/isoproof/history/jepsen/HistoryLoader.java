@@ -51,7 +51,12 @@ final class HistoryLoader {
     return switch (failure.get()) {
       case null ->
           new JepsenHistory(
-              store, names, pairer.getGaps(), sequencer.getControlRecords(), options.clockSkew());
+              store,
+              names,
+              pairer.getGaps(),
+              sequencer.hasMissingIndexes(),
+              sequencer.getControlRecords(),
+              options.clockSkew());
       case IOException exception -> throw exception;
       case Error error -> throw error;
       case Throwable exception -> throw (RuntimeException) exception;

@@ -4,6 +4,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.jepsen.OperationFormatter.Marker;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ public final class JepsenExporter {
     OperationFormatter formatter =
         new OperationFormatter(history, format, selector, plan.getOriginMicros());
     try (ExportWriter writer = new ExportWriter(formatter, output, threadCount)) {
-      writer.beginHistory(history.getGaps(), controlRecords);
+      writer.beginHistory(listMarkers(controlRecords));
       mergeBlocks(
           new OperationMerger(new ProcessAllocator(plan.getMaxProcess()), writer::writeOperation));
       writer.endHistory();
@@ -75,6 +76,16 @@ public final class JepsenExporter {
     }
     output.flush();
     return transactionCount;
+  }
+
+  private List<Marker> listMarkers(List<String> controlRecords) {
+    List<Marker> markers = new ArrayList<>();
+    history.getGaps().forEach(gap -> markers.add(new Marker("gap", gap.description())));
+    controlRecords.forEach(json -> markers.add(new Marker(OperationParser.RECORD_FUNCTION, json)));
+    if (history.hasMissingIndexes()) {
+      markers.add(new Marker(OperationParser.SPARSE_FUNCTION, "The original lacks some indexes."));
+    }
+    return markers;
   }
 
   private void mergeBlocks(OperationMerger merger) {

@@ -28,6 +28,7 @@ public final class JepsenHistory implements HistorySource {
   private final BlockStore store;
   private final NameTable names;
   private final List<Gap> gaps;
+  private final boolean hasMissingIndexes;
   private final List<ControlRecord> controlRecords;
   private final long[] blockBases;
   private final long skewBound;
@@ -37,11 +38,13 @@ public final class JepsenHistory implements HistorySource {
       BlockStore store,
       NameTable names,
       List<Gap> gaps,
+      boolean hasMissingIndexes,
       List<ControlRecord> controlRecords,
       @Nullable Duration clockSkew) {
     this.store = store;
     this.names = names;
     this.gaps = gaps;
+    this.hasMissingIndexes = hasMissingIndexes;
     this.controlRecords = controlRecords;
     skewBound = clockSkew == null ? 0 : clockSkew.toNanos();
     clockEvidence =
@@ -119,6 +122,11 @@ public final class JepsenHistory implements HistorySource {
   @Override
   public List<Gap> getGaps() {
     return gaps;
+  }
+
+  @Override
+  public boolean hasMissingIndexes() {
+    return hasMissingIndexes;
   }
 
   @Override

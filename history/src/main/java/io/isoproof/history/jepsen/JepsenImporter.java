@@ -32,6 +32,7 @@ public final class JepsenImporter {
             () -> streamTransactions(history, start, end));
       }
       history.getGaps().forEach(writer::addGap);
+      writer.setMissingIndexes(history.hasMissingIndexes());
       history.getControlRecords().forEach(record -> writer.appendControlRecord(record.json()));
       writer.setDisplayNames(NameTable.FIRST_CODE, history.getNameTable().listNames());
       writer.seal();

@@ -1,5 +1,6 @@
 package io.isoproof.history.jepsen;
 
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Scans JSON, in which a string stands for each of EDN's keywords. */
@@ -73,9 +74,9 @@ final class JsonScanner extends Scanner {
       return scanSequence(']', depth, keepText);
     }
     if (tryConsume('{')) {
-      return scanUnordered(true, depth, keepText);
+      return scanUnordered(UnaryOperator.identity(), depth, keepText);
     }
-    if (tryReadInteger()) {
+    if (keepText ? tryReadExactInteger() : tryReadInteger()) {
       return keepText ? Long.toString(integer) : "";
     }
     return tryReadNull() ? "null" : scanLiteral(keepText);

@@ -20,6 +20,9 @@ final class Operation {
   /** The length in {@link #words} that marks an append, which has one element. */
   static final long APPEND_MARKER = -1;
 
+  /** The {@link #function} for {@code :txn} in any format. */
+  static final String TRANSACTION_FUNCTION = "";
+
   /** Holds each micro-operation as its key, its length and its elements. */
   final LongArrayList words;
 
@@ -33,8 +36,8 @@ final class Operation {
   /** Whether {@code :value} is a list of micro-operations. */
   boolean hasValue;
 
-  /** Whether {@code :f} is {@code :txn} or absent. */
-  boolean hasTransactionFunction;
+  /** The text of {@code :f}, or {@link #TRANSACTION_FUNCTION}, or null if it is absent. */
+  @Nullable String function;
 
   /** Null for an invocation. */
   @Nullable Outcome outcome;
@@ -73,7 +76,7 @@ final class Operation {
     microOperationCount = 0;
     requestHash = 0;
     hasValue = false;
-    hasTransactionFunction = true;
+    function = null;
     outcome = null;
     sweepKind = SweepKind.NONE;
     process = DEFAULT_PROCESS;
@@ -87,6 +90,20 @@ final class Operation {
     errorEnd = 0;
     invocation = null;
     open = false;
+  }
+
+  boolean hasTransactionFunction() {
+    return function == null || function.equals(TRANSACTION_FUNCTION);
+  }
+
+  /** Returns whether this is skipped, unless its invocation or completion is a transaction's. */
+  boolean isSkippable() {
+    return !hasValue && !hasTransactionFunction();
+  }
+
+  /** Returns whether this completion has the function of {@code other}, or none. */
+  boolean matchesFunction(Operation other) {
+    return function == null || function.equals(other.function);
   }
 
   /** Does the work of {@link #matchesInvocation} ahead, because pairing is sequential. */
@@ -143,7 +160,7 @@ final class Operation {
     copy.wordEnd = copy.words.size();
     copy.microOperationCount = microOperationCount;
     copy.hasValue = hasValue;
-    copy.hasTransactionFunction = hasTransactionFunction;
+    copy.function = function;
     copy.sweepKind = sweepKind;
     copy.process = process;
     copy.time = time;

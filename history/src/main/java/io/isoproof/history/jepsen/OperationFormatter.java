@@ -1,6 +1,5 @@
 package io.isoproof.history.jepsen;
 
-import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
@@ -20,6 +19,9 @@ final class OperationFormatter {
   @SuppressWarnings("ThreadLocalUsage") // The formatting threads end with the export.
   private final ThreadLocal<OperationWriter> writers = ThreadLocal.withInitial(this::createWriter);
 
+  /** An operation that carries a property of the whole history. */
+  record Marker(String function, String value) {}
+
   OperationFormatter(
       HistorySource history, JepsenFormat format, TransactionSelector selector, long originMicros) {
     this.history = history;
@@ -28,26 +30,17 @@ final class OperationFormatter {
     this.originMicros = originMicros;
   }
 
-  /** Returns the start of the history, with one operation for each gap and control record. */
-  byte[] formatHeader(List<Gap> gaps, List<String> controlRecords) {
+  /** Returns the start of the history, with one operation for each of {@code markers}. */
+  byte[] formatHeader(List<Marker> markers) {
     OperationWriter writer = createWriter();
     writer.beginHistory();
-    for (int index = 0; index < gaps.size(); index++) {
-      writeMarker(writer, index, "gap", gaps.get(index).description());
-    }
-    for (int index = 0; index < controlRecords.size(); index++) {
-      writeMarker(
-          writer, gaps.size() + index, OperationParser.RECORD_FUNCTION, controlRecords.get(index));
+    for (int index = 0; index < markers.size(); index++) {
+      writer.beginOperation(index, "info", markers.get(index).function());
+      writer.writeKeyword("process", OperationParser.MARKER_PROCESS);
+      writer.writeString("value", markers.get(index).value());
+      writer.endOperation();
     }
     return writer.takeText();
-  }
-
-  private static void writeMarker(
-      OperationWriter writer, int index, String function, String value) {
-    writer.beginOperation(index, "info", function);
-    writer.writeKeyword("process", OperationParser.MARKER_PROCESS);
-    writer.writeString("value", value);
-    writer.endOperation();
   }
 
   byte[] formatOperations(List<ExportedOperation> operations, long firstIndex) {

@@ -13,7 +13,10 @@ final class OperationParser {
   /** The process of the operations in which an export carries gaps and control records. */
   static final String MARKER_PROCESS = "isoproof";
 
-  /** The function of a marker whose value is a control record. Any other marks a gap. */
+  /** The function of a marker for missing indexes in the export's original. */
+  static final String SPARSE_FUNCTION = "sparse";
+
+  /** The function of a marker whose value is a control record. Any third one marks a gap. */
   static final String RECORD_FUNCTION = "record";
 
   private static final long INVOKE = packName("invoke");
@@ -27,6 +30,7 @@ final class OperationParser {
   private static final long NEMESIS = packName("nemesis");
   private static final long MARKER = packName(MARKER_PROCESS);
   private static final long RECORD = packName(RECORD_FUNCTION);
+  private static final long SPARSE = packName(SPARSE_FUNCTION);
 
   private enum Field {
     TYPE("type"),
@@ -92,8 +96,14 @@ final class OperationParser {
       parseEntry(operation);
     }
     chunk.ordinalCount++;
+    if (operation.index != Operation.ABSENT) {
+      chunk.minIndex = Math.min(chunk.minIndex, operation.index);
+      chunk.maxIndex = Math.max(chunk.maxIndex, operation.index);
+    }
     if (processName == MARKER && functionName == RECORD) {
       chunk.controlRecords.add(decodeStringValue(operation));
+    } else if (processName == MARKER && functionName == SPARSE) {
+      chunk.hasSparseMarker = true;
     } else if (processName == MARKER) {
       chunk.gapMarkerLines.add(operation.line);
     } else if (processName != NEMESIS) {
@@ -122,10 +132,7 @@ final class OperationParser {
   private void parseField(Field field, Operation operation) {
     switch (field) {
       case TYPE -> operation.outcome = parseOutcome();
-      case FUNCTION -> {
-        functionName = scanner.tryReadNull() ? TXN : scanner.readName();
-        operation.hasTransactionFunction = functionName == TXN;
-      }
+      case FUNCTION -> operation.function = parseFunction();
       case VALUE -> {
         valueStart = scanner.position;
         valueParser.parseValue(operation);
@@ -144,6 +151,17 @@ final class OperationParser {
       }
       case PHASE -> operation.sweepKind = parseSweepKind(scanner.readName());
     }
+  }
+
+  private @Nullable String parseFunction() {
+    if (scanner.tryReadNull()) {
+      return null;
+    }
+    int start = scanner.position;
+    functionName = scanner.readName();
+    return functionName == TXN
+        ? Operation.TRANSACTION_FUNCTION
+        : new String(scanner.bytes, start, scanner.position - start, UTF_8);
   }
 
   private String decodeStringValue(Operation operation) {
@@ -220,10 +238,9 @@ final class OperationParser {
     boolean mayHaveAnyValue =
         operation.outcome == Outcome.FAIL || operation.outcome == Outcome.INDETERMINATE;
     if (seenFields.contains(Field.VALUE)) {
-      valueParser.validateLastValue(mayHaveAnyValue);
+      valueParser.validateLastValue(operation, mayHaveAnyValue);
     }
-    boolean isSkipped = !operation.hasTransactionFunction && !operation.hasValue;
-    if (isSkipped && hasUnknownField && !mayHaveAnyValue) {
+    if (operation.isSkippable() && hasUnknownField && !mayHaveAnyValue) {
       throw new SyntaxException(
           operation.line,
           "the operation has an unknown field, and no micro-operations in the field 'value'");

@@ -17,6 +17,11 @@ final class Pairer {
   static final int MAX_OPEN_INVOCATIONS = 1_000_000;
 
   private final Long2ObjectOpenHashMap<Operation> openInvocations = new Long2ObjectOpenHashMap<>();
+
+  /** These begin a transaction only if their completion has micro-operations. */
+  private final Long2ObjectOpenHashMap<Operation> skippableInvocations =
+      new Long2ObjectOpenHashMap<>();
+
   private final NameTable names;
   private final List<Gap> gaps = new ArrayList<>();
   private long unlistedGapCount;
@@ -33,7 +38,7 @@ final class Pairer {
       Operation operation = chunk.getOperation(index);
       if (operation.outcome == null) {
         pairInvocation(operation, chunk);
-      } else {
+      } else if (!trySkipCompletion(operation, chunk)) {
         pairCompletion(operation, chunk);
       }
     }
@@ -68,15 +73,49 @@ final class Pairer {
   }
 
   private void pairInvocation(Operation invocation, Chunk chunk) {
+    removeSkippableInvocation(invocation.process);
+    if (invocation.isSkippable()) {
+      skippableInvocations.put(invocation.process, invocation);
+    } else {
+      beginTransaction(invocation, chunk);
+    }
     invocation.open = true;
-    Operation previous = openInvocations.put(invocation.process, invocation);
-    if (previous != null) {
-      abandonInvocation(previous, invocation, "invokes again", chunk);
-    } else if (openInvocations.size() > MAX_OPEN_INVOCATIONS) {
+    if (openInvocations.size() + skippableInvocations.size() > MAX_OPEN_INVOCATIONS) {
       throw SyntaxException.createFormatError(
           invocation.line,
           "the history exceeds the limit of " + MAX_OPEN_INVOCATIONS + " open invocations");
     }
+  }
+
+  private void beginTransaction(Operation invocation, Chunk chunk) {
+    Operation previous = openInvocations.put(invocation.process, invocation);
+    if (previous != null) {
+      abandonInvocation(previous, invocation, "invokes again", chunk);
+    }
+  }
+
+  private void removeSkippableInvocation(long process) {
+    Operation invocation = skippableInvocations.remove(process);
+    if (invocation != null) {
+      invocation.open = false;
+    }
+  }
+
+  /** Returns false if {@code completion} ends a transaction, whose invocation it may open. */
+  private boolean trySkipCompletion(Operation completion, Chunk chunk) {
+    Operation skippable = skippableInvocations.get(completion.process);
+    Operation invocation = openInvocations.get(completion.process);
+    if (skippable == null
+        || !completion.matchesFunction(skippable)
+        || (completion.function == null && invocation != null)) {
+      return completion.isSkippable()
+          && (invocation == null || !completion.matchesFunction(invocation));
+    }
+    removeSkippableInvocation(completion.process);
+    if (completion.hasValue) {
+      beginTransaction(skippable, chunk);
+    }
+    return !completion.hasValue;
   }
 
   private void pairCompletion(Operation completion, Chunk chunk) {
@@ -130,10 +169,10 @@ final class Pairer {
     Operation first = invocation == null ? last : invocation;
     if (last.hasValue || (first.hasValue && last.outcome != Outcome.OK)) {
       chunk.transactions.add(last);
-    } else if (last.outcome == Outcome.OK && (first.hasValue || first.hasTransactionFunction)) {
+    } else if (last.outcome == Outcome.OK && (first.hasValue || first.hasTransactionFunction())) {
       throw SyntaxException.createFormatError(
           last.line, "the ok completion lacks its list of micro-operations in the field 'value'");
-    } else if (invocation != null && invocation.hasTransactionFunction) {
+    } else if (invocation != null && invocation.hasTransactionFunction()) {
       throw SyntaxException.createFormatError(
           invocation.line,
           "the invocation lacks its list of micro-operations in the field 'value'");
@@ -144,7 +183,8 @@ final class Pairer {
     for (int index = 0; index < chunk.operationCount; index++) {
       Operation operation = chunk.getOperation(index);
       if (operation.open) {
-        openInvocations.put(operation.process, operation.copyInvocation());
+        (operation.isSkippable() ? skippableInvocations : openInvocations)
+            .put(operation.process, operation.copyInvocation());
       }
     }
   }

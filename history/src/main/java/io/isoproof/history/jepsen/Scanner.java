@@ -7,6 +7,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the values of a chunk of UTF-8 text. Integers, names and skipped values need no allocation.
@@ -181,6 +183,20 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
     return true;
   }
 
+  /** As {@link #tryReadInteger}, except for a floating-point number that may have been rounded. */
+  final boolean tryReadExactInteger() {
+    int start = position;
+    int startLine = lineOffset;
+    if (!tryReadInteger()) {
+      return false;
+    }
+    if (CanonicalLiterals.isUnambiguousAsDouble(integer) || bytes[position - 2] != '.') {
+      return true;
+    }
+    rewind(start, startLine);
+    return false;
+  }
+
   /** Returns an error that names what was expected and quotes the text at the current position. */
   final SyntaxException createMismatch(String expected) {
     return new SyntaxException(lineOffset, describeMismatch(expected, position));
@@ -256,31 +272,37 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
 
   /** Consumes the elements of a sequence whose opening bracket has been consumed. */
   final String scanSequence(int closer, int depth, boolean keepText) {
-    List<String> elements = scanElements(closer, false, depth, keepText);
+    List<String> elements = scanElements(closer, null, depth, keepText);
     return keepText ? "[" + String.join(" ", elements) + "]" : "";
   }
 
-  /** Consumes the entries of a map or set whose opening brace has been consumed. */
-  final String scanUnordered(boolean isMap, int depth, boolean keepText) {
-    List<String> entries = scanElements('}', isMap, depth, keepText);
+  /**
+   * Consumes the entries of a map or set whose opening brace has been consumed.
+   *
+   * @param keyMapper rewrites the text of each key of a map; null for a set
+   */
+  final String scanUnordered(
+      @Nullable UnaryOperator<String> keyMapper, int depth, boolean keepText) {
+    List<String> entries = scanElements('}', keyMapper, depth, keepText);
     if (!keepText) {
       return "";
     }
     entries.sort(null);
-    return (isMap ? "{" : "#{") + String.join(", ", entries) + "}";
+    return (keyMapper != null ? "{" : "#{") + String.join(", ", entries) + "}";
   }
 
-  private List<String> scanElements(int closer, boolean isMap, int depth, boolean keepText) {
+  private List<String> scanElements(
+      int closer, @Nullable UnaryOperator<String> keyMapper, int depth, boolean keepText) {
     List<String> elements = keepText ? new ArrayList<>() : List.of();
     for (boolean first = true; hasNextElement(closer, first); first = false) {
       String key = "";
-      if (isMap) {
+      if (keyMapper != null) {
         key = scanValue(depth + 1, keepText);
         skipKeySeparator();
       }
       String value = scanValue(depth + 1, keepText);
       if (keepText) {
-        elements.add(isMap ? key + " " + value : value);
+        elements.add(keyMapper != null ? keyMapper.apply(key) + " " + value : value);
       }
     }
     return elements;

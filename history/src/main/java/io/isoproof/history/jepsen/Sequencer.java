@@ -5,6 +5,7 @@ import static io.isoproof.history.jepsen.SyntaxException.createFormatError;
 import io.isoproof.history.ControlRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The sequential stage of loading: takes parsed chunks in file order, parses again after a wrong
@@ -13,6 +14,8 @@ import java.util.List;
  */
 final class Sequencer {
   static final int MAX_OPERATION_BYTES = 16 << 20;
+  static final String OVERSIZED_OPERATION_MESSAGE =
+      "the operation exceeds the limit of " + MAX_OPERATION_BYTES + " bytes";
 
   private enum Brackets {
     NONE,
@@ -33,6 +36,9 @@ final class Sequencer {
   private Brackets brackets = Brackets.NONE;
   private long lineNumber = 1;
   private long ordinalCount;
+  private long minIndex = Long.MAX_VALUE;
+  private long maxIndex = Long.MIN_VALUE;
+  private boolean hasSparseMarker;
 
   Sequencer(
       JepsenFormat format,
@@ -64,8 +70,16 @@ final class Sequencer {
             controlRecords.add(
                 new ControlRecord(ControlRecord.FIRST_STREAM, controlRecords.size(), json)));
     pairer.pairOperations(chunk);
+    for (int index = 0; requiresTime && index < chunk.transactions.size(); index++) {
+      Operation last = chunk.transactions.get(index);
+      validateTime(Objects.requireNonNullElse(last.invocation, last));
+      validateTime(last);
+    }
     lineNumber += chunk.parsedLineCount;
     ordinalCount += chunk.ordinalCount;
+    minIndex = Math.min(minIndex, chunk.minIndex);
+    maxIndex = Math.max(maxIndex, chunk.maxIndex);
+    hasSparseMarker |= chunk.hasSparseMarker;
     keepIncompleteValue(chunk);
     if (chunk.last && brackets == Brackets.OPEN) {
       throw createFormatError(
@@ -76,6 +90,11 @@ final class Sequencer {
 
   List<ControlRecord> getControlRecords() {
     return List.copyOf(controlRecords);
+  }
+
+  /** Returns whether the indexes, which count from 0 or 1, exceed the number of operations. */
+  boolean hasMissingIndexes() {
+    return hasSparseMarker || maxIndex >= ordinalCount + (minIndex == 1 ? 1 : 0);
   }
 
   private Chunk parseJoined(Chunk next) {
@@ -94,8 +113,7 @@ final class Sequencer {
       throw createFormatError(lineNumber, "the input ends within the operation that starts here");
     }
     if (incompleteBytes > MAX_OPERATION_BYTES) {
-      throw createFormatError(
-          lineNumber, "the operation exceeds the limit of " + MAX_OPERATION_BYTES + " bytes");
+      throw createFormatError(lineNumber, OVERSIZED_OPERATION_MESSAGE);
     }
     if (hasIncompleteValue && chunk != joinedChunk) {
       joinedChunk.text.truncate(0);
@@ -129,15 +147,20 @@ final class Sequencer {
       Operation operation = chunk.getOperation(index);
       operation.ordinal += ordinalCount;
       operation.line += lineNumber;
-      if (requiresTime && operation.time == Operation.ABSENT) {
-        throw createFormatError(
-            operation.line,
-            "the operation lacks an integer 'time', which a clock-skew bound needs");
+      if (!operation.isSkippable()) {
+        validateTime(operation);
       }
     }
     for (int index = 0; index < chunk.gapMarkerLines.size(); index++) {
       long line = lineNumber + chunk.gapMarkerLines.getLong(index);
       pairer.addGap("file", line, line, "Line " + line + " marks a gap in the exported history.");
+    }
+  }
+
+  private void validateTime(Operation operation) {
+    if (requiresTime && operation.time == Operation.ABSENT) {
+      throw createFormatError(
+          operation.line, "the operation lacks an integer 'time', which a clock-skew bound needs");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.Outcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.regex.Pattern;
@@ -16,6 +17,8 @@ final class ValueParser {
   private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
   private static final long APPEND = Scanner.packName("append");
   private static final long READ = Scanner.packName("r");
+  private static final String MICRO_OPERATION_EXPECTATION =
+      "a list-append micro-operation, [append KEY ELEMENT] or [r KEY LIST]";
 
   private final Scanner scanner;
   private final LongArrayList words;
@@ -53,10 +56,13 @@ final class ValueParser {
 
   /**
    * Throws if the last value was neither nil nor a list of micro-operations. With {@code
-   * mayHaveAnyValue}, it throws only if the value began like such a list.
+   * mayHaveAnyValue}, it throws only if the value began like such a list. Only an ok operation
+   * needs lists as its read results.
    */
-  void validateLastValue(boolean mayHaveAnyValue) {
-    if (mismatchExpectation != null && (foundFunction || !mayHaveAnyValue)) {
+  void validateLastValue(Operation operation, boolean mayHaveAnyValue) {
+    boolean isMismatchAnError =
+        operation.hasValue ? operation.outcome == Outcome.OK : foundFunction || !mayHaveAnyValue;
+    if (mismatchExpectation != null && isMismatchAnError) {
       throw new SyntaxException(
           mismatchLine, scanner.describeMismatch(mismatchExpectation, mismatchOffset));
     }
@@ -64,7 +70,7 @@ final class ValueParser {
 
   /** Parses a key, an element or a process into its 64-bit code. */
   long parseCode() {
-    return scanner.tryReadInteger() ? encodeInteger(scanner.integer) : parseName();
+    return scanner.tryReadExactInteger() ? encodeInteger(scanner.integer) : parseName();
   }
 
   private long encodeInteger(long value) {
@@ -93,16 +99,15 @@ final class ValueParser {
     }
     for (boolean first = true; scanner.hasNextElement(closer, first); first = false) {
       int start = scanner.findValueStart();
-      if (!parseMicroOperation()) {
-        return recordMismatch(
-            "a list-append micro-operation, [append KEY ELEMENT] or [r KEY LIST]", start);
+      if (!parseMicroOperation(start)) {
+        return recordMismatch(MICRO_OPERATION_EXPECTATION, start);
       }
       operation.microOperationCount++;
     }
     return true;
   }
 
-  private boolean parseMicroOperation() {
+  private boolean parseMicroOperation(int start) {
     int closer = scanner.enterSequence();
     if (closer == Scanner.NO_SEQUENCE || !scanner.hasNextElement(closer, true)) {
       return false;
@@ -123,7 +128,8 @@ final class ValueParser {
     if (function == APPEND) {
       words.add(parseCode());
     } else if (!scanner.tryReadNull() && !parseReadResult()) {
-      return false;
+      recordMismatch(MICRO_OPERATION_EXPECTATION, start);
+      scanner.skipValue();
     }
     return !scanner.hasNextElement(closer, false);
   }

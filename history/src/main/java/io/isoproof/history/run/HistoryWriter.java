@@ -52,6 +52,7 @@ public final class HistoryWriter implements AutoCloseable {
   private long bufferedWeight;
   private long nextFileNumber;
   private boolean sharedClock = true;
+  private boolean hasMissingIndexes;
   private long firstNameCode;
   private List<String> names = List.of();
 
@@ -120,6 +121,11 @@ public final class HistoryWriter implements AutoCloseable {
     gaps.add(gap);
   }
 
+  /** Sets what readers return from {@code hasMissingIndexes}. */
+  public void setMissingIndexes(boolean hasMissingIndexes) {
+    this.hasMissingIndexes = hasMissingIndexes;
+  }
+
   /** Makes readers display the key or element {@code firstCode + i} as {@code names[i]}. */
   public void setDisplayNames(long firstCode, List<String> names) {
     firstNameCode = firstCode;
@@ -134,7 +140,7 @@ public final class HistoryWriter implements AutoCloseable {
         new Seal(
             1,
             streams.getBatchCounts(),
-            new ImportMetadata(sharedClock, gaps, firstNameCode, names));
+            new ImportMetadata(sharedClock, hasMissingIndexes, gaps, firstNameCode, names));
     writeFile(RunLayout.SEAL_FILE, seal.toBytes());
   }
 

@@ -144,6 +144,11 @@ public final class RunHistory extends BlockHistory {
   }
 
   @Override
+  public boolean hasMissingIndexes() {
+    return importMetadata.hasMissingIndexes();
+  }
+
+  @Override
   public String formatKey(long key) {
     return importMetadata.formatValue(key);
   }

@@ -11,13 +11,22 @@ import java.util.List;
  * What the seal of an imported history keeps about its original form.
  *
  * @param sharedClock whether all stamps are on one clock, so that no clock samples are needed
+ * @param hasMissingIndexes whether the original's indexes show that operations were removed
  * @param gaps the gaps of the original
  * @param names the display names of the keys and elements from {@code firstNameCode} on
  */
 public record ImportMetadata(
-    boolean sharedClock, List<Gap> gaps, long firstNameCode, List<String> names) {
+    boolean sharedClock,
+    boolean hasMissingIndexes,
+    List<Gap> gaps,
+    long firstNameCode,
+    List<String> names) {
   /** The metadata of a recorded run. */
-  public static final ImportMetadata NONE = new ImportMetadata(false, List.of(), 0, List.of());
+  public static final ImportMetadata NONE =
+      new ImportMetadata(false, false, List.of(), 0, List.of());
+
+  private static final int SHARED_CLOCK_FLAG = 1;
+  private static final int MISSING_INDEXES_FLAG = 2;
 
   /** Returns a key or element as the original wrote it. */
   public String formatValue(long value) {
@@ -27,7 +36,8 @@ public record ImportMetadata(
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeByte(sharedClock ? 1 : 0);
+    writer.writeByte(
+        (sharedClock ? SHARED_CLOCK_FLAG : 0) | (hasMissingIndexes ? MISSING_INDEXES_FLAG : 0));
     writer.writeUnsigned(gaps.size());
     for (Gap gap : gaps) {
       writer.writeString(gap.location());
@@ -47,7 +57,7 @@ public record ImportMetadata(
   }
 
   static ImportMetadata readFrom(ByteReader reader) {
-    boolean sharedClock = reader.readBoundedInt("shared clock flag", 1) == 1;
+    int flags = reader.readBoundedInt("import flags", SHARED_CLOCK_FLAG | MISSING_INDEXES_FLAG);
     List<Gap> gaps = new ArrayList<>();
     for (int remaining = reader.readCount("gap count"); remaining > 0; remaining--) {
       gaps.add(
@@ -59,6 +69,11 @@ public record ImportMetadata(
     for (int remaining = reader.readCount("name count"); remaining > 0; remaining--) {
       names.add(reader.readString());
     }
-    return new ImportMetadata(sharedClock, gaps, firstNameCode, names);
+    return new ImportMetadata(
+        (flags & SHARED_CLOCK_FLAG) != 0,
+        (flags & MISSING_INDEXES_FLAG) != 0,
+        gaps,
+        firstNameCode,
+        names);
   }
 }

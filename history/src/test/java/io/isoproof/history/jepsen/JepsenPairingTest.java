@@ -17,9 +17,12 @@ import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JepsenPairingTest {
   private static final String TIMED =
@@ -196,5 +199,53 @@ class JepsenPairingTest {
       assertThat(history.getGaps().getLast().description())
           .isEqualTo("Lines 1001 to 1005 have 5 more gaps.");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{:type :info, :f :start-partition}",
+        "{:type :info, :f :reconnect, :process 0}",
+        "{:type :fail, :f :close-connection, :process 0, :value :refused}",
+        "{:type :ok, :f :close, :process 0}",
+        "{:type :invoke, :f :ping, :process 0}",
+        "{:type :invoke, :f :ping, :process 0} {:type :fail, :f :ping, :process 0}"
+      })
+  void skippedOperationChangesNothingAtAnyLine(String skipped) throws IOException {
+    List<String> lines =
+        List.of(
+            "{:type :invoke, :f :append-elements, :process 0, :time 1, :value [[:append 1 1]]}",
+            "{:type :fail, :f :append-elements, :process 0, :time 2}",
+            "{:type :invoke, :process 0, :time 3, :value [[:append 1 2]]}",
+            "{:type :ok, :process 0, :time 4, :value [[:append 1 2]]}",
+            "{:type :invoke, :f :read, :process 1, :time 5}",
+            "{:type :ok, :f :read, :process 1, :time 6, :value [[:r 1 [2]]]}",
+            "{:type :invoke, :f :txn, :process 0, :time 7, :value [[:append 1 3]]}");
+
+    for (int index = 0; index <= lines.size(); index++) {
+      List<String> extended = new ArrayList<>(lines);
+      extended.add(index, skipped);
+      String text = String.join("\n", extended);
+
+      assertThat(describeText(text))
+          .containsExactly("FAIL 1+1", "OK 1+2", "OK 1=[2]", "INDETERMINATE 1+3");
+      try (JepsenHistory history = readBytes(text.getBytes(UTF_8), 70, null, Duration.ZERO)) {
+        assertThat(history.getGaps()).isEmpty();
+        assertThat(listTransactions(history))
+            .extracting(transaction -> transaction.timing().startStamp())
+            .containsExactly(1L, 3L, 5L, 7L);
+      }
+    }
+  }
+
+  @Test
+  void ignoresAnyReadResultOfAnOperationThatIsNotOk() throws IOException {
+    String text =
+        """
+        {:type :invoke, :value [[:r 1 :unknown] [:append 1 1]]}
+        {:type :info, :value [[:r 1 :timeout] [:append 1 1]]}
+        """;
+
+    assertThat(describeText(text)).containsExactly("INDETERMINATE 1=? 1+1");
   }
 }

@@ -155,6 +155,8 @@ class JepsenSyntaxTest {
           """
           (1,  :a)             | [1 :a]
           {:b 2 :a 1}          | {:a 1, :b 2}
+          [#:a{:b {:c 1} :d/e 2 :_/f 3}] | [{:a/b {:c 1}, :d/e 2, :f 3}]
+          [#:a {b 1 nil 2 -3 4 "c" 5}] | [{"c" 5, -3 4, a/b 1, nil 2}]
           [#{2 1N}]            | [#{1, 2}]
           "\\u0041\\n"         | "A\\n"
           1e+06                | 1000000
@@ -205,6 +207,8 @@ class JepsenSyntaxTest {
           {"type":"ok"}~{"type":"ok" "time":1}      | line 2: expected ',' or '}'
           {"type":"ok","value":[["r",1,[1,,2]]]}    | line 1: expected a JSON value
           {"type":"ok","value":[["r",1,[1.2e18]]]}  | line 1: the floating-point number 1.2e18 is at least 2^53
+          {"type":"ok","value":[["r",1,[9007199254740992.0]]]} | line 1: the floating-point number 9007199254740992.0 is
+          {"type":"ok","value":[["r",[-9007199254740992.0]]]} | line 1: the floating-point number -9007199254740992.0 is
           {"type" "ok"}                             | line 1: expected ':' after a field name
           {"type":"ok","extra":nil}                 | line 1: expected a JSON value, but found 'nil}'
           """)
@@ -243,6 +247,8 @@ class JepsenSyntaxTest {
           """
           '{:extra '                | [    | nested deeper than the limit of 256
           '{:extra '                | '#_' | nested deeper than the limit of 256
+          '{:extra '                | '[#_'| nested deeper than the limit of 256
+          '{:extra '                | '{#_'| nested deeper than the limit of 256
           '{:extra '                | '#a '| nested deeper than the limit of 256
           {"extra":                 | [    | nested deeper than the limit of 256
           {:extra "                 | a    | exceeds the limit of 16777216 bytes
@@ -256,6 +262,17 @@ class JepsenSyntaxTest {
     assertThatThrownBy(() -> JepsenHistory.readStream(input, new JepsenOptions(null, null)))
         .hasMessageStartingWith("line 1: ")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void limitsAnOperationWhereverItsChunksEnd() throws IOException {
+    String start = "{:type :ok, :value [], :extra ";
+    String longest = start + "x".repeat(Sequencer.MAX_OPERATION_BYTES - start.length() - 1) + "}";
+    byte[] oversized = longest.replace("}", "x}").getBytes(UTF_8);
+
+    readBytes(longest.getBytes(UTF_8), JepsenHistory.CHUNK_BYTES, null, null).close();
+    assertThatThrownBy(() -> readBytes(oversized, JepsenHistory.CHUNK_BYTES, null, null))
+        .hasMessage("line 1: the operation exceeds the limit of 16777216 bytes");
   }
 
   @Test

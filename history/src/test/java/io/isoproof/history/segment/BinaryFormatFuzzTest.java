@@ -58,7 +58,7 @@ class BinaryFormatFuzzTest {
 
   static Stream<byte[]> getSealSeeds() {
     ImportMetadata metadata =
-        new ImportMetadata(true, List.of(new Gap("line", 1, 2, "text")), 5, List.of(":x"));
+        new ImportMetadata(true, true, List.of(new Gap("line", 1, 2, "text")), 5, List.of(":x"));
     byte[] seal = new Seal(3, Map.of(-1, 2L, 0, 900L), metadata).toBytes();
     return addMutations(Stream.of(Arrays.copyOf(seal, seal.length - Checksums.BYTES)));
   }

@@ -6,12 +6,15 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +49,9 @@ public final class HistoryVerifier {
       ProofTransaction quoted = proof.transactions().get(index);
       historyRanks.put(quoted.rank(), confirmTransaction(quoted, originals.get(index)));
     }
-    confirmOrder(proof, rank -> Objects.requireNonNull(historyRanks.get(rank)));
+    LongUnaryOperator historyRank = rank -> Objects.requireNonNull(historyRanks.get(rank));
+    confirmOrder(proof, historyRank);
+    confirmSweepKinds(proof, historyRank);
     if (proof.claim() instanceof Claim.GarbageRead(var read, String element)) {
       confirmNeverAppended(new Evidence(proof).resolveRead(read).key(), element);
     } else if (proof.claim() instanceof Claim.LostWrite(var read, _, String element)) {
@@ -104,6 +109,30 @@ public final class HistoryVerifier {
     }
   }
 
+  /** A proof quotes only whether a transaction is in the sweep, where some reads may lag. */
+  private void confirmSweepKinds(Proof proof, LongUnaryOperator historyRank) {
+    LongSet cycleRanks = new LongOpenHashSet();
+    if (proof.claim() instanceof Claim.Cycle(List<Edge> edges, _)) {
+      edges.forEach(edge -> cycleRanks.add(edge.from()));
+    }
+    for (ProofTransaction quoted : proof.transactions()) {
+      boolean showsLoss =
+          proof.claim() instanceof Claim.LostWrite loss
+              && loss.read().transaction() == quoted.rank();
+      if (quoted.sweep() && (showsLoss || cycleRanks.contains(quoted.rank()))) {
+        SweepKind kind = history.getTransaction(historyRank.applyAsLong(quoted.rank())).sweepKind();
+        requireThat(
+            !showsLoss || kind == SweepKind.CONCLUSIVE,
+            "the transaction with ID %s is not conclusive, so what it lacks may only be delayed",
+            quoted.id());
+        requireThat(
+            kind != SweepKind.PINNED,
+            "the transaction with ID %s is pinned to one node, so it is part of no cycle",
+            quoted.id());
+      }
+    }
+  }
+
   private void confirmNeverAppended(String key, String element) {
     confirmAbsence(
         key,
@@ -111,6 +140,11 @@ public final class HistoryVerifier {
         (_, operation) ->
             operation instanceof MicroOperation.Append append
                 && history.formatElement(append.value()).equals(element));
+    requireThat(
+        !history.hasMissingIndexes(),
+        "the history lacks some indexes, whose operations may append element %s to key %s",
+        element,
+        key);
   }
 
   private void confirmAbsentFromSweep(String key, String element) {

@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryVerifierTest {
   private static final Proof GARBAGE_READ =
@@ -81,6 +82,29 @@ class HistoryVerifierTest {
         createProof(history, new Claim.LostWrite(new ReadReference(1, 0), 0, "1")),
         parseTransactions(history),
         "ID 0:2 reads element 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sweep-routed", "sweep-pinned"})
+  void rejectsALostWriteWhoseReadMayLag(String sweepKind) {
+    String history = "t01 a71; " + sweepKind + " t23 r7";
+
+    assertRejected(
+        createProof(history, new Claim.LostWrite(new ReadReference(1, 0), 0, "1")),
+        parseTransactions(history),
+        "ID 0:1 is not conclusive");
+  }
+
+  @Test
+  void rejectsACycleThroughAPinnedReadButNotThroughARoutedOne() {
+    String history = "t01 a71; sweep-routed t23 r7";
+    Proof proof =
+        createCycleProof(
+            history, new Edge.RealtimeOrder(0, 1), new Edge.ReadWrite(1, 0, "7", "1", 0));
+
+    confirmProof(proof, parseTransactions(history));
+    assertRejected(
+        proof, parseTransactions(history.replace("routed", "pinned")), "ID 0:1 is pinned");
   }
 
   @Test
