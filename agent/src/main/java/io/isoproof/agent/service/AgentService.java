@@ -194,8 +194,14 @@ public final class AgentService {
       run = startRun(request.run());
       latestRun = run;
     }
+    // Requests are served concurrently, so one without an epoch can follow its successor.
+    Binding previous = bindings.get(link);
+    long epoch =
+        request.epoch() == 0 && previous != null && previous.run().equals(run)
+            ? previous.attachment().epoch()
+            : request.epoch();
     ActiveRun.Attachment attachment =
-        new ActiveRun.Attachment(link, request.epoch(), request.resumesEndedRun());
+        new ActiveRun.Attachment(link, epoch, request.resumesEndedRun());
     AgentStatus status = run.attachCoordinator(attachment, request);
     bindings.keySet().removeIf(other -> !other.isOpen());
     bindings.put(link, new Binding(run, attachment));

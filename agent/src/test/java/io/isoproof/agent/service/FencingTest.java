@@ -188,6 +188,18 @@ class FencingTest {
   }
 
   @Test
+  void overtakenRequestWithoutAnEpochKeepsTheEpochOfItsConnection() throws IOException {
+    RunAssignment run = service.describeAgent(link).activeRun();
+
+    service.handleRequest(link, new AgentRequest.OpenRun(run, 0));
+
+    service.handleRequest(
+        link,
+        new AgentRequest.ApplyFault(1, new Fault.Crash(List.of("n1")), Duration.ofMinutes(1)));
+    assertThat(node.alive).isFalse();
+  }
+
+  @Test
   void endRequestThatWaitedForAnotherRequestIsRefusedAfterATakeover() throws Exception {
     FutureTask<Object> end = new FutureTask<>(() -> service.handleRequest(link, FINISH));
     Thread endThread = new Thread(end);
