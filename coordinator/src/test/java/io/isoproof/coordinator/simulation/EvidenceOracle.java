@@ -2,7 +2,10 @@ package io.isoproof.coordinator.simulation;
 
 import static io.isoproof.coordinator.simulation.Invariants.require;
 
+import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
@@ -13,8 +16,11 @@ import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Compares what a finished run's log says about machines, nodes and faults with the truth. */
 record EvidenceOracle(SimulatedRun run, RunTruth truth) {
@@ -78,8 +84,8 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         .filter(
             failure ->
                 node.database().hasNodeExited
-                    && failure.victim() == FailureInjector.Victim.MACHINE
-                    && failure.kind() == FailureInjector.FailureKind.HANG
+                    && failure.victim() == Victim.MACHINE
+                    && failure.kind() == FailureKind.HANG
                     && failure.machine().equals(node.machine())
                     && !truth
                         .getSamples(node)
@@ -91,22 +97,36 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         .sum();
   }
 
+  /**
+   * Returns for how long in the range an agent could not see its node's exit, or a coordinator how
+   * long a report had waited.
+   */
+  private long measureReportDelayMillis(Node node, long fromMillis, long toMillis) {
+    return truth.failures.stream()
+        .filter(
+            failure ->
+                (truth.disturbsCoordinator(failure) && failure.kind() != FailureKind.CRASH)
+                    || (node.database().hasNodeExited
+                        && failure.victim() == Victim.AGENT
+                        && failure.hidesAgent(node.machine())))
+        .mapToLong(
+            failure ->
+                Math.min(toMillis, truth.getEndMillis(failure))
+                    - Math.max(fromMillis, failure.startMillis()))
+        .filter(overlapMillis -> overlapMillis > 0)
+        .sum();
+  }
+
+  /** Returns by how much the timeline's clock, which needs a worker, can be behind. */
+  private long measureClockPauseMillis() {
+    long unsampledMillis =
+        truth.observer.workloadEndMillis - toVirtualMillis(truth.log.getWorkloadMillis());
+    return Math.max(
+        run.hasClockPaused ? run.clockPauseMillis : 0, truth.healed ? unsampledMillis : 0);
+  }
+
   private void checkTimeline(Node node) {
     List<NodeInterval> intervals = truth.log.getNodeTimeline().listIntervals(node.name());
-    // An agent that hangs cannot know when its node exited meanwhile, nor a coordinator that hangs
-    // how long a report has waited.
-    boolean hasExactTimes =
-        !run.hasClockPaused
-            && !truth.healed
-            && !truth.hasFailure(
-                failure ->
-                    truth.disturbsCoordinator(failure)
-                        && failure.kind() != FailureInjector.FailureKind.CRASH)
-            && !(node.database().hasNodeExited
-                && truth.hasFailure(
-                    failure ->
-                        failure.victim() == FailureInjector.Victim.AGENT
-                            && failure.hidesAgent(node.machine())));
     for (NodeInterval interval : intervals) {
       require(
           isExplained(node, interval)
@@ -119,13 +139,16 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               : Math.min(truth.observer.workloadEndMillis, toVirtualMillis(interval.endMillis()));
       require(
           interval.state() != NodeState.UP
-              || !hasExactTimes
               || truth
                       .getSamples(node)
                       .running()
                       .measureLongestMillis(
                           toVirtualMillis(interval.startMillis()), endMillis, false)
-                  <= TOLERANCE_MILLIS + measureDetectionDelayMillis(node),
+                  <= TOLERANCE_MILLIS
+                      + measureDetectionDelayMillis(node)
+                      + measureReportDelayMillis(
+                          node, toVirtualMillis(interval.startMillis()), endMillis)
+                      + measureClockPauseMillis(),
           "the node did not run during %s",
           interval);
     }
@@ -150,11 +173,20 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             .getSamples(node)
             .serving()
             .containsAll(failure.startMillis() - TOLERANCE_MILLIS, failure.startMillis())
+        || hasJustExited(node, failure.startMillis())
         || run.effectMillisByFaultId.values().stream()
             .anyMatch(
                 millis ->
                     millis <= failure.startMillis()
                         && millis >= failure.startMillis() - 2 * SimulatedFleet.TICK_MILLIS);
+  }
+
+  /** Returns whether the node exited too shortly before {@code timeMillis} to be sampled. */
+  private boolean hasJustExited(Node node, long timeMillis) {
+    return node.isDefective()
+        && node.database().hasNodeExited
+        && Math.abs(timeMillis - toVirtualMillis(node.database().defectDelayMillis))
+            <= 2 * SimulatedFleet.TICK_MILLIS;
   }
 
   private boolean isExplained(Node node, NodeInterval interval) {
@@ -203,23 +235,73 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private void checkSkip(FaultSkipped skip) {
     ScheduledFault fault = truth.schedule.get(skip.faultId() - 1);
+    require(fault.skippable(), "only random faults are skipped, unlike %s", skip);
     SimulatedDatabase database = run.databases.get(fault.specification().computeClusterIndex());
     long dueMillis = toVirtualMillis(fault.startMillis());
+    long decisionMillis = computeLatestStartMillis(fault);
+    List<Node> remainingNodes =
+        truth.streamNodes(database).filter(node -> !isLostBefore(node, dueMillis)).toList();
     require(
-        !truth.failures.isEmpty()
-            || database.hasHungCheck
-            || (fault.skippable()
-                && truth
-                    .streamNodes(database)
-                    .anyMatch(
-                        node ->
-                            !truth
-                                .getSamples(node)
-                                .ready()
-                                .containsAll(dueMillis - TOLERANCE_MILLIS, dueMillis + 1_000)))
-            || truth.schedule.stream().anyMatch(other -> !other.skippable()),
+        database.hasHungCheck
+            || remainingNodes.stream()
+                .anyMatch(
+                    node ->
+                        !truth
+                            .getSamples(node)
+                            .ready()
+                            .containsAll(dueMillis - TOLERANCE_MILLIS, decisionMillis))
+            || hasFailureNear(fault, failure -> delaysHeals(failure, remainingNodes))
+            || hasFixedFaultNear(fault, EnumSet.of(TargetRole.AGENT, TargetRole.COORDINATOR)),
         "the cluster had recovered before %s",
         skip);
+  }
+
+  /** Returns whether the harness must have found the node's machine lost at {@code timeMillis}. */
+  private boolean isLostBefore(Node node, long timeMillis) {
+    long sinceMillis = timeMillis - truth.agentTimeoutMillis - RunTruth.DETECTION_MILLIS;
+    return !truth.hasFailure(sinceMillis, timeMillis, truth::disturbsCoordinator)
+        && truth.hasFailure(
+            0,
+            sinceMillis,
+            failure -> failure.machine().equals(node.machine()) && truth.isLoss(failure));
+  }
+
+  /** Returns whether {@code failure} can delay a heal of {@code nodes}, or its confirmation. */
+  private boolean delaysHeals(InjectedFailure failure, List<Node> nodes) {
+    return truth.disturbsCoordinator(failure)
+        || nodes.stream()
+            .map(Node::machine)
+            .anyMatch(
+                machine ->
+                    failure.hidesAgent(machine)
+                        || failure.kind() == FailureKind.FULL_DISK
+                        || (failure.kind() == FailureKind.FAILING_UNDO
+                            && failure.machine().equals(machine)));
+  }
+
+  private long computeLatestStartMillis(ScheduledFault fault) {
+    return toVirtualMillis(fault.startMillis())
+        + FaultLog.MAX_TOLERATED_LATENESS_MILLIS
+        + (run.hasClockPaused ? run.clockPauseMillis : 0);
+  }
+
+  private boolean hasFailureNear(ScheduledFault fault, Predicate<InjectedFailure> condition) {
+    return truth.hasFailure(
+        toVirtualMillis(fault.startMillis()) - RunTruth.DETECTION_MILLIS,
+        computeLatestStartMillis(fault),
+        condition);
+  }
+
+  private boolean hasFixedFaultNear(ScheduledFault fault, Set<TargetRole> roles) {
+    return truth.schedule.stream()
+        .anyMatch(
+            other ->
+                !other.skippable()
+                    && roles.contains(other.specification().role())
+                    && other.startMillis()
+                        <= fault.startMillis() + FaultLog.MAX_TOLERATED_LATENESS_MILLIS
+                    && other.startMillis() + other.durationMillis() + RunTruth.DETECTION_MILLIS
+                        >= fault.startMillis());
   }
 
   private void checkFault(int id, ScheduledFault fault) {
@@ -232,12 +314,17 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     require(
         effectMillis != null || !isEffective, "fault %d is logged as effective, but was not", id);
     SimulatedDatabase database = run.databases.get(fault.specification().computeClusterIndex());
-    if (!truth.failures.isEmpty()
-        || run.isStoppedByUser()
-        || !truth.schedule.stream().allMatch(ScheduledFault::skippable)) {
+    long dueMillis = toVirtualMillis(fault.startMillis());
+    if (!fault.skippable()
+        || computeLatestStartMillis(fault) >= truth.observer.workloadEndMillis
+        || hasFailureNear(
+            fault,
+            failure -> failure.victim() != Victim.CHECKER && failure.victim() != Victim.STANDBY)
+        || hasFixedFaultNear(fault, EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER)))
+        || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))
+        || run.isStoppedByUser()) {
       return;
     }
-    long dueMillis = toVirtualMillis(fault.startMillis());
     boolean isSkipped =
         truth.log.getSkippedFaults().stream().anyMatch(skip -> skip.faultId() == id);
     boolean hasRecovered =

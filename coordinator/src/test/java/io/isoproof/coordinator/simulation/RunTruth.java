@@ -11,7 +11,6 @@ import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What happened to the machines and nodes of a finished run, whatever the harness says. */
@@ -215,42 +214,18 @@ final class RunTruth {
         true);
   }
 
-  /** Returns whether the run, with a heal if need be, must start, sweep and get its verdict. */
+  /**
+   * Returns whether the run must start, sweep and get its verdict. A heal follows the repair of all
+   * failures, and at most one disk is erased, so only a failed start excuses it.
+   */
   boolean mustFinish() {
-    List<InjectedFailure> relevant =
-        failures.stream().filter(failure -> !hitsOnlyNodes(failure)).toList();
-    List<InjectedFailure> severe =
-        relevant.stream()
-            .filter(failure -> failure.isLong() || failure.kind() == FailureKind.EMPTY_DISK)
-            .toList();
-    return (severe.isEmpty() || (relevant.size() == 1 && !isCompounded(severe.getFirst())))
-        && !mayPreventStart();
+    return !mayPreventStart();
   }
 
   /** Returns whether some cluster kept most of its machines while the run started. */
   boolean canStart() {
     return failures.stream().filter(failure -> failure.phase() == RunPhase.STARTING).count() <= 1
         && !run.isStoppedByUser();
-  }
-
-  private boolean hitsOnlyNodes(InjectedFailure failure) {
-    return failure.victim() == Victim.NODE
-        || (failure.hidesAgent(failure.machine())
-            && failure.machine().roles.equals(List.of(Role.NODE)));
-  }
-
-  /**
-   * Returns whether scheduled faults add to {@code failure}: any number of them stay stuck, or one
-   * hits a recorder before the coordinator can know of the failure.
-   */
-  private boolean isCompounded(InjectedFailure failure) {
-    return failure.kind() == FailureKind.FAILING_UNDO
-        || ((failure.hidesAgent(failure.machine()) || failure.victim() == Victim.RECORDER)
-            && IntStream.range(0, schedule.size())
-                .filter(index -> schedule.get(index).specification().role() == TargetRole.RECORDER)
-                .mapToObj(index -> run.effectMillisByFaultId.get(index + 1L))
-                .anyMatch(
-                    millis -> millis != null && Math.abs(millis - failure.startMillis()) < 7_000));
   }
 
   /**

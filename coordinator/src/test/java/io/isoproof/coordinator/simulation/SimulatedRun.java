@@ -87,6 +87,9 @@ final class SimulatedRun {
   /** Whether a successor resumed the plan where it had been left, so that it ends later. */
   boolean hasClockPaused;
 
+  /** By how much the successors have delayed the plan in total. */
+  long clockPauseMillis;
+
   /** The workers' statuses count each committed append of the workload this many times. */
   int transactionWeight = SimulatedWorker.TRANSACTIONS_PER_TICK;
 
@@ -391,7 +394,9 @@ final class SimulatedRun {
       startMillisByPhase.put(RunPhase.RUNNING, originMillis);
     }
     hasStartedWorker = true;
-    hasClockPaused |= Math.abs(originMillis - getStartMillis(RunPhase.RUNNING)) > 1_000;
+    clockPauseMillis =
+        Math.max(clockPauseMillis, Math.abs(originMillis - getStartMillis(RunPhase.RUNNING)));
+    hasClockPaused = clockPauseMillis > 1_000;
   }
 
   void observeEffect(long faultId, SimulatedMachine machine) {
@@ -412,12 +417,9 @@ final class SimulatedRun {
   }
 
   void observeResults(RunLog log, RunOutcome.Kind kind) {
-    // Results that a coordinator without the latest epoch requests may be overtaken at once.
-    if (kind != RunOutcome.Kind.UNKNOWN || recorders.isSealed()) {
-      assertThat(log.getStuckFaults().stream().map(fault -> (long) fault.id()).toList())
-          .as("P4: the faults reported as stuck")
-          .containsAll(listEffectiveFaultIds());
-    }
+    assertThat(log.getStuckFaults().stream().map(fault -> (long) fault.id()).toList())
+        .as("P4: the faults reported as stuck")
+        .containsAll(listEffectiveFaultIds());
     decidedKinds.add(kind);
     machinesWithFinalEffects =
         fleet.machines.stream()

@@ -10,8 +10,8 @@
  *
  * <ul>
  *   <li>{@code OutcomeOracle}, {@code ExpectedFindings}: the exit code and each health check are
- *       among those that the truth permits. A run with one severe failure of the harness gets a
- *       verdict.
+ *       among those that the truth permits. Every run that starts its workload gets a verdict, at
+ *       the latest from {@code heal}.
  *   <li>{@code CoverageOracle}: the coverage figures match the true commits and faults, and the
  *       exit code follows from the figures.
  *   <li>{@code EvidenceOracle}: lost machines, timelines, interruptions, and skipped and stuck
