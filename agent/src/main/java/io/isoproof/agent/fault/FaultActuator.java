@@ -1,17 +1,21 @@
 package io.isoproof.agent.fault;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** The side effects of faults. Calls for different fault IDs may be concurrent. */
 public interface FaultActuator {
+  /** The confirmed effect of a fault. {@code missedTargets} is as in {@link FaultStatus}. */
+  record Effect(String evidence, @Nullable String missedTargets) {}
+
   /**
-   * Applies a fault and returns the evidence of its effect.
+   * Applies a fault to at least one of its targets.
    *
    * @param onInjected is run when the signals are sent or the rules installed, if only the
    *     confirmation remains
    * @throws IOException if the effect is not confirmed. The fault may be partly applied.
    */
-  String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+  Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
       throws IOException;
 
   /**

@@ -7,7 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +22,21 @@ import org.jspecify.annotations.Nullable;
  * depends on a successful log write.
  *
  * <p>Thread-safe. The steps of one fault hold that fault's lock, which is taken before this
- * object's, so a slow fault does not delay the application of another.
+ * object's, so a slow fault delays neither the application nor the heal of another.
  */
 public final class FaultStateMachine {
   /** The interval between attempts to undo a stuck fault. */
   public static final long RETRY_INTERVAL_MILLIS = 5_000;
 
+  /** Applies a function to all inputs, concurrently if possible, and keeps their order. */
+  public interface ConcurrentMapper {
+    <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function);
+  }
+
   private static final class OpenFault {
     final long faultId;
     final Fault fault;
+    final AtomicBoolean expiring = new AtomicBoolean();
     volatile long deadlineMillis;
     volatile @Nullable FaultStatus status;
 
@@ -41,12 +50,15 @@ public final class FaultStateMachine {
   private final UndoLog log;
   private final FaultActuator actuator;
   private final LongSupplier clockMillis;
+  private final ConcurrentMapper mapper;
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
   private long currentEpoch;
   private long durableEpoch;
 
-  private FaultStateMachine(UndoLog log, FaultActuator actuator, LongSupplier clockMillis) {
+  private FaultStateMachine(
+      UndoLog log, FaultActuator actuator, LongSupplier clockMillis, ConcurrentMapper mapper) {
+    this.mapper = mapper;
     this.log = log;
     this.actuator = actuator;
     this.clockMillis = clockMillis;
@@ -58,8 +70,9 @@ public final class FaultStateMachine {
    * @param clockMillis a monotonic clock
    */
   public static FaultStateMachine recover(
-      UndoLog log, FaultActuator actuator, LongSupplier clockMillis) throws IOException {
-    FaultStateMachine machine = new FaultStateMachine(log, actuator, clockMillis);
+      UndoLog log, FaultActuator actuator, LongSupplier clockMillis, ConcurrentMapper mapper)
+      throws IOException {
+    FaultStateMachine machine = new FaultStateMachine(log, actuator, clockMillis, mapper);
     log.readEntries().forEach(machine::replayEntry);
     machine.healAllFaults("its agent had exited");
     return machine;
@@ -152,7 +165,7 @@ public final class FaultStateMachine {
   private FaultStatus actuateFault(OpenFault open, long leaseMillis) {
     try {
       AtomicLong injectionMillis = new AtomicLong(Long.MAX_VALUE);
-      String evidence =
+      FaultActuator.Effect effect =
           actuator.applyFault(
               open.faultId,
               open.fault,
@@ -161,7 +174,13 @@ public final class FaultStateMachine {
       long nowMillis = clockMillis.getAsLong();
       long confirmationMillis = nowMillis - Math.min(nowMillis, injectionMillis.get());
       FaultStatus status =
-          new FaultStatus(open.faultId, State.APPLIED, evidence, null, confirmationMillis);
+          new FaultStatus(
+              open.faultId,
+              State.APPLIED,
+              effect.evidence(),
+              null,
+              confirmationMillis,
+              effect.missedTargets());
       open.status = status;
       return status;
     } catch (IOException e) {
@@ -193,18 +212,35 @@ public final class FaultStateMachine {
     return undoFault(open, State.HEALED, "requested");
   }
 
-  /** Heals every open fault, the latest first, and returns their statuses. */
+  /** Heals every open fault concurrently, and returns their statuses. */
   public List<FaultStatus> healAllFaults(String reason) {
-    return listOpenFaults().reversed().stream()
-        .map(open -> undoFault(open, State.HEALED, reason))
-        .toList();
+    return mapper.mapConcurrently(
+        listOpenFaults().reversed(), open -> undoFault(open, State.HEALED, reason));
   }
 
-  /** Heals the faults whose lease has expired, and retries stuck ones. Call it periodically. */
-  public void expireLeases() {
+  /**
+   * Heals the faults whose lease has expired, and retries stuck ones. Call it periodically.
+   *
+   * @param executor runs each heal, so that a slow one delays no other. It may discard a task.
+   */
+  public void expireLeases(Executor executor) {
     for (OpenFault open : listOpenFaults()) {
-      if (clockMillis.getAsLong() >= open.deadlineMillis) {
+      if (isExpired(open) && !open.expiring.get()) {
+        executor.execute(() -> expireLease(open));
+      }
+    }
+  }
+
+  private boolean isExpired(OpenFault open) {
+    return clockMillis.getAsLong() >= open.deadlineMillis;
+  }
+
+  private void expireLease(OpenFault open) {
+    if (isExpired(open) && open.expiring.compareAndSet(false, true)) {
+      try {
         undoFault(open, State.HEALED, "the lease expired");
+      } finally {
+        open.expiring.set(false);
       }
     }
   }

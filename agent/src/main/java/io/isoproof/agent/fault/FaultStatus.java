@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  *     displayed, never executed.
  * @param confirmationMillis for an applied fault, the time from its injection until its effect was
  *     confirmed
+ * @param missedTargets for an applied fault, the targets that it did not affect, with the reasons
  */
 public record FaultStatus(
     long faultId,
     State state,
     String detail,
     @Nullable String undoCommand,
-    long confirmationMillis) {
+    long confirmationMillis,
+    @Nullable String missedTargets) {
   /** {@link #NO_EFFECT} and {@link #HEALED} are final. */
   public enum State {
     /** The effect is confirmed. */
@@ -31,5 +33,14 @@ public record FaultStatus(
 
   public FaultStatus(long faultId, State state, String detail) {
     this(faultId, state, detail, null, 0);
+  }
+
+  public FaultStatus(
+      long faultId,
+      State state,
+      String detail,
+      @Nullable String undoCommand,
+      long confirmationMillis) {
+    this(faultId, state, detail, undoCommand, confirmationMillis, null);
   }
 }

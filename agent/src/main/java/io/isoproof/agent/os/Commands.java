@@ -29,7 +29,7 @@ public final class Commands {
       List.of("setsid", "nice", "-n", System.getProperty("isoproof.childNiceIncrement", "0"));
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration DATABASE_COMMAND_TIMEOUT = Duration.ofMinutes(5);
+  public static final Duration DATABASE_COMMAND_TIMEOUT = Duration.ofMinutes(5);
 
   private Commands() {}
 
@@ -113,12 +113,24 @@ public final class Commands {
 
   public static void runWithLog(
       List<String> command, Path directory, Path logFile, Duration timeout) throws IOException {
-    Process process =
-        new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-            .start();
+    awaitCommand(startWithLog(command, directory, logFile), logFile, timeout);
+  }
+
+  /** The first step of {@link #runWithLog}. */
+  public static Process startWithLog(List<String> command, Path directory, Path logFile)
+      throws IOException {
+    return new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+        .start();
+  }
+
+  /**
+   * Closes the input of {@code process}, and fails unless it exits with 0 within {@code timeout}.
+   */
+  public static void awaitCommand(Process process, Path logFile, Duration timeout)
+      throws IOException {
     try {
       process.getOutputStream().close();
       if (!Polling.waitUntil(timeout, () -> !process.isAlive())) {

@@ -1,6 +1,8 @@
 package io.isoproof.agent.os;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.isoproof.transport.Json;
 import java.io.IOException;
@@ -19,11 +21,31 @@ public final class DurableFiles {
   /** Replaces {@code file} atomically and durably with {@code value} as JSON. */
   public static void writeJson(Path file, Object value) throws IOException {
     Path directory = Files.createDirectories(file.getParent());
-    Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, Json.MAPPER.writeValueAsBytes(value));
-    syncPath(temporaryFile);
+    Path temporaryFile = resolveTemporaryFile(file);
+    byte[] bytes = Json.MAPPER.writeValueAsBytes(value);
+    // Truncating first would free the space of reserveSpace.
+    Files.write(temporaryFile, bytes, CREATE, WRITE);
+    try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
+      channel.truncate(bytes.length).force(true);
+    }
     Files.move(temporaryFile, file, ATOMIC_MOVE);
     syncPath(directory);
+  }
+
+  /**
+   * Tries to allocate space in which the next {@link #writeJson} of {@code file} succeeds on a full
+   * disk.
+   */
+  public static void reserveSpace(Path file, int byteCount) {
+    try {
+      Files.write(resolveTemporaryFile(file), new byte[byteCount], CREATE, WRITE);
+    } catch (IOException _) {
+      // The next write then needs free space, and reports if there is none.
+    }
+  }
+
+  private static Path resolveTemporaryFile(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
   }
 
   public static <T> T readJson(Path file, Class<T> type) throws IOException {

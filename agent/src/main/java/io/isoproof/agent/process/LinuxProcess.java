@@ -44,6 +44,10 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcess.class);
   private static final int LOG_TAIL_LENGTH = 4_000;
+  private static final int RESERVED_RECORD_BYTES = 16_384;
+
+  /** Follows a node's name in the file that identifies its start command while that runs. */
+  static final String START_FILE_SUFFIX = ".start";
 
   private final LaunchPlanner planner;
   private final Path logFile;
@@ -99,6 +103,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   public void writeRecord(ProcessRecord record) throws IOException {
     ObjectNode fields = Json.MAPPER.valueToTree(record);
     DurableFiles.writeJson(recordFile, fields.putPOJO("incarnation", getIncarnation()));
+    DurableFiles.reserveSpace(recordFile, RESERVED_RECORD_BYTES);
   }
 
   @Override
@@ -148,12 +153,65 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   private void launchService(
       NodeCommand.Service command, LaunchPlan plan, Consumer<Incarnation> incarnationStore)
       throws IOException {
-    ProcessTree tree =
-        new ServiceStart(name, command, plan.workingDirectory()).startService(logFile);
-    stopCommand = command.stopCommand();
-    incarnationStore.accept(
-        new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString(), null, null));
+    try {
+      ProcessTree tree =
+          new ServiceStart(name, command, plan.workingDirectory())
+              .startService(logFile, this::storeStartProcess);
+      stopCommand = command.stopCommand();
+      incarnationStore.accept(createServiceIncarnation(tree, plan));
+    } finally {
+      Files.deleteIfExists(resolveStartFile());
+    }
     planner.refreshSenders();
+  }
+
+  private static Incarnation createServiceIncarnation(ProcessTree tree, LaunchPlan plan) {
+    return new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString(), null, null);
+  }
+
+  private Path resolveStartFile() {
+    return recordFile.resolveSibling(name + START_FILE_SUFFIX);
+  }
+
+  private void storeStartProcess(ProcessTree startProcess) {
+    try {
+      DurableFiles.writeJson(resolveStartFile(), startProcess);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot record the start of {}: {}", name, e.toString()); // Healing must go on.
+    }
+  }
+
+  /**
+   * Stores the record of a service whose agent died during its start command, or else kills what
+   * that command left.
+   */
+  void completeInterruptedStart() throws IOException {
+    ProcessTree startProcess = DurableFiles.readJson(resolveStartFile(), ProcessTree.class);
+    try {
+      if (!startProcess.predatesBoot() && (latestIncarnation == null || !isAlive())) {
+        adoptService(startProcess);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot complete the start of {}: {}", name, e.getMessage());
+      startProcess.kill();
+    }
+    Files.delete(resolveStartFile());
+  }
+
+  private void adoptService(ProcessTree startProcess) throws IOException {
+    StartProcess request = new AgentRequest.StartNode(name);
+    LaunchPlan plan = planner.planLaunch(request, false);
+    if (!(plan.command() instanceof NodeCommand.Service command)) {
+      throw new IOException("its plugin no longer runs it as a service");
+    }
+    latestIncarnation =
+        createServiceIncarnation(
+            new ServiceStart(name, command, plan.workingDirectory()).adoptService(startProcess),
+            plan);
+    writeRecord(
+        Files.exists(recordFile)
+            ? DurableFiles.readJson(recordFile, ProcessRecord.class).withNewIncarnation()
+            : ProcessRecord.createFirst(request));
   }
 
   /** An agent that has adopted a service asks the plugin for its stop command again. */

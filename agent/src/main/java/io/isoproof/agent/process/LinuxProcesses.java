@@ -51,7 +51,15 @@ public final class LinuxProcesses {
     planner = new LaunchPlanner(configuration, settings, network, nodePlanner);
   }
 
+  /** Includes the services that an earlier agent incarnation was starting. */
   public List<ProcessRecord> readRecords() throws IOException {
+    for (Path file : DurableFiles.listDirectory(stateDirectory.resolve(RECORD_DIRECTORY))) {
+      String fileName = file.getFileName().toString();
+      if (fileName.endsWith(LinuxProcess.START_FILE_SUFFIX)) {
+        createProcess(fileName.substring(0, fileName.lastIndexOf('.')), _ -> {})
+            .completeInterruptedStart();
+      }
+    }
     return readRecordFiles(stateDirectory, ProcessRecord.class);
   }
 
@@ -80,17 +88,21 @@ public final class LinuxProcesses {
 
   public ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException {
     RunDirectory.checkName("name", name);
-    LinuxProcess process =
-        new LinuxProcess(
-            name,
-            planner,
-            clockOffsets,
-            usageSampler,
-            stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
-            runDirectory.resolveLog(name),
-            lineConsumer);
+    LinuxProcess process = createProcess(name, lineConsumer);
     planner.findNode(name).ifPresent(node -> network.registerNode(node, process));
     return process;
+  }
+
+  private LinuxProcess createProcess(String name, Consumer<String> lineConsumer)
+      throws IOException {
+    return new LinuxProcess(
+        name,
+        planner,
+        clockOffsets,
+        usageSampler,
+        stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
+        runDirectory.resolveLog(name),
+        lineConsumer);
   }
 
   public ProcessStatus describeAgent() {

@@ -6,16 +6,47 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.api.NodeCommand;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** Starts a node whose start command returns, and finds its main process. */
 record ServiceStart(String name, NodeCommand.Service command, Path workingDirectory) {
   private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
-  ProcessTree startService(Path logFile) throws IOException {
-    Commands.runWithLog(command.startCommand(), workingDirectory, logFile);
+  /** Runs its arguments only once it has read a line, and so never if the agent dies before. */
+  private static final List<String> BARRIER_PREFIX =
+      List.of("sh", "-c", "read -r line && exec \"$@\"", "isoproof");
+
+  /** {@code onCreated} receives the start command's process before that runs. */
+  ProcessTree startService(Path logFile, Consumer<ProcessTree> onCreated) throws IOException {
+    String marker = UUID.randomUUID().toString();
+    List<String> prefix =
+        Commands.concatenate(
+            BARRIER_PREFIX, List.of("env", ProcessTree.MARKER_VARIABLE + "=" + marker));
+    Process process =
+        Commands.startWithLog(
+            Commands.concatenate(prefix, command.startCommand()), workingDirectory, logFile);
+    try (OutputStream input = process.getOutputStream()) {
+      onCreated.accept(ProcessTree.identify(process.pid(), marker));
+      input.write('\n');
+    }
+    Commands.awaitCommand(process, logFile, Commands.DATABASE_COMMAND_TIMEOUT);
+    return findService();
+  }
+
+  /** Completes the start that an earlier agent incarnation began with {@code startProcess}. */
+  ProcessTree adoptService(ProcessTree startProcess) throws IOException {
+    if (!Polling.waitUntil(Commands.DATABASE_COMMAND_TIMEOUT, () -> !startProcess.isRootAlive())) {
+      throw new IOException("The start command of " + name + " does not return");
+    }
+    return findService();
+  }
+
+  private ProcessTree findService() throws IOException {
     return ProcessTree.identify(awaitServicePid(), UUID.randomUUID().toString());
   }
 

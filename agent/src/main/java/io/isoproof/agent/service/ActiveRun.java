@@ -80,7 +80,10 @@ final class ActiveRun {
       processFaults.disableRestarts();
     }
     actuator = new MachineActuator(processFaults, runHost.getNetworkFaults());
-    faults = FaultStateMachine.recover(runHost.getUndoLog(), actuator, host::getClockMillis);
+    faults =
+        FaultStateMachine.recover(
+            runHost.getUndoLog(), actuator, host::getClockMillis, host::mapConcurrently);
+    processFaults.releaseEndedFaults(faults.getActiveFaults());
     lastContactMillis = host.getClockMillis();
   }
 
@@ -247,7 +250,7 @@ final class ActiveRun {
   }
 
   void expireLeases() {
-    runUnlessEnded(faults::expireLeases);
+    faults.expireLeases(heal -> host.executeTask(() -> runUnlessEnded(heal)));
   }
 
   /** Reports exits, restarts recorders, and ends the run if no coordinator returns. */

@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.FaultActuator;
 import io.isoproof.agent.fault.NetworkFaults;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,7 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   }
 
   @Override
-  public String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+  public Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
       throws IOException {
     return runStep(
         "Applying " + fault.getClass().getSimpleName() + " " + faultId,
@@ -33,8 +34,10 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
               case ProcessFault processFault ->
                   processFaults.applyFault(faultId, processFault, onInjected);
               case NetworkFault networkFault ->
-                  network.applyFault(faultId, networkFault, leaseMillis, onInjected);
-            });
+                  new Effect(
+                      network.applyFault(faultId, networkFault, leaseMillis, onInjected), null);
+            },
+        Effect::evidence);
   }
 
   @Override
@@ -45,7 +48,8 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
             switch (fault) {
               case ProcessFault processFault -> processFaults.undoFault(faultId, processFault);
               case NetworkFault _ -> network.undoFault(faultId);
-            });
+            },
+        Function.identity());
   }
 
   @Override
@@ -57,11 +61,12 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   }
 
   /** Reports every failure, a plugin's unchecked exception included, as an IOException. */
-  private static String runStep(String description, Callable<String> step) throws IOException {
+  private static <T> T runStep(
+      String description, Callable<T> step, Function<T, String> evidenceGetter) throws IOException {
     try {
-      String evidence = step.call();
-      LOGGER.info("{} succeeded: {}", description, evidence);
-      return evidence;
+      T result = step.call();
+      LOGGER.info("{} succeeded: {}", description, evidenceGetter.apply(result));
+      return result;
     } catch (Exception e) {
       LOGGER.warn("{} failed: {}", description, e.toString());
       throw e instanceof IOException failure ? failure : new IOException(e);

@@ -1,12 +1,17 @@
 package io.isoproof.agent.service;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.agent.fault.FaultActuator.Effect;
+import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Applies and undoes process faults, on all local targets concurrently. Thread-safe. */
 final class ProcessFaults {
@@ -48,7 +53,7 @@ final class ProcessFaults {
    *
    * @param onInjected is run for each target that was told to exit, before the wait for its exit
    */
-  String applyFault(long faultId, ProcessFault fault, Runnable onInjected) throws IOException {
+  Effect applyFault(long faultId, ProcessFault fault, Runnable onInjected) throws IOException {
     List<Outcome> outcomes =
         runOnTargets(fault, process -> applyToProcess(faultId, fault, process, onInjected));
     if (fault instanceof Fault.Crash
@@ -58,7 +63,15 @@ final class ProcessFaults {
     if (outcomes.stream().noneMatch(Outcome::succeeded)) {
       throw new IOException(summarizeOutcomes(outcomes));
     }
-    return summarizeOutcomes(outcomes);
+    List<Outcome> misses =
+        Stream.concat(
+                outcomes.stream().filter(outcome -> !outcome.succeeded()),
+                fault.processNames().stream()
+                    .filter(name -> supervisor.findProcess(name).isEmpty())
+                    .map(name -> new Outcome(false, name + ": it has not been started")))
+            .toList();
+    return new Effect(
+        summarizeOutcomes(outcomes), misses.isEmpty() ? null : summarizeOutcomes(misses));
   }
 
   private String applyToProcess(
@@ -86,6 +99,20 @@ final class ProcessFaults {
       throw new IOException(summarizeOutcomes(outcomes));
     }
     return summarizeOutcomes(outcomes);
+  }
+
+  /**
+   * Releases the processes whose stored record lacks the heal of a fault, as after a failed write.
+   */
+  void releaseEndedFaults(List<FaultStatus> activeFaults) {
+    Set<Long> activeIds = activeFaults.stream().map(FaultStatus::faultId).collect(toSet());
+    var _ =
+        host.mapConcurrently(
+            supervisor.listProcesses(),
+            process -> {
+              process.releaseEndedFaults(activeIds, restartsEnabled);
+              return process;
+            });
   }
 
   String formatUndoCommand(ProcessFault fault) {

@@ -27,6 +27,15 @@ public record ProcessRecord(
     boolean stopPending,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<ProcessEvent> journal) {
 
+  public static ProcessRecord createFirst(StartProcess request) {
+    return new ProcessRecord(request, State.RUNNING, List.of(), false, false, List.of());
+  }
+
+  /** A process that a fault holds down stays in that state until the heal has succeeded. */
+  public ProcessRecord withNewIncarnation() {
+    return (state == State.DOWN ? this : withState(State.RUNNING)).withReadiness(false);
+  }
+
   public ProcessStatus createStatus(long pid, long cpuMillis, long residentBytes) {
     return new ProcessStatus(
         request.name(), request.role(), state, pid, journal, cpuMillis, residentBytes);

@@ -99,6 +99,7 @@ final class ProcessSupervisor {
 
   /** Records exits and restarts recorders. Returns whether any process needed that. */
   boolean superviseProcesses() {
+    listProcesses().forEach(SupervisedProcess::retryRecordWrite);
     List<SupervisedProcess> exited =
         listProcesses().stream().filter(SupervisedProcess::needsSupervision).toList();
     for (SupervisedProcess process : exited) {
@@ -128,7 +129,7 @@ final class ProcessSupervisor {
         .filter(process -> process.findRecord().isPresent());
   }
 
-  private List<SupervisedProcess> listProcesses() {
+  List<SupervisedProcess> listProcesses() {
     return processes.values().stream().filter(process -> process.findRecord().isPresent()).toList();
   }
 

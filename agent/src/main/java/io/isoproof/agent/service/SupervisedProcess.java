@@ -11,9 +11,9 @@ import io.isoproof.history.Texts;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +35,10 @@ final class SupervisedProcess {
   private final Runnable onEvent;
   private volatile @Nullable ProcessRecord current;
   private volatile long lastLaunchMillis;
+
+  /** Whether the last write of the record failed. */
+  private volatile boolean storedRecordIsStale;
+
   private long lastEventId = Long.MIN_VALUE;
 
   /** Whether the transitions describe what happened before this agent incarnation started. */
@@ -92,9 +96,7 @@ final class SupervisedProcess {
     launchProcess(
         findRecord()
             .map(previous -> previous.withRequest(request).withState(State.RUNNING))
-            .orElseGet(
-                () ->
-                    new ProcessRecord(request, State.RUNNING, List.of(), false, false, List.of())));
+            .orElseGet(() -> ProcessRecord.createFirst(request)));
   }
 
   private boolean hasLostData(StartProcess request) {
@@ -151,10 +153,26 @@ final class SupervisedProcess {
   /** Changes the state even if the disk is full, because healing and sealing must go on. */
   private void updateRecord(ProcessRecord updated) {
     publishRecord(updated);
+    storeRecord();
+  }
+
+  private synchronized void storeRecord() {
     try {
-      control.writeRecord(updated);
+      control.writeRecord(getRecord());
+      storedRecordIsStale = false;
     } catch (IOException e) {
-      LOGGER.warn("Cannot write the record of {}: {}", updated.request().name(), e.toString());
+      if (!storedRecordIsStale) {
+        LOGGER.warn(
+            "Cannot write the record of {}: {}", getRecord().request().name(), e.toString());
+      }
+      storedRecordIsStale = true;
+    }
+  }
+
+  /** Repeats a failed write of the record. Call it periodically. */
+  void retryRecordWrite() {
+    if (storedRecordIsStale) {
+      storeRecord();
     }
   }
 
@@ -371,6 +389,19 @@ final class SupervisedProcess {
     control.writeRecord(updated);
     publishRecord(updated);
     return updated.state() != process.state();
+  }
+
+  /** Heals the faults in the record other than {@code activeIds}, as no request will do that. */
+  synchronized void releaseEndedFaults(Set<Long> activeIds, boolean restart) {
+    for (long faultId : getRecord().faultIds()) {
+      try {
+        if (!activeIds.contains(faultId)) {
+          healFault(faultId, restart);
+        }
+      } catch (IOException e) {
+        enterStoppedState("could not be released from fault " + faultId + ": " + e.getMessage());
+      }
+    }
   }
 
   /**

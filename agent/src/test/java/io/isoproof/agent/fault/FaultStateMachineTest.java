@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,13 @@ class FaultStateMachineTest {
 
   @BeforeEach
   void restartAgent() throws IOException {
-    machine = FaultStateMachine.recover(fake, fake, () -> fake.clockMillis);
+    machine =
+        FaultStateMachine.recover(
+            fake, fake, () -> fake.clockMillis, FaultStateMachineTest::mapInOrder);
+  }
+
+  private static <T, R> List<R> mapInOrder(List<T> inputs, Function<T, R> function) {
+    return inputs.stream().map(function).toList();
   }
 
   private State applyFault(long epoch, long faultId) throws IOException {
@@ -69,10 +76,10 @@ class FaultStateMachineTest {
   void faultIsHealedWhenItsLeaseExpiresAndNotBefore() throws IOException {
     applyFault(1, 7);
     fake.clockMillis = LEASE_MILLIS - 1;
-    machine.expireLeases();
+    machine.expireLeases(Runnable::run);
     assertThat(fake.activeFaultIds).containsExactly(7L);
     fake.clockMillis++;
-    machine.expireLeases();
+    machine.expireLeases(Runnable::run);
     assertThat(fake.activeFaultIds).isEmpty();
   }
 
@@ -100,7 +107,7 @@ class FaultStateMachineTest {
         .isEqualTo(new FaultStatus(7, State.STUCK, "undo failed", "undo 7", 0));
     fake.undoFails = false;
     fake.clockMillis += FaultStateMachine.RETRY_INTERVAL_MILLIS;
-    machine.expireLeases();
+    machine.expireLeases(Runnable::run);
     assertThat(fake.activeFaultIds).isEmpty();
   }
 
@@ -144,7 +151,7 @@ class FaultStateMachineTest {
     }
 
     @Override
-    public String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+    public Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
         throws IOException {
       assertThat(entries).as("the log before the effect").contains(new Intent(faultId, fault));
       clockMillis += injectionMillis;
@@ -152,7 +159,7 @@ class FaultStateMachineTest {
       onInjected.run();
       clockMillis += confirmationMillis;
       failIf(confirmationFails, "not confirmed");
-      return "applied";
+      return new Effect("applied", null);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AgentServiceTest {
   /** A coordinator that never answers a report. */
@@ -165,6 +167,45 @@ class AgentServiceTest {
     assertThat(getNodeStatus().state()).isEqualTo(ProcessStatus.State.RUNNING);
     assertThat(node.suspended).isFalse();
     assertThat(node.launchCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseHasAnEffectAfterAHealWhoseRecordWasNotWritten(boolean writeIsRepeated)
+      throws IOException {
+    applyFault("pause");
+    node.diskFull = true;
+    service.handleRequest(link, new AgentRequest.HealFault(1));
+    node.diskFull = false;
+    if (writeIsRepeated) {
+      advanceClock(Duration.ofSeconds(1));
+      assertThat(host.runs.get("first").readProcessRecords().getFirst().faultIds()).isEmpty();
+    }
+    startAgent();
+    link = openRun("first", 2);
+
+    service.handleRequest(
+        link, new AgentRequest.ApplyFault(2, FAULTS.get("pause"), Duration.ofMinutes(1)));
+    assertThat(node.suspended).isTrue();
+    service.handleRequest(link, new AgentRequest.HealFault(2));
+    assertThat(node.suspended).isFalse();
+  }
+
+  @Test
+  void statusNamesTheTargetsThatAFaultMissed() throws IOException {
+    service.handleRequest(link, new AgentRequest.StartNode("n2"));
+    node.alive = false;
+
+    var status =
+        (FaultStatus)
+            service.handleRequest(
+                link,
+                new AgentRequest.ApplyFault(
+                    1, new Fault.Pause(List.of("n1", "n2", "n3")), Duration.ofMinutes(1)));
+
+    assertThat(status.state()).isEqualTo(FaultStatus.State.APPLIED);
+    assertThat(status.missedTargets())
+        .isEqualTo("n1: it is in state EXITED; n3: it has not been started");
   }
 
   private void markReady() throws IOException {

@@ -243,12 +243,16 @@ final class InMemoryHost implements AgentHost {
     boolean hasRunDirectory;
     boolean serverExited;
     StopResult stopResult = new StopResult(false, OptionalInt.empty());
+    boolean diskFull;
     int launchCount;
     Consumer<String> output;
     private ProcessRecord storedRecord;
 
     @Override
-    public void writeRecord(ProcessRecord record) {
+    public void writeRecord(ProcessRecord record) throws IOException {
+      if (diskFull) {
+        throw new IOException("No space left on device");
+      }
       storedRecord = record;
     }
 

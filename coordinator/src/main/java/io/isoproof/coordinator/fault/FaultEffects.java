@@ -3,6 +3,7 @@ package io.isoproof.coordinator.fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.schedule.FaultSpecification;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,6 +46,12 @@ public interface FaultEffects {
 
   boolean isMachineLost(String agent);
 
+  /** Returns whether {@code agent} has reconnected after {@code sinceMillis}, without the fault. */
+  boolean hasEndedFault(String agent, int faultId, long sinceMillis);
+
+  /** Returns how long the plugin lets the targets of {@code fault} take to stop. */
+  Duration getStopTimeout(FaultSpecification fault);
+
   /**
    * Returns whether {@code node} cannot be expected to recover, because it has never been up,
    * because machines are lost, or because a predecessor has stopped the nodes and begun the seal.
@@ -56,12 +63,22 @@ public interface FaultEffects {
    *
    * @param state null if the request failed, in which case it may still take effect
    * @param confirmationMillis as in {@link FaultStatus}
+   * @param missedTargets as in {@link FaultStatus}
    */
   record Reply(
       FaultStatus.@Nullable State state,
       String detail,
       @Nullable String undoCommand,
-      long confirmationMillis) {
+      long confirmationMillis,
+      @Nullable String missedTargets) {
+    public Reply(
+        FaultStatus.@Nullable State state,
+        String detail,
+        @Nullable String undoCommand,
+        long confirmationMillis) {
+      this(state, detail, undoCommand, confirmationMillis, null);
+    }
+
     public Reply(FaultStatus.@Nullable State state, String detail) {
       this(state, detail, null, 0);
     }

@@ -9,7 +9,9 @@ import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -108,7 +110,8 @@ public final class FaultLog {
     OpenFault planned = plannedFaults.get(intent.id());
     if (planned != null
         && planned.getRecord().specification().equals(intent.specification())
-        && planned.getRecord().agents().equals(intent.agents())) {
+        && planned.getRecord().agents().equals(intent.agents())
+        && Objects.equals(planned.getRecord().detail(), intent.detail())) {
       return false;
     }
     OpenFault fault = new OpenFault(effects, timeouts, intent);
@@ -177,7 +180,7 @@ public final class FaultLog {
     openFaults.removeIf(fault -> fault.getRecord().state() == FaultState.HEALED);
   }
 
-  /** Returns the nodes that a fault may be keeping from running. */
+  /** Returns the nodes that a started fault may be keeping from running, or is about to stop. */
   public Set<String> listHeldNodes() {
     return collectHeldNodes(_ -> true);
   }
@@ -227,6 +230,14 @@ public final class FaultLog {
               return specification.role() == TargetRole.DATABASE
                   && specification.computeClusterIndex() == clusterIndex;
             });
+  }
+
+  /** Returns the longest time for which the stop of an open restart can delay its heal. */
+  public Duration computeStopTimeout() {
+    return openFaults.stream()
+        .map(fault -> effects.getStopTimeout(fault.getRecord().specification()))
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
   }
 
   public List<FaultRecord> listStuckFaults() {

@@ -41,8 +41,8 @@ final class HealProgress {
   /** The overdue agents that reported a failure. A later loss does not excuse them. */
   private final Set<String> failedAgents = new HashSet<>();
 
-  /** The time since the start of the heal at which each agent's machine was last lost. */
-  private final Map<String, Long> lossMillisByAgent = new HashMap<>();
+  /** The time since the start of the heal at which each agent's timeout last began again. */
+  private final Map<String, Long> timeoutStartMillisByAgent = new HashMap<>();
 
   /** The time since the start of the heal at which each agent was last unresponsive. */
   private final Map<String, Long> absenceMillisByAgent = new HashMap<>();
@@ -92,6 +92,11 @@ final class HealProgress {
     }
   }
 
+  /** Begins the timeout of {@code agent} again, {@code healingMillis} after the heal's start. */
+  void restartTimeout(String agent, long healingMillis) {
+    timeoutStartMillisByAgent.put(agent, healingMillis);
+  }
+
   /** Notes which agents are overdue, {@code healingMillis} after the start of the heal. */
   void checkAgents(long healingMillis) {
     boolean startsNodes =
@@ -102,7 +107,7 @@ final class HealProgress {
           boolean failed = reply.state() == FaultStatus.State.STUCK;
           if (effects.isMachineLost(agent) && !failedAgents.contains(agent)) {
             // A machine answers before its agent has started, so the timeout begins again then.
-            lossMillisByAgent.put(agent, healingMillis);
+            restartTimeout(agent, healingMillis);
             overdueAgents.remove(agent);
           }
           if (!effects.isAgentResponsive(agent)) {
@@ -118,7 +123,7 @@ final class HealProgress {
           }
           // A service's start command may return only after the node's recovery.
           boolean mayAwaitRecovery = startsNodes && !failed && effects.isAgentResponsive(agent);
-          if (healingMillis - lossMillisByAgent.getOrDefault(agent, 0L)
+          if (healingMillis - timeoutStartMillisByAgent.getOrDefault(agent, 0L)
               >= timeouts.heal().toMillis()
                   + (mayAwaitRecovery ? timeouts.recovery().toMillis() : 0)) {
             overdueAgents.add(agent);

@@ -30,6 +30,22 @@ public record MinoritySelector(List<List<String>> voterGroups) {
         : targets.stream().limit(planned.size()).toList();
   }
 
+  /**
+   * Returns whether {@code targets} still leave each group that they stop members of a majority.
+   */
+  public boolean admitsTargets(List<String> targets, Collection<String> down) {
+    List<String> stopped = new ArrayList<>(down);
+    for (String name : targets) {
+      if (!stopped.contains(name)) {
+        if (!stopped.isEmpty() && !keepsMajorities(name, stopped)) {
+          return false;
+        }
+        stopped.add(name);
+      }
+    }
+    return true;
+  }
+
   private boolean keepsMajorities(String name, List<String> targets) {
     return voterGroups.stream()
         .filter(group -> group.contains(name))

@@ -4,9 +4,11 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -29,7 +31,14 @@ final class OpenFault {
   private final HealProgress progress;
   private FaultRecord record;
 
+  /** The intent's detail, which names the processes that no agent is asked to affect. */
+  private final @Nullable String omission;
+
   private final Set<String> applyingAgents = new TreeSet<>();
+
+  /** When each agent confirmed the effect, unless it has since ended the fault on its own. */
+  private final Map<String, Long> effectMillisByAgent = new TreeMap<>();
+
   private final Set<String> healingAgents = new HashSet<>();
   private final SortedMap<String, String> applyProblems = new TreeMap<>();
   private final LatenessTracker lateness;
@@ -51,6 +60,7 @@ final class OpenFault {
     this.effects = effects;
     progress = new HealProgress(effects, timeouts, record);
     this.record = record;
+    omission = record.detail();
     lateness = new LatenessTracker(effects);
   }
 
@@ -135,25 +145,62 @@ final class OpenFault {
     applyingAgents.remove(agent);
     if (reply.state() == FaultStatus.State.APPLIED) {
       lateness.recordEffect(reply.confirmationMillis());
-    } else {
-      applyProblems.put(agent, reply.detail());
+      effectMillisByAgent.put(agent, effects.getClockMillis());
+      if (reply.missedTargets() != null) {
+        applyProblems.put(agent, "missed " + reply.missedTargets());
+      }
+    } else if (!(linksRemain
+        && reply.state() == FaultStatus.State.HEALED)) { // That heal is a result of the problem.
+      recordMissingEffect(agent, reply.detail());
     }
     if (reply.confirmsAbsence()) {
       progress.recordReply(agent, reply);
     }
-    linksRemain |=
-        reply.state() == FaultStatus.State.NO_EFFECT
-            && record.specification().role() == TargetRole.DATABASE
-            && record.specification().kind().dropsPackets();
     if (applyingAgents.isEmpty()) {
       logEffect();
+    }
+  }
+
+  /** Undoes a network fault that lacks the rules of {@code agent}, unless its machine is lost. */
+  private void recordMissingEffect(String agent, String problem) {
+    applyProblems.put(agent, problem);
+    if (record.specification().affectsNodeLinks() && !effects.isMachineLost(agent)) {
+      linksRemain = true;
+      startHealing();
+    }
+  }
+
+  /** A restarted agent undoes its faults. What remains of a network fault is then incomplete. */
+  private void detectEarlyEnds() {
+    if (record.specification().role() == TargetRole.AGENT) {
+      return; // The restart is its effect.
+    }
+    List<String> agents =
+        effectMillisByAgent.entrySet().stream()
+            .filter(entry -> effects.hasEndedFault(entry.getKey(), record.id(), entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (agents.isEmpty()) {
+      return;
+    }
+    for (String agent : agents) {
+      effectMillisByAgent.remove(agent);
+      applyProblems.merge(
+          agent, "ended it early, when it restarted", (first, next) -> first + "; " + next);
+    }
+    if (record.state() == FaultState.APPLIED) {
+      logRecord(record.withDetail(describeApplyProblems()));
+    }
+    if (record.specification().affectsNodeLinks()
+        || (effectMillisByAgent.isEmpty() && applyingAgents.isEmpty())) {
+      startHealing();
     }
   }
 
   /** Logs what is known about the fault's effect, unless that is already logged. */
   private void logEffect() {
     if (record.state() == FaultState.INTENDED) {
-      applyingAgents.forEach(agent -> applyProblems.put(agent, "no reply"));
+      applyingAgents.forEach(agent -> recordMissingEffect(agent, "no reply"));
       logRecord(
           linksRemain
               ? record.toApplied(
@@ -169,7 +216,10 @@ final class OpenFault {
     if (!applyRequested) {
       return "not applied: the fault ended before a majority of recorders logged its intent";
     }
-    return applyProblems.isEmpty() ? null : HealProgress.formatProblems(applyProblems);
+    if (applyProblems.isEmpty()) {
+      return omission;
+    }
+    return (omission == null ? "" : omission + "; ") + HealProgress.formatProblems(applyProblems);
   }
 
   void startHealing() {
@@ -195,11 +245,15 @@ final class OpenFault {
     return isRecovering() && healingMillis < nextStartMillis - scheduledEndMillis;
   }
 
-  /** Returns the nodes that this fault may be keeping from running. */
+  /** Returns the nodes that this fault may be keeping from running, or is about to stop. */
   List<String> listHeldNodes() {
-    return record.specification().kind().suspendsProcess()
-        ? progress.listAffectedNodes()
-        : List.of();
+    FaultSpecification fault = record.specification();
+    if (fault.role() != TargetRole.DATABASE || !fault.kind().suspendsProcess()) {
+      return List.of();
+    }
+    return !applyRequested && effects.getClockMillis() < healStartMillis
+        ? fault.targets()
+        : progress.listAffectedNodes();
   }
 
   /** Returns where the fault is stuck now. Its logged record stays stuck until it is healed. */
@@ -220,6 +274,7 @@ final class OpenFault {
   void processTimers(long intervalMillis, long faultFreeMillis, Set<String> heldNodes) {
     long nowMillis = effects.getClockMillis();
     if (nowMillis < healStartMillis) {
+      detectEarlyEnds();
       return;
     }
     if (nowMillis >= retryMillis) {
@@ -227,6 +282,13 @@ final class OpenFault {
       progress.getUnhealedAgents().forEach(this::requestHeal);
     }
     healingMillis += Math.min(intervalMillis, nowMillis - healStartMillis);
+    if (!applyingAgents.isEmpty()
+        && healingMillis < effects.getStopTimeout(record.specification()).toMillis()) {
+      // An agent undoes a restart only after the node has stopped.
+      applyingAgents.stream()
+          .filter(effects::isAgentResponsive)
+          .forEach(agent -> progress.restartTimeout(agent, healingMillis));
+    }
     progress.checkAgents(healingMillis);
     if (healRequested) {
       progress.checkNodes(faultFreeMillis, heldNodes);

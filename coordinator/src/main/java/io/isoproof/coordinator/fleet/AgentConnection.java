@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 public interface AgentConnection {
   boolean isOpen();
 
-  /** Fails after {@link AgentSession#REQUEST_TIMEOUT} without a reply. */
+  /** Fails after {@link AgentSession#selectTimeout} without a reply. */
   <R> CompletableFuture<R> sendRequest(AgentRequest<R> request);
 
   /** Copies a run's file or directory {@code remotePath}, and returns the number of bytes. */

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.fleet;
 
+import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
@@ -26,6 +27,9 @@ import java.util.function.Consumer;
 /** What the coordinator knows about one agent, across its connections. Owned by the event loop. */
 public final class AgentSession {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
+
+  /** The reply to a restart follows a node's stop, which takes as long as its plugin allows. */
+  private static final Duration FAULT_REQUEST_TIMEOUT = Duration.ofDays(1);
 
   /** How long reports that were created before a process started can still arrive. */
   private static final long STALE_REPORT_MILLIS = 5_000;
@@ -63,6 +67,11 @@ public final class AgentSession {
   private long reportAgeMillis;
   private long lastContactMillis;
   private long lastContactRunningMillis;
+
+  /** When the last request that opened the run was sent, and the faults in its reply. */
+  private long openRequestMillis = Long.MIN_VALUE;
+
+  private List<FaultStatus> faultsAtOpening = List.of();
   private boolean refusesRun;
   private boolean followsOtherCoordinator;
   private List<String> confirmedRecorderAddresses = List.of();
@@ -73,6 +82,11 @@ public final class AgentSession {
     this.connection = connection;
     openThrottle = loop.createThrottle(Duration.ofSeconds(2));
     recordContact();
+  }
+
+  /** Returns how long a connection waits for the reply to {@code request}. */
+  public static Duration selectTimeout(AgentRequest<?> request) {
+    return request instanceof AgentRequest.ApplyFault ? FAULT_REQUEST_TIMEOUT : REQUEST_TIMEOUT;
   }
 
   private void recordContact() {
@@ -151,12 +165,15 @@ public final class AgentSession {
       return;
     }
     runState = RunState.OPENING;
+    long requestMillis = loop.getClockMillis();
     int requestGeneration = generation;
     loop.handleCompletion(
         sendRequest(request),
         status -> {
           if (generation == requestGeneration) {
             runState = RunState.OPEN;
+            openRequestMillis = requestMillis;
+            faultsAtOpening = status.activeFaults();
             refusesRun = false;
             followsOtherCoordinator = false;
             confirmedRecorderAddresses = request.run().recorderAddresses();
@@ -172,6 +189,12 @@ public final class AgentSession {
             onFailure.accept(error);
           }
         });
+  }
+
+  /** Returns whether the run was opened after {@code sinceMillis}, and the fault was not active. */
+  public boolean hasReopenedWithoutFault(long faultId, long sinceMillis) {
+    return openRequestMillis > sinceMillis
+        && faultsAtOpening.stream().noneMatch(fault -> fault.faultId() == faultId);
   }
 
   private void placeRecorders(List<String> addresses) {

@@ -33,7 +33,7 @@ public record FleetEndpoint(Fleet fleet) implements ConnectionHandler {
 
     @Override
     public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
-      return connection.sendRequest(request, AgentSession.REQUEST_TIMEOUT);
+      return connection.sendRequest(request, AgentSession.selectTimeout(request));
     }
 
     @Override

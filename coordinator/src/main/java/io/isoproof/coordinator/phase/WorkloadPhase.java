@@ -94,6 +94,6 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
         .loop()
         .runUntil(
             () -> supervisors.faults().getFaultLog().isSettled(exemptAgents),
-            context.getTimeouts().computeHealTimeout());
+            supervisors.faults().computeHealTimeout());
   }
 }

@@ -107,6 +107,11 @@ public final class MachineMonitor {
     return lossesByAgent.containsKey(agentName);
   }
 
+  /** Returns whether the machine is lost, or did not answer its last probes and soon may be. */
+  public boolean isSilent(String agentName) {
+    return isLost(agentName) || silentAgents.contains(agentName);
+  }
+
   /** Returns false for an attached node. */
   public boolean isNodeLost(String nodeName) {
     String agentName = agentsByNode.get(nodeName);
@@ -170,7 +175,7 @@ public final class MachineMonitor {
       addLoss(agentName, address);
     } else if (loss == null
         && remainingMillis >= 0
-        && (remainingMillis > ROUND_MILLIS || context.fleet().isAgentResponsive(agentName))) {
+        && context.fleet().isAgentResponsive(agentName)) {
       roundsByAgent.remove(agentName);
     } else if (round == null || context.getClockMillis() - round.startMillis() > ROUND_MILLIS) {
       roundsByAgent.put(agentName, startRound(agentName, address));

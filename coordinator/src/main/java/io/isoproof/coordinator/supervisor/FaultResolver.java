@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -24,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a scheduled fault's targets by the run's current state, and divides it among their
@@ -56,8 +58,29 @@ record FaultResolver(
     Map<String, Fault> parts = splitFault(specification);
     return new ResolvedFault(
         FaultRecord.createIntent(
-            faultId, specification, List.copyOf(parts.keySet()), context.getWallTimeMillis()),
+                faultId, specification, List.copyOf(parts.keySet()), context.getWallTimeMillis())
+            .withDetail(describeOmission(specification)),
         parts);
+  }
+
+  /** Names the processes that {@code fault} concerns, and that {@link #splitFault} leaves out. */
+  private @Nullable String describeOmission(FaultSpecification fault) {
+    if (fault.role() == TargetRole.COORDINATOR) {
+      return null;
+    }
+    Predicate<String> isReachable = context.fleet()::isAgentResponsive;
+    Predicate<String> isIncluded =
+        fault.role() == TargetRole.AGENT
+            ? isReachable
+            : locateProcesses(fault, isReachable)::containsKey;
+    List<String> concerned =
+        fault.affectsNodeLinks() && fault.shape() != PartitionShape.CLIENTS
+            ? listCandidates(fault.role(), fault)
+            : fault.targets();
+    List<String> omitted = concerned.stream().filter(isIncluded.negate()).toList();
+    return omitted.isEmpty()
+        ? null
+        : "omits what has no reachable agent or no data: " + String.join(", ", omitted);
   }
 
   private FaultSpecification resolveTargets(
@@ -74,12 +97,7 @@ record FaultResolver(
       endingFaults.forEach(
           ending -> ending.specification().targets().forEach(downProcesses::remove));
       return fault.withTargets(
-          selector,
-          new MinoritySelector(
-                  fault.role() == TargetRole.DATABASE
-                      ? context.database().getVoterGroups(fault.computeClusterIndex())
-                      : List.of(listCandidates(fault.role(), fault)))
-              .selectTargets(fault.targets(), downProcesses));
+          selector, createMinoritySelector(fault).selectTargets(fault.targets(), downProcesses));
     }
     if (selector == TargetSelector.PRIMARIES) {
       if (!primaries.isEmpty()) {
@@ -89,6 +107,19 @@ record FaultResolver(
     }
     return fault.withTargets(
         selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
+  }
+
+  private MinoritySelector createMinoritySelector(FaultSpecification fault) {
+    return new MinoritySelector(
+        fault.role() == TargetRole.DATABASE
+            ? context.database().getVoterGroups(fault.computeClusterIndex())
+            : List.of(listCandidates(fault.role(), fault)));
+  }
+
+  /** Returns whether targets that were chosen as a minority would now stop a majority. */
+  boolean exceedsMinority(FaultSpecification fault) {
+    return fault.selector() == TargetSelector.MINORITY
+        && !createMinoritySelector(fault).admitsTargets(fault.targets(), listDownProcesses(fault));
   }
 
   /** Returns the nodes of the cluster of {@code fault} that are up. */
@@ -132,22 +163,48 @@ record FaultResolver(
               Collectors.toMap(
                   name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
     }
+    return translateFault(fault, isReachable);
+  }
+
+  /**
+   * Returns an unreachable agent without whose rules a running machine would keep links that {@code
+   * fault} affects.
+   */
+  Optional<String> findMissingAgent(FaultSpecification fault) {
+    if (!fault.affectsNodeLinks()) {
+      return Optional.empty();
+    }
+    Predicate<String> isReachable = context.fleet()::isAgentResponsive;
+    return translateFault(fault, isReachable.or(agent -> !context.machines().isSilent(agent)))
+        .keySet()
+        .stream()
+        .filter(isReachable.negate())
+        .findFirst();
+  }
+
+  private Map<String, Fault> translateFault(
+      FaultSpecification fault, Predicate<String> agentFilter) {
     if (fault.role() == TargetRole.DATABASE
         && !context.clusters().isStarted(fault.computeClusterIndex())) {
       return Map.of();
     }
+    return new FaultTranslator(
+            listCandidates(TargetRole.DATABASE, fault),
+            listCandidates(TargetRole.WORKER, fault),
+            locateProcesses(fault, agentFilter))
+        .translateFault(fault);
+  }
+
+  private Map<String, String> locateProcesses(
+      FaultSpecification fault, Predicate<String> agentFilter) {
     Map<String, String> agentByProcess = new HashMap<>();
     if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {
       agentByProcess.putAll(movableProcessAgents.get());
     }
     listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
-    agentByProcess.values().removeIf(isReachable.negate());
+    agentByProcess.values().removeIf(agentFilter.negate());
     agentByProcess.keySet().removeIf(nodes.getTimeline()::hasLostData);
-    return new FaultTranslator(
-            listCandidates(TargetRole.DATABASE, fault),
-            listCandidates(TargetRole.WORKER, fault),
-            agentByProcess)
-        .translateFault(fault);
+    return agentByProcess;
   }
 
   /** Returns whether a fault on a minority of the recorders would leave no majority active. */

@@ -119,6 +119,11 @@ public final class FaultScheduler {
     return faultLog;
   }
 
+  /** Returns a time after which the heal of each open fault is complete or stuck. */
+  public Duration computeHealTimeout() {
+    return context.getTimeouts().computeHealTimeout().plus(faultLog.computeStopTimeout());
+  }
+
   /** Returns whether {@code processName} is a target of a fault that is not healed. */
   boolean hasOpenFault(String processName) {
     return faultLog.listOpenFaults().stream()
@@ -199,7 +204,10 @@ public final class FaultScheduler {
     Optional<FaultRecord> inherited = faultLog.findInheritedIntent(faultId);
     if (inherited.isPresent()) {
       Map<String, Fault> parts = resolver.splitFault(inherited.get().specification());
-      if (skipReason.isEmpty() && parts.keySet().containsAll(inherited.get().agents())) {
+      if (skipReason.isEmpty()
+          && coversAgents(inherited.get(), parts)
+          && resolver.findMissingAgent(inherited.get().specification()).isEmpty()
+          && !resolver.exceedsMinority(inherited.get().specification())) {
         effects.addParts(faultId, parts);
         skippedKinds.recordStart(inherited.get().specification());
         faultLog.resumeFault(faultId, scheduledMillis, durationMillis);
@@ -219,7 +227,8 @@ public final class FaultScheduler {
     if (skipReason.isPresent()) {
       skippedKinds.recordSkip(scheduled.specification());
       skipFault(fault.intent(), skipReason.get());
-    } else if (fault.partsByAgent().isEmpty()
+    } else if ((fault.partsByAgent().isEmpty()
+            || resolver.findMissingAgent(fault.intent().specification()).isPresent())
         && scheduled.specification().role() == TargetRole.DATABASE
         && mayAwaitAgents) {
       return false;
@@ -229,9 +238,24 @@ public final class FaultScheduler {
     return true;
   }
 
+  /** A network fault also needs each agent that has returned since {@code intent} was logged. */
+  private static boolean coversAgents(FaultRecord intent, Map<String, Fault> parts) {
+    return parts.keySet().containsAll(intent.agents())
+        && (!intent.specification().affectsNodeLinks() || parts.size() == intent.agents().size());
+  }
+
+  private Optional<String> findRejectionReason(FaultSpecification fault) {
+    return resolver.wouldStopRecording(fault)
+        ? Optional.of("with the recorders that are not active, its targets would be a majority")
+        : resolver
+            .findMissingAgent(fault)
+            .map(
+                agent -> "agent " + agent + " is unreachable, so its machine would keep its links");
+  }
+
   private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {
-    if (resolver.wouldStopRecording(fault.intent().specification())) {
-      String reason = "with the recorders that are not active, its targets would be a majority";
+    String reason = findRejectionReason(fault.intent().specification()).orElse(null);
+    if (reason != null) {
       context.printMessage("fault %d is not applied: %s".formatted(fault.intent().id(), reason));
       faultLog.rejectFault(fault.intent(), reason);
       return;

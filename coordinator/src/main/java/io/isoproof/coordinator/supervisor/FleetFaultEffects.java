@@ -14,11 +14,13 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +151,25 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
+  public boolean hasEndedFault(String agent, int faultId, long sinceMillis) {
+    return context
+        .fleet()
+        .findReadyAgent(agent)
+        .filter(session -> session.hasReopenedWithoutFault(faultId, sinceMillis))
+        .isPresent();
+  }
+
+  @Override
+  public Duration getStopTimeout(FaultSpecification fault) {
+    return fault.role() == TargetRole.DATABASE && fault.kind() == FaultKind.RESTART
+        ? fault.targets().stream()
+            .map(context.database()::getStopTimeout)
+            .max(Comparator.naturalOrder())
+            .orElse(Duration.ZERO)
+        : Duration.ZERO;
+  }
+
+  @Override
   public boolean isNodeExempt(String node, int clusterIndex) {
     return nodes.isNodeLost(node)
         || nodes.hasFinalStopStarted()
@@ -217,7 +238,10 @@ final class FleetFaultEffects implements FaultEffects {
                         status.state(),
                         context.database().redactSecrets(status.detail()),
                         status.undoCommand(),
-                        status.confirmationMillis())),
+                        status.confirmationMillis(),
+                        Optional.ofNullable(status.missedTargets())
+                            .map(context.database()::redactSecrets)
+                            .orElse(null))),
             error ->
                 onReply.accept(
                     new Reply(

@@ -2,7 +2,10 @@ package io.isoproof.coordinator.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -20,6 +23,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FaultLogTest {
   private static final FaultSpecification PAUSE =
@@ -111,6 +116,44 @@ class FaultLogTest {
     assertThat(faultLog.listOpenFaults().getFirst().state()).isEqualTo(FaultState.STUCK);
   }
 
+  @Test
+  void recordNamesTheTargetsThatAnAgentMissed() {
+    startFault("a");
+    effects.acknowledgements.remove().run();
+
+    effects
+        .applyRequests
+        .get("a")
+        .accept(new FaultEffects.Reply(FaultStatus.State.APPLIED, "", null, 0, "n2: it is down"));
+
+    FaultRecord fault = effects.readLog().getLoggedFaults().getFirst();
+    assertThat(fault.effective()).isTrue();
+    assertThat(fault.detail()).isEqualTo("a: missed n2: it is down");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"170, true", "250, false"})
+  void restartMayTakeItsStopTimeoutBeforeTheHealTimeoutBegins(
+      int stopSeconds, boolean expectedEffect) {
+    effects.stopTimeout = Duration.ofMinutes(3);
+    effects.expectsHeal = true;
+    startFault("a");
+    effects.acknowledgements.remove().run();
+    for (int second = 0; second < stopSeconds; second++) {
+      effects.clockMillis += 1_000;
+      faultLog.processTimers();
+    }
+
+    confirmEffect("a", 1_000L * stopSeconds, 1_000L * stopSeconds);
+
+    assertThat(faultLog.listOpenFaults().getFirst().effective()).isEqualTo(expectedEffect);
+    assertThat(
+            AgentSession.selectTimeout(
+                new AgentRequest.ApplyFault(
+                    1, new Fault.Restart(List.of("n1")), Duration.ofSeconds(1))))
+        .isGreaterThan(effects.stopTimeout);
+  }
+
   private void confirmEffect(String agent, long latenessMillis, long confirmationMillis) {
     effects.clockMillis = START_MILLIS + latenessMillis;
     effects
@@ -125,6 +168,12 @@ class FaultLogTest {
     final Map<String, Consumer<Reply>> applyRequests = new HashMap<>();
     long clockMillis;
     boolean expectsHeal;
+    Duration stopTimeout = Duration.ZERO;
+
+    @Override
+    public Duration getStopTimeout(FaultSpecification fault) {
+      return stopTimeout;
+    }
 
     RunLog readLog() {
       return RunLog.decodeRecords(records.stream().map(ControlRecord::encodeJson).toList());

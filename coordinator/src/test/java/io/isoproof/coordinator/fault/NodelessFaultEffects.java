@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.fault;
 
 import io.isoproof.run.schedule.FaultSpecification;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -34,5 +35,15 @@ interface NodelessFaultEffects extends FaultEffects {
   @Override
   default boolean isNodeExempt(String node, int clusterIndex) {
     return false;
+  }
+
+  @Override
+  default boolean hasEndedFault(String agent, int faultId, long sinceMillis) {
+    return false;
+  }
+
+  @Override
+  default Duration getStopTimeout(FaultSpecification fault) {
+    return Duration.ZERO;
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** A machine that runs the real {@link FaultStateMachine}, and can crash at each of its steps. */
 final class SimulatedAgent implements UndoLog, FaultActuator {
@@ -47,7 +48,7 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
         () ->
             serveCall(
                 running -> {
-                  running.expireLeases();
+                  running.expireLeases(Runnable::run);
                   return null;
                 }));
   }
@@ -79,7 +80,8 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
   private void restartAgent() {
     try {
       if (machine == null && !disabled) {
-        machine = FaultStateMachine.recover(this, this, clock::getNowMillis);
+        machine =
+            FaultStateMachine.recover(this, this, clock::getNowMillis, SimulatedAgent::mapInOrder);
       }
     } catch (IOException | Crash _) {
       crashAgent();
@@ -123,7 +125,7 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
   }
 
   @Override
-  public String applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
+  public Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
       throws IOException {
     injectFailure();
     assertThat(controlStreams.isIntentDurable(faultId))
@@ -134,7 +136,7 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
         .isTrue();
     presentFaults.add(faultId);
     injectFailure();
-    return "applied";
+    return new Effect("applied", null);
   }
 
   @Override
@@ -148,5 +150,9 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
   @Override
   public String formatUndoCommand(long faultId, Fault fault) {
     return "undo " + faultId;
+  }
+
+  private static <T, R> List<R> mapInOrder(List<T> inputs, Function<T, R> function) {
+    return inputs.stream().map(function).toList();
   }
 }

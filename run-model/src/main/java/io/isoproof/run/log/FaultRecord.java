@@ -109,6 +109,23 @@ public record FaultRecord(
         List.of());
   }
 
+  public FaultRecord withDetail(@Nullable String newDetail) {
+    return new FaultRecord(
+        id,
+        specification,
+        agents,
+        state,
+        intendedAtMillis,
+        appliedAtMillis,
+        healedAtMillis,
+        latenessMillis,
+        timing,
+        effective,
+        newDetail,
+        undoCommand,
+        stuckParts);
+  }
+
   public FaultRecord toHealed(long timeMillis) {
     return new FaultRecord(
         id,

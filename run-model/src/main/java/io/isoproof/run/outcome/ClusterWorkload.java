@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan of one cluster, and what its workers and nodes did.
@@ -40,9 +41,15 @@ record ClusterWorkload(
    *
    * @param kind the kind that was applied, which after a skip can differ from the scheduled one
    * @param skipped whether it left the plan
+   * @param durationMillis the scheduled duration, or less if the fault was healed earlier
    */
   record PlannedFault(
-      int id, ScheduledFault schedule, FaultKind kind, boolean effective, boolean skipped) {}
+      int id,
+      ScheduledFault schedule,
+      FaultKind kind,
+      boolean effective,
+      boolean skipped,
+      long durationMillis) {}
 
   static List<ClusterWorkload> listWorkloads(
       TestConfiguration configuration, RunLog log, RunDuration duration) {
@@ -96,9 +103,23 @@ record ClusterWorkload(
               && fault.startMillis()
                   <= recoveryEndByClusterNumber.getOrDefault(number, timeoutMillis);
       FaultKind kind = (record == null ? fault.specification() : record.specification()).kind();
-      faults.add(new PlannedFault(id, fault, kind, record != null && record.effective(), skipped));
+      faults.add(
+          new PlannedFault(
+              id,
+              fault,
+              kind,
+              record != null && record.effective(),
+              skipped,
+              measureDurationMillis(fault, record)));
     }
     return faults;
+  }
+
+  private static long measureDurationMillis(ScheduledFault fault, @Nullable FaultRecord record) {
+    return record == null || record.timing() == null || record.healedAtMillis() == null
+        ? fault.durationMillis()
+        : Math.min(
+            fault.durationMillis(), record.healedAtMillis() - record.timing().scheduledAtMillis());
   }
 
   private static Map<Integer, List<WorkerActivity>> groupActivities(

@@ -70,15 +70,16 @@ final class CoverageWindows {
     return new Windows(windows, windowMillis);
   }
 
-  /** A fault lasts as planned, and until each node that it held is ready again. */
+  /**
+   * A fault lasts as planned or until its heal, and until each node that it held is ready again.
+   */
   private static IntervalSet collectFaultTimes(ClusterWorkload workload) {
     IntervalSet times = new IntervalSet();
     for (ClusterWorkload.PlannedFault fault : workload.faults()) {
       ScheduledFault schedule = fault.schedule();
       if (fault.effective() && canStopCommits(schedule.specification(), workload.configuration())) {
         times.addInterval(
-            schedule.startMillis(),
-            schedule.startMillis() + Math.max(1, schedule.durationMillis()));
+            schedule.startMillis(), schedule.startMillis() + Math.max(1, fault.durationMillis()));
       }
     }
     for (String node : workload.nodes()) {

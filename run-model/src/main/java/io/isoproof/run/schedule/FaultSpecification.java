@@ -114,4 +114,9 @@ public record FaultSpecification(
         + (shownCount < targets.size() ? " and " + (targets.size() - shownCount) + " more" : "")
         + (selector == TargetSelector.PRIMARIES ? " [primaries]" : "");
   }
+
+  /** Returns whether this fault drops packets of database nodes. */
+  public boolean affectsNodeLinks() {
+    return role == TargetRole.DATABASE && kind.dropsPackets();
+  }
 }

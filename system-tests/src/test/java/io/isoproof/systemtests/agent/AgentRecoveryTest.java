@@ -178,4 +178,74 @@ class AgentRecoveryTest {
       waitUntil("the recorder restarts", () -> agent.getProcess("r1").pid() != recorderPid);
     }
   }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void serviceThatIsStartingWhenItsAgentDiesStaysSupervised(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.openRun(RUN_ID, 1, Map.of("style", "service"));
+      killAgentDuringStart(agent, new AgentRequest.StartNode("n1"));
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      killAgentDuringStart(agent, new AgentRequest.HealFault(1));
+      agent.healFault(1);
+    }
+  }
+
+  private static void killAgentDuringStart(AgentFixture agent, AgentRequest<?> request)
+      throws Exception {
+    Path hold = Files.createFile(agent.resolveRunFile("hold"));
+    agent.sendWithoutWaiting(request);
+    agent.awaitNode("n1");
+    agent.killAgent();
+    Files.delete(hold);
+
+    agent.startAgent();
+    agent.rejoinRun(1);
+    agent.awaitNode("n1");
+    assertThat(agent.getProcess("n1").pid()).isEqualTo(agent.queryNode("n1", "pid"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void slowStartCommandDelaysNoOtherLease(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 2, Map.of("style", "service"));
+      Path hold = Files.createFile(agent.resolveRunFile("hold"));
+      try {
+        agent.applyFault(1, new Fault.Crash(List.of("n1")), Duration.ofMillis(1));
+        agent.awaitNode("n1");
+        agent.applyFault(2, new Fault.Pause(List.of("n2")), Duration.ofMillis(1));
+        agent.awaitNode("n2");
+      } finally {
+        Files.delete(hold);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void nodeThatIsRestartedOnAFullDiskIsAdopted(Environment environment, @TempDir Path directory)
+      throws Exception {
+    Path disk = Files.createDirectory(directory.resolve("data"));
+    Commands.runCommand(List.of("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk.toString()));
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      Path filler = disk.resolve("filler");
+      assertThatThrownBy(() -> Files.write(filler, new byte[1 << 20]))
+          .isInstanceOf(IOException.class);
+      agent.healFault(1);
+      agent.awaitNode("n1");
+      agent.killAgent();
+      Files.delete(filler);
+
+      agent.startAgent();
+      agent.rejoinRun(1);
+      agent.awaitNode("n1");
+      assertThat(agent.getProcess("n1").pid()).isEqualTo(agent.queryNode("n1", "pid"));
+    } finally {
+      Commands.runCommand(List.of("umount", "--lazy", disk.toString()));
+    }
+  }
 }

@@ -16,6 +16,9 @@ import java.util.Optional;
 
 /** Launches {@link ProbeNode}s, as foreground programs or as services. */
 public final class ProbePlugin implements DatabasePlugin {
+  /** A service's start command returns only when the run's directory has no file {@code hold}. */
+  private static final String START_BARRIER = "while test -e ../../hold; do sleep 0.1; done";
+
   @Override
   public String getName() {
     return "probe";
@@ -89,7 +92,7 @@ public final class ProbePlugin implements DatabasePlugin {
                   cluster.options().getOrDefault("password", "")));
       if (cluster.getOption("style").equals("service")) {
         return new NodeCommand.Service(
-            List.of("sh", "-c", program + " & echo $! > pid"),
+            List.of("sh", "-c", program + "  & echo $! > pid;  " + START_BARRIER),
             List.of("sh", "-c", "kill $(cat pid)"),
             List.of("cat", "pid"),
             List.of());

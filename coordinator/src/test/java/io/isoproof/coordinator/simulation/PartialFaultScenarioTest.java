@@ -1,0 +1,195 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that an agent misses or ends early, in a simulated fleet run of 60 s. */
+class PartialFaultScenarioTest {
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+  private SimulatedRun run;
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  private void startRun(ScheduledFault... faults) {
+    ScheduleOptions schedule =
+        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(faults));
+    run =
+        new SimulatedRun(
+            fleet, SimulatedRun.createConfiguration(1, 60, 2, schedule, 1), DatabaseDefect.NONE);
+  }
+
+  private static ScheduledFault createFault(
+      int startSecond, int endSecond, FaultKind kind, TargetSelector selector, String... targets) {
+    return new ScheduledFault(
+        1_000L * startSecond,
+        1_000L * (endSecond - startSecond),
+        new FaultSpecification(kind, TargetRole.DATABASE, selector)
+            .withTargets(selector, List.of(targets)),
+        false);
+  }
+
+  private void startPartitionOfFirstNode() {
+    startRun(createFault(10, 25, FaultKind.PARTITION, TargetSelector.NAMED, "n1"));
+  }
+
+  private void scheduleAt(int millis, Runnable action) {
+    run.scheduleInPhase(RunPhase.RUNNING, millis, action);
+  }
+
+  private void hangAgent(String machine, int startMillis, int endMillis) {
+    scheduleAt(startMillis, () -> fleet.getMachine(machine).getAgent().hung = true);
+    scheduleAt(endMillis, () -> fleet.getMachine(machine).getAgent().hung = false);
+  }
+
+  private void crashAgent(String machine, int millis) {
+    scheduleAt(millis, () -> fleet.getMachine(machine).getAgent().killProcess());
+  }
+
+  /** Returns a list that receives the machines on which a fault is in effect at {@code millis}. */
+  private List<String> sampleAffectedMachines(int millis) {
+    List<String> names = new ArrayList<>();
+    scheduleAt(
+        millis,
+        () ->
+            fleet.machines.stream()
+                .filter(
+                    machine ->
+                        run.getHost(machine) != null
+                            && !run.getHost(machine).listEffectiveFaultIds().isEmpty())
+                .forEach(machine -> names.add(machine.name)));
+    return names;
+  }
+
+  private FaultRecord awaitFirstFault(RunOutcome.Kind expectedKind) {
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(expectedKind);
+    return run.readLog().getFaults().getFirst();
+  }
+
+  @Test
+  void partitionWaitsForTheAgentOfARunningNode() {
+    startPartitionOfFirstNode();
+    hangAgent("node-3", 4_000, 12_000);
+    List<String> affectedMachines = sampleAffectedMachines(18_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).effective()).isTrue();
+    assertThat(affectedMachines).containsExactly("node-1", "node-2", "node-3");
+  }
+
+  @Test
+  void partitionIsNotAppliedWithoutTheAgentOfARunningNode() {
+    startPartitionOfFirstNode();
+    hangAgent("node-3", 4_000, 28_000);
+    List<String> affectedMachines = sampleAffectedMachines(18_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.UNKNOWN).detail())
+        .startsWith("not applied: agent node-3 is unreachable");
+    assertThat(affectedMachines).isEmpty();
+  }
+
+  @Test
+  void partitionOmitsAMachineThatDoesNotAnswerBeforeThatIsLost() {
+    startPartitionOfFirstNode();
+    new FailureInjector(run)
+        .scheduleMachineFailure(4_000, "node-3", FailureKind.CRASH, FailureInjector.PERMANENT);
+
+    FaultRecord fault = awaitFirstFault(RunOutcome.Kind.VALID);
+    assertThat(fault.effective()).isTrue();
+    assertThat(fault.detail()).startsWith("omits").endsWith(": n3");
+  }
+
+  @Test
+  void partitionThatOneAgentCannotApplyIsUndoneOnTheOthers() {
+    startPartitionOfFirstNode();
+    scheduleAt(4_000, () -> fleet.getMachine("node-3").diskFull = true);
+    List<String> affectedMachines = sampleAffectedMachines(13_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.UNKNOWN).detail()).contains("node-3: No space");
+    assertThat(affectedMachines).isEmpty();
+  }
+
+  @Test
+  void partitionThatOneAgentEndsByItsRestartIsUndoneOnTheOthers() {
+    startPartitionOfFirstNode();
+    crashAgent("node-3", 13_000);
+    List<String> affectedMachines = sampleAffectedMachines(18_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
+        .startsWith("node-3: ended it early");
+    assertThat(affectedMachines).isEmpty();
+  }
+
+  @Test
+  void pauseNamesATargetWhoseAgentIsUnreachable() {
+    startRun(createFault(10, 12, FaultKind.PAUSE, TargetSelector.NAMED, "n1", "n3"));
+    hangAgent("node-3", 4_000, 20_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
+        .startsWith("omits")
+        .endsWith(": n3");
+  }
+
+  @Test
+  void pauseThatAnAgentRestartEndsExcusesNoLaterOutage() {
+    startRun(createFault(1, 31, FaultKind.PAUSE, TargetSelector.NAMED, "n1"));
+    crashAgent("node-1", 2_500);
+    scheduleAt(7_000, () -> setNodesBroken(true));
+    scheduleAt(46_000, () -> setNodesBroken(false));
+
+    FaultRecord fault = awaitFirstFault(RunOutcome.Kind.UNKNOWN);
+    assertThat(fault.effective()).isTrue();
+    assertThat(fault.healedAtMillis() - fault.appliedAtMillis()).isLessThan(5_000);
+    assertThat(fault.detail()).startsWith("node-1: ended it early");
+  }
+
+  private void setNodesBroken(boolean broken) {
+    IntStream.range(0, 3).forEach(index -> run.database.getNode(index).broken = broken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void simultaneousFaultsOnAMinorityStopOneOfThreeNodes(boolean hasTakeover) {
+    startRun(
+        createFault(10, 30, FaultKind.PAUSE, TargetSelector.MINORITY, "n1"),
+        createFault(10, 30, FaultKind.PAUSE, TargetSelector.MINORITY, "n2"),
+        createFault(40, 41, FaultKind.PAUSE, TargetSelector.NAMED, "n3"));
+    // The intents are logged, and not yet acknowledged, when the faults are due.
+    scheduleAt(7_000, () -> run.recorders.controlDelayMillis = hasTakeover ? 0 : 3_000);
+    scheduleAt(12_000, () -> run.recorders.controlDelayMillis = 0);
+    if (hasTakeover) {
+      scheduleAt(
+          9_300,
+          () -> new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+    }
+    List<String> affectedMachines = sampleAffectedMachines(25_000);
+
+    awaitFirstFault(RunOutcome.Kind.VALID);
+    assertThat(affectedMachines).containsExactly("node-1");
+  }
+}
