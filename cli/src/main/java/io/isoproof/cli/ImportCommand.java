@@ -4,7 +4,7 @@ import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenImporter;
 import io.isoproof.history.jepsen.JepsenOptions;
-import io.isoproof.history.run.RunHistory;
+import io.isoproof.report.output.ReportDirectory;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -36,8 +36,8 @@ final class ImportCommand implements Runnable {
 
   @Override
   public void run() {
-    if (RunHistory.isRunDirectory(directory)) {
-      throw new BadInputException(directory + " already holds a history; choose another directory");
+    if (ReportDirectory.holdsRun(directory)) {
+      throw new BadInputException(directory + " already holds a run; choose another directory");
     }
     JepsenOptions options =
         inputOptions.createOptions().limitThreads(Runtime.getRuntime().maxMemory());

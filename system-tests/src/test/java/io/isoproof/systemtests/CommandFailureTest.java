@@ -2,6 +2,7 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.os.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,18 @@ class CommandFailureTest {
 
     assertThat(Files.readString(run.resolve("junit.xml"))).isEqualTo(suite);
     assertThat(run.resolve("proofs")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void importRefusesTheDirectoryOfARunThatWasNotFetched() throws Exception {
+    Path run = StoredRunTest.extractArchive("lost-write", directory);
+    DurableFiles.deleteRecursively(run.resolve("recorders"));
+    Files.writeString(
+        directory.resolve("h.edn"), "{:type :invoke, :process 0, :value [[:r 1 nil]]}");
+
+    assertThat(runScript("\"$0\" import h.edn lost-write", 254)).contains("already holds");
+
+    assertThat(run.resolve("recorders")).doesNotExist();
   }
 
   @Test
