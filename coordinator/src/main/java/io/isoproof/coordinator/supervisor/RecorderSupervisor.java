@@ -47,6 +47,7 @@ public final class RecorderSupervisor {
   private final ExitMonitor exitMonitor;
   private final RecorderReplacer replacer;
   private final List<SpaceShortage> shortages;
+  private final long[] lastActiveMillis;
   private List<RecorderStatus> statuses;
   private long lastMajorityMillis;
   private long epochLeaseStartMillis = Long.MAX_VALUE;
@@ -61,6 +62,7 @@ public final class RecorderSupervisor {
     this.exitMonitor = exitMonitor;
     replacer = new RecorderReplacer(context, hasPredecessor);
     List<Placement.Location> locations = context.getPlacement().recorders();
+    lastActiveMillis = locations.stream().mapToLong(_ -> lastMajorityMillis).toArray();
     long maxBytes = context.getConfiguration().recording().maxBytes();
     shortages =
         locations.stream().map(_ -> new SpaceShortage(maxBytes, FULL_DISK_TIMEOUT)).toList();
@@ -149,6 +151,9 @@ public final class RecorderSupervisor {
     statuses = poll.statuses().stream().map(this::discardIfReplaced).toList();
     statuses.forEach(
         status -> shortages.get(status.index()).addStatus(status, context.getClockMillis()));
+    statuses.stream()
+        .filter(RecorderSupervisor::isActive)
+        .forEach(status -> lastActiveMillis[status.index()] = context.getClockMillis());
     if (holdsForMajority(
         status -> isActive(status) && status.epoch() <= context.log().getEpoch())) {
       epochLeaseEndMillis = startMillis + EPOCH_LEASE_MILLIS;
@@ -245,7 +250,10 @@ public final class RecorderSupervisor {
           .or(() -> Optional.of("a majority of the recorders is lost"))
           .map(reason -> reason + ": " + formatStates());
     }
-    return findSpaceShortage(SpaceShortage::endsRecording);
+    return findSpaceShortage(
+        SpaceShortage::endsRecording,
+        SpaceShortage::endsRecording,
+        context.getTimeouts().recorderMajority());
   }
 
   /** Returns why the workload must end. Low space still leaves room for the final sweep. */
@@ -254,7 +262,9 @@ public final class RecorderSupervisor {
         .or(
             () ->
                 findSpaceShortage(
-                    SpaceShortage::endsWorkload, shortage -> !shortage.hasSpaceForWorkload()));
+                    SpaceShortage::endsWorkload,
+                    shortage -> !shortage.hasSpaceForWorkload(),
+                    FULL_DISK_TIMEOUT));
   }
 
   /** Returns whether the test's {@code recording.max-size} leaves no space on a majority. */
@@ -263,15 +273,28 @@ public final class RecorderSupervisor {
   }
 
   private Optional<String> findSpaceShortage(Predicate<SpaceShortage> lacksSpace) {
-    return findSpaceShortage(lacksSpace, lacksSpace);
+    return findSpaceShortage(lacksSpace, lacksSpace, Duration.ZERO);
   }
 
-  /** Finds a shortage if one recorder {@code isLasting}, and no active majority has space. */
+  /**
+   * Finds a shortage if one recorder {@code isLasting}, and no majority has space.
+   *
+   * @param absenceTimeout how long a recorder that had space still counts after it was last active
+   */
   private Optional<String> findSpaceShortage(
-      Predicate<SpaceShortage> isLasting, Predicate<SpaceShortage> lacksSpace) {
+      Predicate<SpaceShortage> isLasting,
+      Predicate<SpaceShortage> lacksSpace,
+      Duration absenceTimeout) {
     return shortages.stream().anyMatch(isLasting)
             && !holdsForMajority(
-                status -> isActive(status) && !lacksSpace.test(shortages.get(status.index())))
+                status -> {
+                  SpaceShortage shortage = shortages.get(status.index());
+                  return isActive(status)
+                      ? !lacksSpace.test(shortage)
+                      : !shortage.wasLowAtLastAnswer()
+                          && context.getClockMillis() - lastActiveMillis[status.index()]
+                              < absenceTimeout.toMillis();
+                })
         ? Optional.of("the recorders are out of disk space")
         : Optional.empty();
   }
