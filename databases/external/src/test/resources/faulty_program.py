@@ -7,11 +7,14 @@ import subprocess
 import sys
 import time
 
+open_outcome = "ok"
 for line in sys.stdin:
     request = json.loads(line)
     reply = {"id": request["id"], "outcome": "ok", "primaries": ["n2"]}
     if request["type"] == "initialize":
         settings = request["settings"]
+    elif request["type"] == "open":
+        reply["outcome"] = open_outcome
     elif request["type"] == "execute":
         reply["reads"] = [[os.getpid()] for kind, _, _ in request["operations"] if kind == "read"]
         if request["operations"][0][1] == 1:

@@ -27,9 +27,12 @@ public record ReadResult(
     @Nullable String error) {
   /** How the read ended. */
   public enum Status {
-    /** The node itself answered for every key. */
+    /** The node itself answered for every key, through a pinned client. */
     ANSWERED,
-    /** Every key was read, but the plugin sent some of the reads to another node. */
+    /**
+     * Every key was read, but another node may have served some: a client was not pinned, or the
+     * plugin said so.
+     */
     ROUTED,
     /** Some keys are unread: every attempt at them failed for the workload's {@code timeout}. */
     UNANSWERED

@@ -12,10 +12,11 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Runs the final sweep of every cluster that a predecessor has not finished. Owned by the event
- * loop.
+ * Runs the final sweep of every cluster, unless a predecessor's result still holds. Owned by the
+ * event loop.
  */
 final class SweepPhase {
   private final RunContext context;
@@ -27,23 +28,27 @@ final class SweepPhase {
     this.context = context;
     this.phases = phases;
     plan = new SweepPlan(context, supervisors);
-    List<ClusterSwept> logged = predecessorLog.listSweeps();
+    List<ClusterSwept> logged = predecessorLog.listLoggedSweeps();
     for (int index = 0; index < context.countClusters(); index++) {
+      ClusterSweep sweep = new ClusterSweep(context, supervisors, plan, index);
+      ClusterSwept result = logged.isEmpty() ? null : logged.get(index);
       // After the final stop, a sweep would read nodes that the harness has restarted.
-      if (logged.isEmpty()
-          || (logged.get(index).failure() != null && !predecessorLog.hasFinalStopStarted())) {
-        sweeps.add(new ClusterSweep(context, supervisors, plan, index));
-        logged.stream().skip(index).findFirst().ifPresent(sweeps.getLast()::restoreEvidence);
-      } else {
+      boolean canSweep = !predecessorLog.hasFinalStopStarted();
+      if (result != null && (result.failure() == null || !canSweep)) {
         // The sealed history may lack a predecessor's last records.
-        context.log().appendRecord(logged.get(index));
+        context.log().appendRecord(result);
+      }
+      if (canSweep) {
+        Optional.ofNullable(result).ifPresent(sweep::restoreEvidence);
+        sweeps.add(sweep);
       }
     }
   }
 
   /** Returns whether a sweep failed for a lack of recorders, workers or a checker. */
   boolean runSweeps(VerdictTimer timer) {
-    if (phases.getPhase() == RunPhase.SEALING && !sweeps.isEmpty()) {
+    if (phases.getPhase() == RunPhase.SEALING
+        && !sweeps.stream().allMatch(sweep -> sweep.hasReached(State.DONE))) {
       phases.setPhase(RunPhase.HEALING);
     }
     awaitState(State.MARKER);

@@ -100,7 +100,7 @@ public final class WorkerSlot {
     return name;
   }
 
-  int getStreamId() {
+  public int getStreamId() {
     return streamId;
   }
 

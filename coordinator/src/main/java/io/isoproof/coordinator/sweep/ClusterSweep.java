@@ -52,6 +52,8 @@ public final class ClusterSweep {
     CONVERGE,
     /** Appends to keys that are incomplete on every node, which tells loss from lag. */
     CONFIRM,
+    /** Replaces {@code PROBE} in a repeated sweep, where an append could release missing ones. */
+    FINAL_PROBE,
     DONE,
     FAILED
   }
@@ -67,8 +69,8 @@ public final class ClusterSweep {
   /** Bounds the size of a request and of its result. */
   private static final int MAX_READ_KEY_COUNT = 25_000;
 
-  /** Ends the sweep of a cluster whose readable nodes change faster than they can be read. */
-  private static final int MAX_FAILOVER_COUNT = 5;
+  /** Ends the sweep of a cluster whose readable nodes or worker processes keep changing. */
+  private static final int MAX_RESTART_COUNT = 5;
 
   /** As many as a report shows of one anomaly type. */
   private static final int EXAMPLE_COUNT = 8;
@@ -84,7 +86,7 @@ public final class ClusterSweep {
   private final SweepPlan plan;
   private final int clusterIndex;
   private final String name;
-  private final KeySelection marker;
+  private final KeySelection.Marker marker;
   private final long abortMillis;
   private final Duration settleTime;
   private final List<SweptNode> nodes = new ArrayList<>();
@@ -103,7 +105,13 @@ public final class ClusterSweep {
   private OptionalLong passStartMillis = OptionalLong.empty();
   private long nextPassMillis;
   private long keyCount;
-  private int failoverCount;
+  private int restartCount;
+  private boolean hasProbeCommitted;
+  private boolean needsFinalProbe;
+
+  /** When the rereads end, if every node has timed out and none answers for a key until then. */
+  private long silenceDeadlineMillis = Long.MAX_VALUE;
+
   private IncompleteLists lists =
       new IncompleteLists(new Page(List.of(), List.of(), Map.of(), null), List.of());
   private long missingCount;
@@ -152,7 +160,7 @@ public final class ClusterSweep {
     stateStartMillis = context.getClockMillis();
   }
 
-  /** Keeps what a predecessor has seen. All steps are repeated nevertheless. */
+  /** Keeps what a predecessor has seen. An unfinished sweep repeats its steps nevertheless. */
   public void restoreEvidence(ClusterSwept logged) {
     for (int index = 0; index < logged.nodes().size(); index++) {
       NodeResult result = logged.nodes().get(index);
@@ -162,9 +170,25 @@ public final class ClusterSweep {
         nodes.get(index).recordLag(result.detail());
       }
     }
-    missingKey = logged.missingKey();
+    hasProbeCommitted = logged.hasProbeCommitted();
     lostKey = logged.lostKey();
     revealedKey = logged.revealedKey();
+    if (logged.failure() == null) {
+      restoreResult(logged);
+    }
+  }
+
+  /** Keeps a predecessor's finished result, unless the exemption of one of its nodes ends. */
+  private void restoreResult(ClusterSwept logged) {
+    for (SweptNode node : nodes) {
+      NodeResult result = logged.nodes().get(node.index);
+      if (logged.lostNodes().contains(node.name)) {
+        node.deactivateAsLost();
+      } else if (result.status() == Status.STUCK) {
+        node.deactivate(result.status(), result.detail());
+      }
+    }
+    state = State.DONE;
   }
 
   public boolean hasReached(State other) {
@@ -185,7 +209,7 @@ public final class ClusterSweep {
         exemptions.exemptNodes();
         if (!hasAwaitedNode()
             && !exemptions.listReturnedNodes().isEmpty()
-            && failoverCount++ < MAX_FAILOVER_COUNT) {
+            && restartCount++ < MAX_RESTART_COUNT) {
           restartSweep();
         }
       }
@@ -215,6 +239,7 @@ public final class ClusterSweep {
       case MARKER, READ, CONVERGE -> pollReads();
       case LIST -> pollPage();
       case CONFIRM -> pollConfirmation();
+      case FINAL_PROBE -> pollFinalProbe();
       case DONE, FAILED -> throw new IllegalStateException("the sweep is " + state);
     }
   }
@@ -225,13 +250,17 @@ public final class ClusterSweep {
           case HEAL, DONE, FAILED ->
               Optional.of(name + " did not start")
                   .filter(_ -> !context.clusters().isStarted(clusterIndex));
-          case PROBE -> findCommitFailure("never committed after the last heal");
+          case PROBE, FINAL_PROBE -> findCommitFailure("never committed after the last heal");
           case CONFIRM -> findCommitFailure("did not commit the appends that tell loss from lag");
           case SETTLE ->
               findTimeout(
                       timeouts.recorderMajority().plus(settleTime),
                       "got no key count from the recorders")
-                  .filter(_ -> recordedTotal.get().isEmpty() || !plan.hasChosenOlderKeys());
+                  .filter(
+                      _ ->
+                          recordedTotal.get().isEmpty()
+                              || !plan.hasChosenOlderKeys()
+                              || !isLogDurable.getAsBoolean());
           case LIST -> findTimeout(timeouts.check(), "got no keys to reread from a checker");
           case MARKER, READ, CONVERGE ->
               findTimeout(
@@ -272,17 +301,31 @@ public final class ClusterSweep {
   }
 
   private void pollProbe() {
-    if (missingKey != null) {
-      // An earlier probe has committed, and another one could release the missing appends.
+    needsFinalProbe = hasProbeCommitted;
+    if (needsFinalProbe) {
       startSettling();
     } else if (!tasks.hasTasks()) {
       tasks.addTask(
           taskId -> new WorkerRequest.AppendAndRead(taskId, List.of()),
           Set.of(),
           (_, _) -> {
+            hasProbeCommitted = true;
+            logEvidence();
             startSettling();
             plan.printProgress(
                 "the database commits; waiting %s for it to settle", formatDuration(settleTime));
+          });
+    }
+  }
+
+  /** Appends to the marker's key and reads it, because no later step would read a live key. */
+  private void pollFinalProbe() {
+    if (!tasks.hasTasks()) {
+      tasks.addTask(
+          taskId -> new WorkerRequest.AppendAndRead(taskId, List.of(marker.key())),
+          Set.of(),
+          (_, _) -> {
+            finishRereads();
           });
     }
   }
@@ -296,7 +339,10 @@ public final class ClusterSweep {
     OptionalLong recorded = recordedTotal.get();
     // LIST needs the checker anyway, and lists instead of digests would delay it further.
     Duration delay = plan.hasDigests() ? settleTime : settleTime.plus(timeouts.check());
-    if (recorded.isEmpty() || !plan.hasChosenOlderKeys() || getStateMillis() < delay.toMillis()) {
+    if (recorded.isEmpty()
+        || !plan.hasChosenOlderKeys()
+        || getStateMillis() < delay.toMillis()
+        || !isLogDurable.getAsBoolean()) {
       return;
     }
     // This bounds every worker's total, and with it the keys that the run can have used.
@@ -327,12 +373,12 @@ public final class ClusterSweep {
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
     listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
-    boolean hadMissingKey = missingKey != null;
+    deactivateSilentNodes();
     if (state == State.CONVERGE) {
       nodes.forEach(node -> recordLag(node, startMillis >= recoveryDeadlineMillis));
       recordMissingAppends(startMillis);
     }
-    if (!loggedStatuses.equals(listStatuses()) || hadMissingKey != (missingKey != null)) {
+    if (!loggedStatuses.equals(listStatuses())) {
       logEvidence();
     }
     nextPassMillis =
@@ -346,6 +392,26 @@ public final class ClusterSweep {
     if (!listActiveNodes().isEmpty()) {
       evaluatePass(startMillis);
     }
+  }
+
+  /**
+   * Ends the reads on each node that has timed out and answers for no key of this step. If no node
+   * answers for a page, its keys may be the cause, so the next pages get another timeout.
+   */
+  private void deactivateSilentNodes() {
+    if (state == State.CONVERGE
+        && listActiveNodes().stream().noneMatch(node -> node.hasAnsweredKey)) {
+      if (!hasAwaitedNode()) {
+        silenceDeadlineMillis =
+            Math.min(
+                silenceDeadlineMillis, context.getClockMillis() + timeouts.recovery().toMillis());
+      }
+      if (context.getClockMillis() < silenceDeadlineMillis) {
+        return;
+      }
+    }
+    silenceDeadlineMillis = Long.MAX_VALUE;
+    nodes.forEach(SweptNode::deactivateIfSilent);
   }
 
   private void evaluatePass(long startMillis) {
@@ -368,10 +434,7 @@ public final class ClusterSweep {
       pendingNodes.stream()
           .filter(node -> !node.hasUnansweredRead())
           .findFirst()
-          .ifPresent(
-              node ->
-                  finishSweep(
-                      node.name + " lacks the run's marker, so its data is not this run's"));
+          .ifPresent(node -> finishSweep(describeMissingMarker(node, pendingNodes)));
     } else if (state == State.READ && reads.isFinished()) {
       enterState(State.LIST);
       readEndMillis = OptionalLong.of(stateStartMillis);
@@ -384,6 +447,17 @@ public final class ClusterSweep {
       revealedKey = missingKey;
       logEvidence();
     }
+  }
+
+  private String describeMissingMarker(SweptNode node, List<SweptNode> pendingNodes) {
+    return node.name
+        + " lacks the run's marker, so "
+        + nodes.stream()
+            .filter(other -> other.isAwaited() && !pendingNodes.contains(other))
+            .findFirst()
+            .map(other -> "it has stopped replicating from " + other.name + " or ")
+            .orElse("")
+        + "its data is not this run's";
   }
 
   private void pollPage() {
@@ -426,7 +500,15 @@ public final class ClusterSweep {
   private void continueListing() {
     if (listing.requestNextPage()) {
       enterState(State.LIST);
-    } else if (revealedKey == null) {
+    } else if (needsFinalProbe && hasAwaitedNode()) {
+      enterState(State.FINAL_PROBE);
+    } else {
+      finishRereads();
+    }
+  }
+
+  private void finishRereads() {
+    if (revealedKey == null) {
       finishWithStatus(Status.PASSED, "lacks no append");
     } else {
       finishWithStatus(
@@ -496,7 +578,7 @@ public final class ClusterSweep {
     tasks.addTask(
         taskId -> new WorkerRequest.AppendAndRead(taskId, keys),
         Set.of(),
-        (result, _) -> {
+        (result, origin) -> {
           int lostCount = 0;
           for (int index = 0; index < count; index++) {
             long key = keys.get(index);
@@ -517,6 +599,9 @@ public final class ClusterSweep {
             finishWithStatus(
                 listing.isOnLastPage() ? Status.PASSED : Status.NOT_CHECKED,
                 "lacks the same appends as the other nodes");
+          } else if (!origin.isOnlyProcess() && restartCount++ < MAX_RESTART_COUNT) {
+            // The other process's appends may make up for lost ones. A new listing expects them.
+            restartSweep();
           } else if (isOverdue) {
             nodes.forEach(node -> recordLag(node, false));
             listActiveNodes()
@@ -579,7 +664,7 @@ public final class ClusterSweep {
                 keyCount,
                 results,
                 exemptions.listLostNodes(),
-                missingKey,
+                hasProbeCommitted,
                 lostKey,
                 revealedKey,
                 failure));

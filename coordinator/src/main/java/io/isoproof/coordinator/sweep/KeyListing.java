@@ -45,10 +45,9 @@ final class KeyListing {
     requestFirstPage();
   }
 
-  /** Returns false if no page is left. */
+  /** Starts another listing if that is needed after the last page. False if no page is left. */
   boolean requestNextPage() {
     if (nextKey != null) {
-      request = plan.requestPage(clusterIndex, nextKey);
       return true;
     }
     boolean repeats = hasNewPage && listingCount < MAX_LISTING_COUNT;
@@ -90,9 +89,15 @@ final class KeyListing {
     return new Page(page.keys(), lengths, page.lengthsByNode(), page.nextKey());
   }
 
-  /** Returns whether {@code page} has keys, and expects other lists than each earlier page. */
+  /**
+   * Returns whether {@code page} has keys, and expects other lists than each earlier page. Requests
+   * its successor, which the checker lists during the rereads.
+   */
   boolean addPage(Page page) {
     nextKey = page.nextKey();
+    if (nextKey != null) {
+      request = plan.requestPage(clusterIndex, nextKey);
+    }
     boolean isNew =
         !page.keys().isEmpty()
             && pageHashes.add(Objects.hash(page.keys(), page.expectedLengths(), nextKey));

@@ -160,9 +160,9 @@ final class PendingReads {
         taskReads.stream()
             .flatMap(read -> nodes.get(read.nodeIndex()).lastFailedHosts.stream())
             .collect(toSet()),
-        (result, host) -> {
+        (result, origin) -> {
           for (int index = 0; index < taskReads.size(); index++) {
-            recordResult(taskReads.get(index), result.reads().get(index), host);
+            recordResult(taskReads.get(index), result.reads().get(index), origin.host());
           }
         });
   }

@@ -117,7 +117,8 @@ final class SweptNode {
   }
 
   /**
-   * Returns whether {@code result} is an answer. Another node's counts only if this one is ready.
+   * Returns whether {@code result} is an answer. One that another node may have served counts only
+   * if this one is ready.
    */
   boolean recordAnswer(ReadResult result, String host) {
     routed |= result.routedKeyCount() > 0;
@@ -139,8 +140,7 @@ final class SweptNode {
   }
 
   /**
-   * Has another machine try a node that leaves a key unread. After the timeout its status is final,
-   * and it stays active only while it answers for other keys.
+   * Has another machine try a node that leaves a key unread. After the timeout its status is final.
    */
   void finishPass(long passStartMillis, WorkerTasks tasks) {
     lastFailedHosts =
@@ -175,7 +175,6 @@ final class SweptNode {
                         : "of some keys, such as key " + failedKey + "; ",
                     lastError));
         timedOut = true;
-        active = hasAnsweredKey;
       } else if (lastFailedHosts.size() == 1) {
         tasks.provideOtherHost(lastFailedHosts.getFirst(), firstUnansweredMillis);
       }
@@ -183,6 +182,11 @@ final class SweptNode {
       unansweredHosts.clear();
     }
     answeredByHost.clear();
+  }
+
+  /** Ends the reads on a node that has timed out, unless it answers for other keys. */
+  void deactivateIfSilent() {
+    active &= !timedOut || hasAnsweredKey || !hasUnansweredRead();
   }
 
   void setStatus(Status newStatus, String newDetail) {

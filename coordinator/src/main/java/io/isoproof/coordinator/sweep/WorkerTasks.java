@@ -37,8 +37,16 @@ final class WorkerTasks {
       long id,
       WorkerRequest request,
       Set<String> avoidedHosts,
-      BiConsumer<TaskResult, String> listener,
-      List<Assignment> assignments) {}
+      BiConsumer<TaskResult, Origin> listener,
+      List<Assignment> assignments,
+      Set<Integer> streamIds) {}
+
+  /**
+   * The process that returned a task's result.
+   *
+   * @param isOnlyProcess false if another process or incarnation may have run the task too
+   */
+  record Origin(String host, boolean isOnlyProcess) {}
 
   private record Assignment(WorkerSlot process, long startMillis) {}
 
@@ -68,14 +76,21 @@ final class WorkerTasks {
    * Adds the request that {@code requestFactory} creates for a new task ID.
    *
    * @param avoidedHosts get the task first only if no other host can
-   * @param listener receives the first result, and the host of its process
+   * @param listener receives the first result
    */
   void addTask(
       LongFunction<WorkerRequest> requestFactory,
       Set<String> avoidedHosts,
-      BiConsumer<TaskResult, String> listener) {
+      BiConsumer<TaskResult, Origin> listener) {
     long id = context.log().allocateRequestId();
-    tasks.add(new Task(id, requestFactory.apply(id), avoidedHosts, listener, new ArrayList<>()));
+    tasks.add(
+        new Task(
+            id,
+            requestFactory.apply(id),
+            avoidedHosts,
+            listener,
+            new ArrayList<>(),
+            new HashSet<>()));
   }
 
   void cancelTasks() {
@@ -93,10 +108,15 @@ final class WorkerTasks {
       if (finisher.isPresent()) {
         removeTask(task);
         task.listener()
-            .accept(finisher.get().findResult(task.id()).orElseThrow(), getHost(finisher.get()));
+            .accept(
+                finisher.get().findResult(task.id()).orElseThrow(),
+                new Origin(getHost(finisher.get()), task.streamIds().size() == 1));
       } else {
         assignTask(task);
-        task.assignments().forEach(assignment -> assignment.process().sendRequest(task.request()));
+        for (Assignment assignment : task.assignments()) {
+          task.streamIds().add(assignment.process().getStreamId());
+          assignment.process().sendRequest(task.request());
+        }
       }
     }
   }
@@ -146,7 +166,10 @@ final class WorkerTasks {
     tasks.remove(task);
     for (Assignment assignment : task.assignments()) {
       busyProcesses.remove(assignment.process());
-      assignment.process().sendRequest(new WorkerRequest.Stop());
+      // A needless Stop could arrive after the next task, and cancel it until it is resent.
+      if (assignment.process().findResult(task.id()).isEmpty()) {
+        assignment.process().sendRequest(new WorkerRequest.Stop());
+      }
     }
   }
 

@@ -10,7 +10,13 @@ import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +110,24 @@ class ClusterScenarioTest {
     assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).result().reason())
         .contains(LAST_CLUSTER + " stopped committing")
         .doesNotContain("c1 ");
+  }
+
+  @Test
+  void faultsOfOtherClustersDoNotCompensateForOneThatGetsNone() {
+    FaultSpecification pause =
+        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+            .withTargets(TargetSelector.NAMED, List.of("n1"));
+    startRun(
+        DatabaseDefect.NONE,
+        new ScheduleOptions(
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            List.of(new ScheduledFault(20_000, 2_000, pause))));
+    destroyMachines(5, "c1n1");
+    assertThat(awaitOutcome(RunOutcome.Kind.UNKNOWN).result().reason())
+        .contains("c1 had no fault: 0 of 1 planned")
+        .doesNotContain("c2");
   }
 
   @Test

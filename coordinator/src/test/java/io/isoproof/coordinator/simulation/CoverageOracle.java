@@ -185,7 +185,11 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         || evidence.clusters().stream()
             .map(cluster -> cluster.coverage())
             .anyMatch(
-                coverage -> lacksWindows(coverage) || coverage.appendOkCount() < MIN_APPEND_COUNT)
+                coverage ->
+                    lacksWindows(coverage)
+                        || coverage.appendOkCount() < MIN_APPEND_COUNT
+                        || (coverage.effectiveFaultCount() == 0
+                            && !coverage.effectiveFaultCountByKind().isEmpty()))
         || (total.plannedFaultCount() + total.skippedFaultCount() > 0
             && 2 * total.effectiveFaultCount() <= total.plannedFaultCount())
         || (!new ExpectedCoverage(truth).hasFailingStuckFault()

@@ -18,7 +18,7 @@ record ExpectedCoverage(RunTruth truth) {
   static final long TOLERANCE_MILLIS = 2_000;
 
   /** A planned fault of the database, and whether it took effect while workers ran. */
-  record PlannedFault(FaultKind kind, Certainty effective) {}
+  record PlannedFault(int clusterIndex, FaultKind kind, Certainty effective) {}
 
   Certainty hasShortfall() {
     if (truth.run.hasClockPaused) {
@@ -96,8 +96,8 @@ record ExpectedCoverage(RunTruth truth) {
   }
 
   /**
-   * Returns whether most planned faults, or all of one planned kind, had no effect, or skips left
-   * too few.
+   * Returns whether most planned faults, or all of one planned kind or cluster, had no effect, or
+   * skips left too few.
    */
   Certainty lacksFaults() {
     List<PlannedFault> faults = listPlannedFaults();
@@ -107,9 +107,15 @@ record ExpectedCoverage(RunTruth truth) {
     Map<FaultKind, Certainty> effectByKind =
         faults.stream()
             .collect(Collectors.toMap(PlannedFault::kind, PlannedFault::effective, Certainty::or));
+    Map<Integer, Certainty> effectByCluster =
+        faults.stream()
+            .collect(
+                Collectors.toMap(
+                    PlannedFault::clusterIndex, PlannedFault::effective, Certainty::or));
     Certainty skipsTooMany = Certainty.NO;
     if (!hasFailingStuckFault()) {
       for (FaultSkipped skip : truth.log.getSkippedFaults()) {
+        effectByCluster.putIfAbsent(getClusterIndex(skip.faultId()), Certainty.NO);
         effectByKind.putIfAbsent(
             truth.schedule.get(skip.faultId() - 1).specification().kind(), Certainty.NO);
       }
@@ -124,12 +130,17 @@ record ExpectedCoverage(RunTruth truth) {
                 2 * countFaults(faults, Certainty.MAYBE) <= faults.size(),
                 2 * countFaults(faults, Certainty.YES) <= faults.size())
             .or(skipsTooMany)
+            .or(Certainty.matchAny(effectByCluster.values().stream(), Certainty::negate))
             .or(Certainty.matchAny(effectByKind.values().stream(), Certainty::negate));
     return truth.run.isStoppedByUser() ? shortfall.and(Certainty.MAYBE) : shortfall;
   }
 
   static boolean isBelowFloor(long effectiveCount, long scheduledCount) {
     return effectiveCount < Math.min(10, Math.ceilDiv(scheduledCount, 4));
+  }
+
+  private int getClusterIndex(int faultId) {
+    return truth.schedule.get(faultId - 1).specification().computeClusterIndex();
   }
 
   /** A skipped kind can take the place of the scheduled one. */
@@ -162,7 +173,7 @@ record ExpectedCoverage(RunTruth truth) {
         .filter(id -> !skippedIds.contains(id))
         .filter(id -> truth.schedule.get(id - 1).specification().role() == TargetRole.DATABASE)
         .filter(id -> getStartMillis() + truth.schedule.get(id - 1).startMillis() <= getEndMillis())
-        .mapToObj(id -> new PlannedFault(findKind(id), tookEffect(id)))
+        .mapToObj(id -> new PlannedFault(getClusterIndex(id), findKind(id), tookEffect(id)))
         .toList();
   }
 

@@ -9,7 +9,6 @@ import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.config.HealthSection;
-import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -118,20 +117,30 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns whether appends are missing, and none of them appears on its own. */
   private boolean hidesAppends(SimulatedDatabase database) {
-    // Each takeover adds a probe, which may reveal a key.
-    return database.pinsReads
-        && database.publishDelayMillis == 0
-        && database.countHiddenKeys()
-            >= truth.log.getCoordinatorStarts().size() + (truth.failures.isEmpty() ? 0 : 1);
+    return database.pinsReads && database.publishDelayMillis == 0 && database.countHiddenKeys() > 0;
   }
 
   /** Returns whether the node's last read of some key lacked an append, in whichever step. */
   boolean wasSeenToLag(Node node) {
-    // A confirmed loss ends the sweep, and a stuck fault excuses what is read under it.
-    return node.database().reads.lacksAppend(node.index())
-        && truth.log.listSweeps().get(node.database().clusterIndex).lostKey() == null
+    // The sweep awaits every other heal, so a fault that ends stuck was in effect during its reads.
+    return lacksAppend(node)
+        && !endsBeforeLastPage(node.database())
         && truth.log.getStuckFaults().stream()
             .noneMatch(fault -> fault.listStuckNodes().contains(node.name()));
+  }
+
+  /** After a confirmed loss, which rules out a pass, the nodes need only agree with each other. */
+  boolean lacksAppend(Node node) {
+    return node.database().reads.lacksAppend(node.index(), hasConfirmedLoss(node.database()));
+  }
+
+  private boolean hasConfirmedLoss(SimulatedDatabase database) {
+    return truth.log.listSweeps().get(database.clusterIndex).lostKey() != null;
+  }
+
+  /** Returns whether a confirmed loss may have ended the sweep before its last page of keys. */
+  private boolean endsBeforeLastPage(SimulatedDatabase database) {
+    return hasConfirmedLoss(database) && truth.run.pageKeyCount < SimulatedWorker.MAX_KEY_COUNT;
   }
 
   Certainty exceedsMaxLost() {
@@ -171,21 +180,8 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   Certainty failsSweep(SimulatedDatabase database) {
-    if (!sweeps()) {
-      return NO;
-    }
-    // A hung worker process is restarted only after minutes, and its cluster cannot start
-    // meanwhile.
-    boolean lacksWorker =
-        !truth.log.isClusterStarted(database.clusterIndex)
-            && truth.hasFailure(
-                failure ->
-                    failure.victim() == Victim.WORKER
-                        && failure.kind() == FailureKind.HANG
-                        && failure.phase() == RunPhase.STARTING
-                        && failure.isLong());
     // Lost appends that cannot be confirmed leave it unfinished too.
-    return truth.canCommit(database).negate().or(Certainty.of(false, lacksWorker));
+    return sweeps() ? truth.canCommit(database).negate() : NO;
   }
 
   /** Returns whether a check cannot see a node that is neither lost nor stuck. */
@@ -266,7 +262,7 @@ record ExpectedFindings(RunTruth truth) {
     return needsWrites
         || healsLate
         || isCutShort
-        || (hasAnomaly(database) != NO && database.defect != DatabaseDefect.DIVERGED_REPLICA)
+        || endsBeforeLastPage(database)
         || (truth.isImpaired(node) && mayBeUnobserved(node))
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))
@@ -410,7 +406,9 @@ record ExpectedFindings(RunTruth truth) {
   Certainty failsToConverge(SimulatedDatabase database) {
     Node node = truth.getDefectiveNode(database);
     Certainty completes = truth.canCommit(database);
-    if (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS) && database.pinsReads) {
+    // Every node has these defects.
+    if (database.hasOccurred(DatabaseDefect.HANGS)
+        || (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS) && database.pinsReads)) {
       return MAYBE;
     }
     if (!isDiverged(node)) {
@@ -419,18 +417,12 @@ record ExpectedFindings(RunTruth truth) {
               || database.hasOccurred(DatabaseDefect.STALLED_REPLICA);
       // What a sweep saw before a heal stays in the log.
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
-      return Certainty.of(
-          false,
-          wasBroken
-              || (hidesAppend && database.canReadDefectiveNode())
-              || (hasAnomaly(database) != NO && database.hasIndeterminateSweepAppend)
-              || (completes != Certainty.YES && database.defect != DatabaseDefect.NONE));
+      return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
     }
     return Certainty.of(
         completes == Certainty.YES
             && !truth.isImpaired(node)
             && isStuck(node) == NO
-            && hasAnomaly(database) == NO
             && !mayLeaveUnchecked(node),
         true);
   }

@@ -40,6 +40,15 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
+  /** When the coordinator had fetched the results, and added the time to the verdict. */
+  long resultsMillis;
+
+  /** The queries whose answers were cut to {@link SimulatedRun#pageKeyCount} keys. */
+  final Set<Long> truncatedQueryIds = new HashSet<>();
+
+  /** How many requests to stop have reached a worker process after a task of the sweep. */
+  int lateStopCount;
+
   /** The faults that were logged as healed after the sweep of their cluster had finished. */
   final Set<Integer> lateHealIds = new HashSet<>();
 
@@ -118,6 +127,10 @@ final class RunObserver {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
+  }
+
+  boolean hasFinishedSweep(int clusterIndex) {
+    return sweptClusters.contains(clusterIndex);
   }
 
   void stopSampling() {

@@ -344,7 +344,7 @@ class RunScenarioTest {
     assertThat(run.millisByVerdictPhase.keySet())
         .containsExactly("takeover", "heal", "settle", "sweep", "rereads", "stop", "seal", "check");
     assertThat(run.millisByVerdictPhase.values().stream().mapToLong(Long::longValue).sum())
-        .isCloseTo(measureMillisToVerdict(), within(500L));
+        .isCloseTo(run.observer.resultsMillis - run.getStartMillis(RunPhase.HEALING), within(200L));
   }
 
   @Test

@@ -122,6 +122,9 @@ final class SimulatedChecker extends SimulatedProcess {
     } else if (run.history.answerQuery(query) instanceof IncompleteKeys keys) {
       Map<Integer, IncompleteKeys.Page> pages = new TreeMap<>(keys.pageByCluster());
       pages.replaceAll((_, page) -> truncatePage(page, run.pageKeyCount));
+      if (!pages.equals(keys.pageByCluster())) {
+        run.observer.truncatedQueryIds.add(query.requestId());
+      }
       output.accept(new IncompleteKeys(query.requestId(), pages, false));
     } else {
       output.accept(run.history.answerQuery(query));

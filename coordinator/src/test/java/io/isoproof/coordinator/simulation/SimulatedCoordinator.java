@@ -133,6 +133,7 @@ final class SimulatedCoordinator extends SimulatedProcess
   @Override
   public void writeTimeToVerdict(Map<String, Long> millisByPhase) {
     run.millisByVerdictPhase = millisByPhase;
+    run.observer.resultsMillis = simulator.getNowMillis();
   }
 
   @Override

@@ -40,6 +40,9 @@ final class SimulatedDatabase {
   /** Whether the plugin can read one node's own copy. */
   boolean pinsReads = true;
 
+  /** Whether an unpinned client fails over to the primary, and does not report who answered. */
+  boolean hidesFailover;
+
   /** How long the last node takes to apply what it has stored. */
   int lagMillis;
 
@@ -75,6 +78,12 @@ final class SimulatedDatabase {
    */
   boolean releasesAllAppends;
 
+  /** How many more confirming appends commit without an answer. */
+  int unansweredConfirmationCount;
+
+  /** Whether only pinned reads succeed. */
+  boolean refusesAppends;
+
   /** Whether the last node is yet to exit with {@link #NORMAL_EXIT_CODE}. */
   boolean exitsNormally;
 
@@ -86,11 +95,6 @@ final class SimulatedDatabase {
 
   /** Whether a readiness check has never returned, so that the harness noticed a recovery late. */
   boolean hasHungCheck;
-
-  /**
-   * Whether an append of the sweep committed without an answer, and so looks like a revealed one.
-   */
-  boolean hasIndeterminateSweepAppend;
 
   /** When the last node was last seen to run without serving because of the defect, or -1. */
   long brokenMillis = -1;
@@ -389,7 +393,7 @@ final class SimulatedDatabase {
       startLastingDefect();
       primaryIndex = findPrimary(client);
     }
-    if (primaryIndex < 0 || (isWorkload && isRefused(operations))) {
+    if (primaryIndex < 0 || refusesAppends || (isWorkload && isRefused(operations))) {
       return new Reply(Outcome.FAIL, operations, 0);
     }
     if (hasOccurred(DatabaseDefect.HANGS)) {
@@ -399,8 +403,10 @@ final class SimulatedDatabase {
     if (isDefectDue && defect == DatabaseDefect.ANOMALY) {
       outcome = Outcome.FAIL;
     }
-    hasIndeterminateSweepAppend |=
-        !isWorkload && outcome == Outcome.INDETERMINATE && reads.firstReadMillis >= 0;
+    if (!isWorkload && reads.firstReadMillis >= 0 && unansweredConfirmationCount > 0) {
+      unansweredConfirmationCount--;
+      outcome = Outcome.INDETERMINATE;
+    }
     SimulatedReplica primary = replicas.get(primaryIndex);
     copyLog(nodes[primaryIndex]);
     primary.applyEntries(log, Long.MAX_VALUE);
@@ -446,6 +452,7 @@ final class SimulatedDatabase {
               "a confirmation changes the data before a successor can know of it");
           reads.addCommit(simulator.getNowMillis(), append.key(), hasRead);
         }
+        case MicroOperation.Append _ -> reads.isRepeated |= hasRead;
         case MicroOperation.Read(long key, List<Long> values) when !isWorkload && !hasAppend ->
             reads.addRead(simulator.getNowMillis(), nodeIndex, key, values);
         default -> {}

@@ -76,7 +76,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     int routedCount = servingIndex == read.nodeIndex() ? 0 : lengthsByKey.size();
     if (answer.isPresent() && failedKeys.isEmpty()) {
       ReadResult.Status status =
-          routedCount == 0 ? ReadResult.Status.ANSWERED : ReadResult.Status.ROUTED;
+          routedCount == 0 && worker.database.pinsReads
+              ? ReadResult.Status.ANSWERED
+              : ReadResult.Status.ROUTED;
       return new ReadResult(
           status, keys.size(), routedCount, lengths, servingIndexes, List.of(), null, null);
     }
@@ -177,7 +179,8 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     if (database.drawReadTimeout()) {
       return Optional.empty();
     }
-    if (database.pinsReads || !database.servesReads(worker, nodeIndex)) {
+    if (database.pinsReads
+        || !(database.hidesFailover || database.servesReads(worker, nodeIndex))) {
       int servingIndex = database.readRouter.applyAsInt(nodeIndex);
       return database
           .readPinned(worker, servingIndex, keys)
@@ -185,6 +188,10 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     }
     List<MicroOperation> reads =
         keys.stream().<MicroOperation>map(key -> new MicroOperation.Read(key, null)).toList();
-    return Optional.of(database.executeTransaction(worker, reads, false));
+    SimulatedDatabase.Reply reply = database.executeTransaction(worker, reads, false);
+    return Optional.of(
+        database.hidesFailover
+            ? new SimulatedDatabase.Reply(reply.outcome(), reply.operations(), nodeIndex)
+            : reply);
   }
 }

@@ -105,6 +105,7 @@ final class SimulatedWorker extends SimulatedProcess {
     WorkerRequest request = (WorkerRequest) message;
     if (request instanceof WorkerRequest.Stop) {
       stopping = task != null;
+      run.observer.lateStopCount += completedTask == null ? 0 : 1;
     } else if (request instanceof WorkerRequest.Start
         ? !hasReceivedRequest
         : !request.equals(completedTask)) {

@@ -10,7 +10,14 @@ import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,14 +119,32 @@ class SweepEvidenceScenarioTest extends SweepScenario {
         awaitOutcome(Kind.UNKNOWN), Status.NOT_CHECKED, Status.NOT_CHECKED, Status.NOT_CHECKED);
   }
 
-  @Test
-  void successorDoesNotReleaseMissingAppendsWithAProbe() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorDoesNotReleaseMissingAppendsWithAProbe(boolean hasReread) {
     startRun(DatabaseDefect.HIDES_LAST_APPENDS);
     run.database.releasesAllAppends = true;
-    run.scheduleInPhase(RunPhase.SWEEPING, 2_500, this::crashCoordinator);
+    if (hasReread) {
+      run.scheduleInPhase(RunPhase.SWEEPING, 2_500, this::crashCoordinator);
+    } else {
+      runAfterFirstRead(this::crashCoordinator);
+    }
 
     assertStatuses(
         awaitOutcome(Kind.UNKNOWN), Status.NOT_CHECKED, Status.NOT_CHECKED, Status.NOT_CHECKED);
+  }
+
+  @Test
+  void repeatedSweepDoesNotPassAClusterThatNoLongerCommits() {
+    startRun(DatabaseDefect.NONE);
+    runAfterFirstRead(
+        () -> {
+          run.database.refusesAppends = true;
+          crashCoordinator();
+        });
+
+    assertThat(awaitOutcome(Kind.UNKNOWN).failure())
+        .contains("never committed after the last heal");
   }
 
   @Test
@@ -140,11 +165,41 @@ class SweepEvidenceScenarioTest extends SweepScenario {
             true, true, false, HealthSection.DEFAULT, /* maxLostCount= */ 0));
     run.scheduleInPhase(
         RunPhase.RUNNING, 20_000, () -> failNodeMachine("n2", FailureKind.PARTITION, PERMANENT));
-    runWhen(() -> !run.observer.sweptMillisByCluster.isEmpty(), injector::repairAll);
+    runWhen(() -> run.observer.hasFinishedSweep(0), injector::repairAll);
 
     assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.EXEMPT, Status.PASSED);
     assertThat(run.readLog().getMachines().isNodeLost("n2")).isFalse();
     assertThat(run.checkStoredHistory().result().reason()).contains("fleet.max-lost is 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, VALID, PASSED", "STALLED_REPLICA, UNHEALTHY, FAILED"})
+  void successorSweepsANodeWhoseStuckFaultHealsAfterItsClusterHasFinished(
+      DatabaseDefect defect, Kind expectedKind, Status expectedStatus) {
+    FaultSpecification pause =
+        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+            .withTargets(TargetSelector.NAMED, List.of("n3"));
+    startRun(
+        new ScheduleOptions(
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            List.of(new ScheduledFault(20_000, 3_000, pause))),
+        DatabaseDefect.NONE,
+        defect);
+    run.databases.getFirst().lagMillis = 55_000; // This cluster's sweep outlasts the stuck fault.
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        21_500,
+        () -> failNodeMachine("c2n3", FailureKind.FAILING_UNDO, PERMANENT));
+    runWhen(
+        () -> run.observer.hasFinishedSweep(1),
+        () -> {
+          crashCoordinator();
+          simulator.scheduleAction(10_000, injector::repairAll);
+        });
+
+    assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, expectedStatus);
   }
 
   @ParameterizedTest

@@ -57,17 +57,14 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
             .orElseThrow();
     require(
         expected.failsSweep(database).permits(sweep.failure() != null)
+            // Only a run without a proof is left to a heal, which would repeat the sweep.
             || (truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
-                && truth.hasLateFailure(failure -> !truth.isTolerated(failure)))
-            || kind == RunOutcome.Kind.INVALID,
+                && truth.hasLateFailure(failure -> !truth.isTolerated(failure))),
         "the sweep must end otherwise than with the failure: %s",
         sweep.failure());
     checkDelays(database.reads);
     checkEarlierResults(sweep);
-    if (sweep.failure() != null
-        || (hasAnomaly != Certainty.NO
-            && database.defect != DatabaseDefect.ANOMALY
-            && (sharesProofs || kind == RunOutcome.Kind.INVALID))) {
+    if (sweep.failure() != null) {
       return;
     }
     Set<Long> unreadKeys = database.reads.listUnreadKeys();
@@ -173,7 +170,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
           case PASSED ->
               result.readKeyCount() > 0
                   && reads.hasReadRecentKeys(node.index(), truth.run.readsEveryKeyOnEveryNode())
-                  && !reads.lacksAppend(node.index());
+                  && !new ExpectedFindings(truth).lacksAppend(node);
           case FAILED ->
               database.hasDefectOccurred()
                   && (node.isDefective() || database.defect == DatabaseDefect.HIDES_LAST_APPENDS);

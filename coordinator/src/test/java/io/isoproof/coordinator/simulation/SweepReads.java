@@ -18,6 +18,9 @@ final class SweepReads {
   long firstConfirmationMillis = -1;
   long lastConfirmationMillis = -1;
 
+  /** Whether a repeated sweep has committed its final probe. */
+  boolean isRepeated;
+
   private final Map<Long, List<Long>> acknowledgedValuesByKey = new HashMap<>();
   private long probedKey;
 
@@ -77,19 +80,32 @@ final class SweepReads {
         .collect(Collectors.toSet());
   }
 
-  /** Unless {@code areAllRecent}, only the key of the last probe is certainly recent. */
+  /**
+   * Unless {@code areAllRecent}, only the probe's key is certainly recent, and only in the first
+   * sweep.
+   */
   boolean hasReadRecentKeys(int nodeIndex, boolean areAllRecent) {
     Map<Long, List<Long>> lists = lastListsByNode.get(nodeIndex);
-    return lists.containsKey(probedKey)
+    return (lists.containsKey(probedKey) || (isRepeated && !areAllRecent))
         && (!areAllRecent || lists.keySet().containsAll(acknowledgedValuesByKey.keySet()));
   }
 
-  /** Returns whether the node's last read of some key lacked an acknowledged append. */
-  boolean lacksAppend(int nodeIndex) {
+  /**
+   * Returns whether the node's last read of some key lacked an acknowledged append.
+   *
+   * @param ignoresUnreadAppends whether an append counts only if another node has returned it
+   */
+  boolean lacksAppend(int nodeIndex, boolean ignoresUnreadAppends) {
     return lastListsByNode.get(nodeIndex).entrySet().stream()
         .anyMatch(
             read ->
-                !read.getValue()
-                    .containsAll(acknowledgedValuesByKey.getOrDefault(read.getKey(), List.of())));
+                acknowledgedValuesByKey.getOrDefault(read.getKey(), List.of()).stream()
+                    .filter(value -> !read.getValue().contains(value))
+                    .anyMatch(value -> !ignoresUnreadAppends || isRead(read.getKey(), value)));
+  }
+
+  private boolean isRead(long key, long value) {
+    return lastListsByNode.stream()
+        .anyMatch(lists -> lists.getOrDefault(key, List.of()).contains(value));
   }
 }

@@ -37,12 +37,15 @@ abstract class SweepScenario {
 
   /** Starts one cluster for each of {@code defects}, with one worker process each. */
   void startRun(DatabaseDefect... defects) {
+    startRun(ScheduleOptions.NONE, defects);
+  }
+
+  void startRun(ScheduleOptions faults, DatabaseDefect... defects) {
     fleet.addMachines("shared-", 3 * (defects.length - 1), Role.NODE);
     run =
         new SimulatedRun(
             fleet,
-            SimulatedRun.createConfiguration(
-                1, 30, defects.length, ScheduleOptions.NONE, defects.length),
+            SimulatedRun.createConfiguration(1, 30, defects.length, faults, defects.length),
             List.of(defects));
     injector = new FailureInjector(run);
   }

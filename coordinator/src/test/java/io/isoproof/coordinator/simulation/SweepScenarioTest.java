@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
@@ -13,6 +14,7 @@ import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.workload.generator.KeySpace;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +34,11 @@ class SweepScenarioTest extends SweepScenario {
     assertThat(getConvergenceStatus()).isEqualTo(HealthCheck.Status.PASSED);
     assertThat(result.nodes().stream().mapToLong(NodeResult::readKeyCount).sum())
         .isGreaterThanOrEqualTo(result.keyCount());
-    assertThat(run.recorders.getRecords()).filteredOn(ClusterSwept.class::isInstance).hasSize(1);
+    assertThat(run.recorders.getRecords())
+        .filteredOn(ClusterSwept.class::isInstance)
+        .extracting(record -> ((ClusterSwept) record).failure() == null)
+        .as("the probe's record and the result")
+        .containsExactly(false, true);
     assertThat(measureMillisToEnd(result)).isLessThan(4_000);
   }
 
@@ -65,6 +71,58 @@ class SweepScenarioTest extends SweepScenario {
     NodeResult node = awaitOutcome(Kind.UNHEALTHY).nodes().getLast();
 
     assertThat(node.detail()).contains("did not answer", "worker-1", "worker-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, VALID, PASSED", "NODE_HANGS, UNHEALTHY, FAILED"})
+  void unpinnedReadCountsOnlyForANodeThatIsReady(
+      DatabaseDefect defect, Kind expectedKind, Status expectedStatus) {
+    startRun(defect);
+    run.database.pinsReads = false;
+    run.database.hidesFailover = true;
+    run.database.defectDelayMillis = 10_000;
+
+    assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, expectedStatus);
+  }
+
+  @Test
+  void checkerListsTheNextPageDuringTheRereads() {
+    startRun(DatabaseDefect.NONE);
+    run.pageKeyCount = 3;
+    run.database.lagMillis = 50_000;
+    AtomicInteger pageCount = new AtomicInteger();
+    run.scheduleInPhase(
+        RunPhase.SWEEPING, 5_000, () -> pageCount.set(run.observer.truncatedQueryIds.size()));
+
+    awaitOutcome(Kind.VALID);
+
+    assertThat(pageCount).as("the pages listed while the first is incomplete").hasValue(2);
+  }
+
+  /** An agent serves requests concurrently, so a stop could cancel the task that follows it. */
+  @Test
+  void processThatHasFinishedItsTaskGetsNoRequestToStop() {
+    startRun(DatabaseDefect.NONE);
+    run.pageKeyCount = 3;
+    run.database.publishDelayMillis = 2_000;
+
+    assertThat(measureMillisToEnd(awaitOutcome(Kind.VALID))).isLessThan(10_000);
+    assertThat(run.observer.lateStopCount).isZero();
+  }
+
+  @Test
+  void lossIsConfirmedPromptlyAlthoughAnotherProcessHasAppendedToItsKeys() {
+    startRun(DatabaseDefect.LOST_WRITE);
+    run.database.defectDelayMillis = 10_000;
+    run.database.unansweredConfirmationCount = 1;
+    run.history.scheduleAfterConfirmations(
+        1, () -> injector.injectFailure(Victim.WORKER, FailureKind.CRASH, 0));
+
+    ClusterSwept result = awaitOutcome(Kind.INVALID);
+
+    assertThat(result.lostKey()).isNotNull();
+    assertStatuses(result, Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(measureMillisToEnd(result)).isLessThan(30_000);
   }
 
   @Test
@@ -330,7 +388,9 @@ class SweepScenarioTest extends SweepScenario {
     assertThat(run.healRun()).isTrue();
 
     assertThat(run.database.hasMarker()).isFalse();
-    assertThat(awaitOutcome(Kind.UNKNOWN).failure()).contains("n3 lacks the run's marker");
+    assertThat(awaitOutcome(Kind.UNKNOWN).failure())
+        .isEqualTo(
+            "n3 lacks the run's marker, so it has stopped replicating from n1 or its data is not this run's");
   }
 
   @Test
@@ -360,7 +420,8 @@ class SweepScenarioTest extends SweepScenario {
 
     assertThat(run.healRun()).isTrue();
 
-    assertThat(awaitOutcome(Kind.UNKNOWN).failure()).contains("lacks the run's marker");
+    assertThat(awaitOutcome(Kind.UNKNOWN).failure())
+        .endsWith("lacks the run's marker, so its data is not this run's");
     assertThat(run.checkStoredHistory().result().proofs()).isEmpty();
     assertThat(
             run.history.transactions.stream()

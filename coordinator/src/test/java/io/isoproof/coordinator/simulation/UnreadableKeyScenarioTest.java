@@ -22,6 +22,8 @@ class UnreadableKeyScenarioTest {
   private final SimulatedFleet fleet =
       new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
 
+  private int pageKeyCount = SimulatedWorker.MAX_KEY_COUNT;
+
   @AfterEach
   void closeFleet() {
     fleet.close();
@@ -38,6 +40,7 @@ class UnreadableKeyScenarioTest {
             SimulatedRun.createConfiguration(1, 30, 1, ScheduleOptions.NONE, 1),
             List.of(defect));
     run.recentKeyCount = recentKeyCount;
+    run.pageKeyCount = pageKeyCount;
     run.database.defectDelayMillis = 15_000; // The first keys have retired by then.
     run.database.failsRead = failsRead;
     run.awaitEnd();
@@ -68,6 +71,15 @@ class UnreadableKeyScenarioTest {
   @CsvSource({"LOST_WRITE, INVALID", "NONE, UNKNOWN"})
   void unreadableMarkerHidesNoLoss(DatabaseDefect defect, Kind expectedKind) {
     runSweep(defect, 2, (_, key) -> KeySpace.isMarkerKey(key), expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOST_WRITE, INVALID", "NONE, UNKNOWN"})
+  void pagesThatNoNodeReadsHideNoLossOnALaterPage(DatabaseDefect defect, Kind expectedKind) {
+    pageKeyCount = 3;
+
+    assertThat(runSweep(defect, 1_000, (_, key) -> key < 9, expectedKind).failure())
+        .contains("has no node that answers");
   }
 
   @Test

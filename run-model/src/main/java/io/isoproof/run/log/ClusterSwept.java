@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyCount the number of keys that the sweep covers
  * @param lostNodes the nodes that were not read because they were lost, even if they return later
- * @param missingKey a key with an append that every node lacked in the last rereads
+ * @param hasProbeCommitted whether reads may have begun, so that an append could release what they
+ *     missed
  * @param lostKey a key for which a confirming append has shown a loss
  * @param revealedKey a key with an append that no node had until a confirming append, unless other
  *     missing appends have since appeared on their own
@@ -27,7 +28,7 @@ public record ClusterSwept(
     long keyCount,
     List<NodeResult> nodes,
     List<String> lostNodes,
-    @Nullable Long missingKey,
+    boolean hasProbeCommitted,
     @Nullable Long lostKey,
     @Nullable Long revealedKey,
     @Nullable String failure)
@@ -68,7 +69,7 @@ public record ClusterSwept(
         keyCount,
         resolved,
         lostNodes,
-        missingKey,
+        hasProbeCommitted,
         lostKey,
         revealedKey,
         failure);

@@ -111,7 +111,7 @@ final class LegacyRecords {
             .map(LegacyRecords::convertSample)
             .toList(),
         List.of(),
-        /* missingKey= */ null,
+        /* hasProbeCommitted= */ false,
         /* lostKey= */ null,
         /* revealedKey= */ null,
         failure);

@@ -56,6 +56,15 @@ public record ClusterOutcome(
     log.findStartFailure(clusterIndex)
         .map(cause -> workload.formatSubject() + " did not start: " + cause + ".")
         .or(() -> findUntestedPart(workload, coverage, sweep.map(ClusterSwept::failure)))
+        .or(
+            () ->
+                coverage
+                    .findMissingFaults(workload.formatSubject())
+                    // The run's own finding covers its only cluster.
+                    .filter(
+                        _ ->
+                            workload.configuration().database().namesClusters()
+                                && !log.hasReleasedRules()))
         .ifPresent(reason -> findings.add(Finding.createUnknown(reason)));
     List<FaultRecord> stuckFaults =
         log.getStuckFaults().stream()

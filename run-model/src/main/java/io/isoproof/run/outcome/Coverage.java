@@ -142,6 +142,13 @@ public record Coverage(
                 .formatted(subject, appendOkCount, MIN_APPEND_OK_COUNT));
   }
 
+  /** Returns that the cluster {@code subject} had a plan of faults and got none, if so. */
+  Optional<String> findMissingFaults(String subject) {
+    return effectiveFaultCount == 0 && !effectiveFaultCountByKind.isEmpty()
+        ? Optional.of("%s had no fault: %s.".formatted(subject, formatFaults()))
+        : Optional.empty();
+  }
+
   /**
    * Returns how too few of the whole run's faults took effect, if so.
    *

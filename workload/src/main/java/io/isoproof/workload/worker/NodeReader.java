@@ -216,7 +216,7 @@ final class NodeReader {
     maxKeyCount =
         Math.clamp((long) keyCount + Math.ceilDiv(keyCount, 8), maxKeyCount, keyCountLimit);
     open.readCount += keyCount;
-    open.progress.addReads(answeringNode.get().index(), reads);
+    open.progress.addReads(answeringNode.get().index(), session.isPinned(), reads);
     target.recordSuccess();
     context.metrics.countSweptKeys(keyCount);
   }

@@ -27,6 +27,7 @@ final class ReadProgress {
   private final Map<Long, Integer> servingNodeIndexes = new HashMap<>();
   private long keyCount;
   private long routedKeyCount;
+  private boolean hasUnpinnedRead;
 
   ReadProgress(NodeRead read, KeyChunks chunks) {
     this.read = read;
@@ -52,7 +53,8 @@ final class ReadProgress {
     return unstartedChunks.hasNext() ? unstartedChunks.next() : null;
   }
 
-  synchronized void addReads(int answeringNodeIndex, List<MicroOperation> reads) {
+  synchronized void addReads(int answeringNodeIndex, boolean isPinned, List<MicroOperation> reads) {
+    hasUnpinnedRead |= !isPinned;
     keyCount += reads.size();
     routedKeyCount += answeringNodeIndex == read.nodeIndex() ? 0 : reads.size();
     if (!measuredKeys.isEmpty()) {
@@ -76,7 +78,9 @@ final class ReadProgress {
     unfinishedChunks.forEach(chunk -> unreadRanges.addAll(chunk.ranges()));
     unstartedChunks.forEachRemaining(chunk -> unreadRanges.addAll(chunk.ranges()));
     ReadResult.Status completeStatus =
-        routedKeyCount > 0 ? ReadResult.Status.ROUTED : ReadResult.Status.ANSWERED;
+        routedKeyCount > 0 || hasUnpinnedRead
+            ? ReadResult.Status.ROUTED
+            : ReadResult.Status.ANSWERED;
     return new ReadResult(
         isComplete ? completeStatus : ReadResult.Status.UNANSWERED,
         keyCount,

@@ -80,6 +80,11 @@ final class Session {
     node = getNode(nodeIndex);
   }
 
+  /** Returns whether the last client that was opened after {@link #pinToNode} is pinned. */
+  boolean isPinned() {
+    return readKind == SweepKind.PINNED;
+  }
+
   /**
    * Records and runs {@code reads} for the sweep. Returns the node that answered, or empty if they
    * failed.

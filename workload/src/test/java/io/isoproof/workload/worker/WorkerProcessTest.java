@@ -207,7 +207,7 @@ class WorkerProcessTest {
     TaskResult result = runSweep(writer.invocationCount.get());
 
     assertThat(release.getNumberOfDependents()).isEqualTo(1);
-    assertThat(result.reads()).extracting(ReadResult::status).containsOnly(Status.ANSWERED);
+    assertThat(result.reads()).extracting(ReadResult::status).containsOnly(Status.ROUTED);
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
   }
 
@@ -250,9 +250,10 @@ class WorkerProcessTest {
     TaskResult result = runSweep(writer.invocationCount.get());
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
+    Status completeStatus = pinsReads ? Status.ANSWERED : Status.ROUTED;
     assertThat(result.reads())
         .extracting(ReadResult::status)
-        .containsExactly(Status.UNANSWERED, Status.ANSWERED, Status.ANSWERED);
+        .containsExactly(Status.UNANSWERED, completeStatus, completeStatus);
     assertThat(result.reads().getFirst().error()).contains("refused");
   }
 
@@ -298,6 +299,27 @@ class WorkerProcessTest {
             runTask(taskId -> new WorkerRequest.AppendAndRead(taskId, List.of(MARKER_KEY)))
                 .listLengths())
         .containsExactly(1);
+  }
+
+  @Test
+  void cancelledConfirmationHasNoResult() throws Exception {
+    startWorkload(2, 1_000);
+    runProbe();
+    CountDownLatch attempt = new CountDownLatch(1);
+    plugin.interceptor =
+        _ -> {
+          attempt.countDown();
+          throw new ConnectException("refused");
+        };
+    long taskId = lastTaskId + 1;
+    process.submitRequest(new WorkerRequest.AppendAndRead(taskId, List.of(MARKER_KEY)));
+    attempt.await();
+    waitUntil(() -> lastStatus.phase() == WorkerStatus.Phase.SWEEPING);
+
+    process.submitRequest(new WorkerRequest.Stop());
+
+    waitUntil(() -> lastStatus.phase() == WorkerStatus.Phase.IDLE);
+    assertThat(lastStatus.hasCompletedTask(taskId)).isFalse();
   }
 
   @Test
@@ -521,6 +543,7 @@ class WorkerProcessTest {
 
   @Test
   void listThatIsWrongOnlyOnceIsRecorded() throws Exception {
+    plugin.pinsReads = true;
     KeySelection.Older range = prepareDigest();
     plugin.onceCorruptKey.set(1_020);
 
@@ -563,6 +586,7 @@ class WorkerProcessTest {
 
   @Test
   void rangeThatTwoNodesAnswerIsRecordedAsLists() throws Exception {
+    plugin.pinsReads = true;
     KeySelection.Older range = prepareDigest();
     plugin.interceptor =
         transaction -> {

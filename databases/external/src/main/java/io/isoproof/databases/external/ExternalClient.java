@@ -1,5 +1,7 @@
 package io.isoproof.databases.external;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,28 +10,38 @@ import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One connection inside a client program. Owned by a worker's thread. */
 final class ExternalClient implements Client {
   private final ProgramPool pool;
   private final ClientProgram program;
-  private final long clientId;
+  private final LongSupplier clientIdAllocator;
   private final List<Node> nodes;
   private final Duration timeout;
 
   /** Longer than the program's own timeout, and shorter than the delay of a worker's interrupt. */
   private final Duration replyTimeout;
 
+  private long clientId;
+  private @Nullable ObjectNode openRequest;
   private boolean connected = true;
 
   ExternalClient(
-      ProgramPool pool, ClientProgram program, long clientId, List<Node> nodes, Duration timeout) {
+      ProgramPool pool,
+      ClientProgram program,
+      LongSupplier clientIdAllocator,
+      List<Node> nodes,
+      Duration timeout) {
     this.pool = pool;
     this.program = program;
-    this.clientId = clientId;
+    this.clientIdAllocator = clientIdAllocator;
+    clientId = clientIdAllocator.getAsLong();
     this.nodes = nodes;
     this.timeout = timeout;
     replyTimeout = timeout.multipliedBy(3).dividedBy(2);
@@ -37,13 +49,25 @@ final class ExternalClient implements Client {
 
   /** Sends a request of {@code type} {@code open} or {@code open-pinned}, and returns its reply. */
   JsonNode openConnection(String type, Node node) throws Exception {
+    openRequest =
+        createRequest(type).putPOJO("node", node).put("timeoutMillis", timeout.toMillis());
     try {
-      return program.callProgram(
-          createRequest(type).putPOJO("node", node).put("timeoutMillis", timeout.toMillis()),
-          replyTimeout);
+      return program.callProgram(openRequest, replyTimeout);
     } catch (Exception e) {
       close();
       throw e;
+    }
+  }
+
+  /** A worker asks {@link #isConnected} only after an error, but any reply may end a connection. */
+  private void reopenConnection() throws ProgramException, InterruptedException {
+    program.sendRequest(createRequest("close"));
+    clientId =
+        clientIdAllocator.getAsLong(); // The program may handle the two requests in any order.
+    try {
+      program.callProgram(requireNonNull(openRequest).put("client", clientId), replyTimeout);
+    } catch (ProgramException | IOException e) {
+      throw new ProgramException(ErrorOutcome.FAILED, "cannot reconnect: " + e.getMessage());
     }
   }
 
@@ -53,6 +77,9 @@ final class ExternalClient implements Client {
 
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
+    if (!connected) {
+      reopenConnection();
+    }
     ObjectNode request = createRequest("execute");
     ArrayNode operations = request.putArray("operations");
     List<MicroOperation.Read> reads = new ArrayList<>();

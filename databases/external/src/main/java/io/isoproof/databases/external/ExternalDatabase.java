@@ -55,7 +55,7 @@ final class ExternalDatabase implements Database {
 
   private ExternalClient createClient(Duration timeout) throws IOException, InterruptedException {
     return new ExternalClient(
-        pool, pool.acquireProgram(), lastClientId.incrementAndGet(), nodes, timeout);
+        pool, pool.acquireProgram(), lastClientId::incrementAndGet, nodes, timeout);
   }
 
   @Override

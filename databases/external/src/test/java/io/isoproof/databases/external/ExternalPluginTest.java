@@ -132,6 +132,27 @@ class ExternalPluginTest {
     assertThat(readProcessId(openClient(LONG_TIMEOUT), 2)).isPositive();
   }
 
+  @Test
+  void reopensAConnectionThatEndsWithACommit() throws Exception {
+    openDatabase("reply.update(connected=False, reads=[[request['client']]])");
+    Client client = openClient(LONG_TIMEOUT);
+
+    long firstClientId = readProcessId(client, FAULTY_KEY);
+
+    assertThat(readProcessId(client, FAULTY_KEY)).isNotEqualTo(firstClientId);
+  }
+
+  @Test
+  void transactionFailsUnsentIfItsConnectionCannotBeReopened() throws Exception {
+    openDatabase("reply.update(connected=False); open_outcome = 'indeterminate'");
+    Client client = openClient(LONG_TIMEOUT);
+    readProcessId(client, FAULTY_KEY);
+
+    assertError(client, 1, ErrorOutcome.FAILED, "cannot reconnect");
+
+    assertThat(client.isConnected()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"[1.5]", "[2 ** 64]", "[None, 'x']", "[[1]]", "'two rows'", "{}"})
   void reportsAReadThatIsNoListOfIntegersAsCorruption(String value) throws Exception {
