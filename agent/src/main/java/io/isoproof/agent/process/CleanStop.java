@@ -11,6 +11,7 @@ import io.isoproof.agent.service.ProcessControl.StopResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -40,6 +41,9 @@ record CleanStop(
 
   /** How long a wrapper may take to exit with the code of its server. */
   private static final Duration WRAPPER_EXIT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a process that outlives the server and the root may take to exit without a signal. */
+  private static final Duration REMAINING_EXIT_TIMEOUT = Duration.ofSeconds(1);
 
   /** See {@link ProcessControl#stopProcess}. */
   StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
@@ -72,11 +76,36 @@ record CleanStop(
     awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
     boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
     boolean rootExited = !tree.isRootAlive();
+    if (role == Role.NODE && exited && rootExited) {
+      exited = stopRemainingMembers(members, deadlineNanos);
+    }
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
     return exited
         ? createResult(rootExited, serverExitCodes)
         : new StopResult(true, OptionalInt.empty());
+  }
+
+  /**
+   * Returns whether the node's other processes exit in time. They may still be saving its data.
+   * They get SIGTERM, because a shell's background processes ignore SIGINT.
+   */
+  private boolean stopRemainingMembers(List<ProcessEntry> members, long deadlineNanos)
+      throws IOException {
+    long nowNanos = System.nanoTime();
+    awaitExits(
+        listRemainingMembers(members),
+        nowNanos + Math.min(REMAINING_EXIT_TIMEOUT.toNanos(), (deadlineNanos - nowNanos) / 2));
+    List<ProcessEntry> remaining = listRemainingMembers(members);
+    ProcessTree.sendSignal(Signal.TERM, remaining);
+    return awaitExits(remaining, deadlineNanos);
+  }
+
+  private List<ProcessEntry> listRemainingMembers(List<ProcessEntry> earlierMembers) {
+    Set<Long> listedPids = new HashSet<>();
+    return Stream.concat(incarnation.tree().findMembers().stream(), earlierMembers.stream())
+        .filter(member -> member.isAlive() && listedPids.add(member.pid()))
+        .toList();
   }
 
   /**

@@ -226,4 +226,30 @@ class WrappedNodeTest {
   private static ProcessEntry findServer(AgentFixture agent) throws IOException {
     return ProcessEntry.find(agent.queryNode("n1", "pid")).orElseThrow();
   }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartLetsAChildThatOutlivesTheServerFinishItsShutdown(
+      Environment environment, @TempDir Path directory) throws Exception {
+    String wrapper =
+        "(trap 'sleep 1; touch saved; exit' TERM; while :; do sleep 0.1; done) & exec SERVER";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 1, Map.of());
+
+      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail()).contains("stopped cleanly");
+      assertThat(agent.resolveRunFile("nodes/n1/saved")).exists();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartThatHasToKillAChildIsNotClean(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "(trap '' TERM; sleep 600) & exec SERVER")) {
+      agent.startRun(RUN_ID, 1, Map.of("stop-seconds", "1"));
+
+      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail()).contains("was killed");
+    }
+  }
 }
