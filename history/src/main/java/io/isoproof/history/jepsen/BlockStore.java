@@ -1,6 +1,7 @@
 package io.isoproof.history.jepsen;
 
 import io.isoproof.history.codec.ByteReader;
+import io.isoproof.history.storage.ScratchSpace;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.storage.ScratchSpace;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;

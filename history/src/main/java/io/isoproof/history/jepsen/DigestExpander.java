@@ -14,6 +14,7 @@ import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListSum;
 import io.isoproof.history.digest.LongestReads;
+import io.isoproof.history.storage.ScratchSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

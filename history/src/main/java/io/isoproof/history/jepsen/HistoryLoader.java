@@ -1,5 +1,6 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.storage.ScratchSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;

@@ -9,6 +9,7 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.codec.ByteReader;
+import io.isoproof.history.storage.ScratchSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.storage.MappedPageLimiter;
+import io.isoproof.history.storage.ScratchSpace;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

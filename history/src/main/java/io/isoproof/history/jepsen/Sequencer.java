@@ -3,6 +3,7 @@ package io.isoproof.history.jepsen;
 import static io.isoproof.history.jepsen.SyntaxException.createFormatError;
 
 import io.isoproof.history.ControlRecord;
+import io.isoproof.history.storage.ScratchSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

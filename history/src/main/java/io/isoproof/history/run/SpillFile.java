@@ -1,9 +1,11 @@
 package io.isoproof.history.run;
 
 import io.isoproof.history.segment.Segment;
+import io.isoproof.history.storage.ScratchSpace;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,19 @@ final class SpillFile implements AutoCloseable {
   /** This much stays in the heap if it cannot be written, so that a check outlasts a full disk. */
   private static final long MAX_UNWRITTEN_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** The summaries' first ranges stay in the heap, where each takes about 55 bytes. */
+  private static final long MAX_HEAP_RANGE_COUNT = 1 << 19;
+
+  private static final long TABLE_CHUNK_BYTES = 16 << 20;
+
   private final Path directory;
 
   // Unlike a FileChannel, this stays open when a reading thread is interrupted.
   private @Nullable RandomAccessFile file;
   private long byteCount;
   private long unwrittenByteCount;
+  private long rangeCount;
+  private MemorySegment freeTableMemory = MemorySegment.NULL;
 
   SpillFile(Path directory) {
     this.directory = directory;
@@ -36,6 +45,29 @@ final class SpillFile implements AutoCloseable {
   }
 
   synchronized Segment storeSegment(byte[] contents) {
+    Segment segment = storeContents(contents);
+    rangeCount += segment.getSummary().ranges().size();
+    try {
+      return rangeCount <= MAX_HEAP_RANGE_COUNT
+          ? segment
+          : segment.offloadStreamTable(this::allocateTableMemory);
+    } catch (UncheckedIOException _) {
+      // The disk is full, which storeContents tolerates only for a bounded number of segments.
+      return segment;
+    }
+  }
+
+  private MemorySegment allocateTableMemory(long tableBytes) {
+    if (freeTableMemory.byteSize() < tableBytes) {
+      freeTableMemory =
+          new ScratchSpace(directory).allocateMemory(Math.max(tableBytes, TABLE_CHUNK_BYTES));
+    }
+    MemorySegment memory = freeTableMemory.asSlice(0, tableBytes);
+    freeTableMemory = freeTableMemory.asSlice(tableBytes);
+    return memory;
+  }
+
+  private Segment storeContents(byte[] contents) {
     byteCount += contents.length;
     if (byteCount <= MAX_HEAP_BYTES) {
       return Segment.ofArray(contents);

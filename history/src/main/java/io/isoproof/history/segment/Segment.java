@@ -10,8 +10,11 @@ import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.codec.ColumnReader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -42,7 +46,7 @@ public final class Segment {
   private final SegmentBytes bytes;
   private final int length;
   private final SegmentSummary summary;
-  private final long[] invocationEnds;
+  private final LongList invocationEnds;
   private final Map<Section, Extent> extents = new EnumMap<>(Section.class);
 
   private record Extent(int offset, int length) {}
@@ -76,10 +80,38 @@ public final class Segment {
       extents.put(section, new Extent(offset, sectionLength));
       offset += sectionLength;
     }
-    invocationEnds = new long[summary.ranges().size()];
-    for (int index = 0; index < invocationEnds.length && reader.getRemaining() > 0; index++) {
-      invocationEnds[index] = reader.readBoundedLong("invocation end", 2 * Batch.MAX_SEQUENCE);
+    invocationEnds = LongArrayList.wrap(new long[summary.ranges().size()]);
+    for (int index = 0; index < invocationEnds.size() && reader.getRemaining() > 0; index++) {
+      invocationEnds.set(index, reader.readBoundedLong("invocation end", 2 * Batch.MAX_SEQUENCE));
     }
+  }
+
+  private Segment(Segment original, StreamTable table) {
+    name = original.name;
+    bytes = original.bytes;
+    length = original.length;
+    extents.putAll(original.extents);
+    invocationEnds = table.getInvocationEnds();
+    summary =
+        new SegmentSummary(
+            original.summary.rowCount(),
+            original.summary.payloadBytes(),
+            table.getRanges(),
+            table.getPairingBalances(),
+            original.summary.firstSample(),
+            original.summary.lastSamples(),
+            original.summary.handovers());
+  }
+
+  /**
+   * Returns a copy whose values for each stream are not in the heap.
+   *
+   * @param allocator returns memory of a given byte count
+   */
+  public Segment offloadStreamTable(LongFunction<MemorySegment> allocator) {
+    MemorySegment memory =
+        allocator.apply((long) invocationEnds.size() * StreamTable.BYTES_PER_STREAM);
+    return new Segment(this, new StreamTable(summary, invocationEnds, memory));
   }
 
   public static Segment ofArray(byte[] contents) {
@@ -128,7 +160,7 @@ public final class Segment {
 
   /** Returns the highest {@link Batch#getInvocationEnd} among the batches of one stream. */
   public long getInvocationEnd(int streamIndex) {
-    return invocationEnds[streamIndex];
+    return invocationEnds.getLong(streamIndex);
   }
 
   /** Returns the length of each section by name, in file order. */

@@ -2,6 +2,7 @@ package io.isoproof.history.jepsen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.storage.ScratchSpace;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

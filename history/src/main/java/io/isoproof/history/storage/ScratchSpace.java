@@ -1,4 +1,4 @@
-package io.isoproof.history.jepsen;
+package io.isoproof.history.storage;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -14,11 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Provides storage in unlinked files of {@code directory}, which cannot outlive the process. */
-record ScratchSpace(Path directory) {
+public record ScratchSpace(Path directory) {
   private static final int MAX_HEAP_BYTES = 8 << 20;
   private static final int WRITE_BYTES = 128 << 10;
 
-  FileChannel openFile() {
+  public FileChannel openFile() {
     try {
       return FileChannel.open(
           Files.createTempFile(directory, "isoproof-", ".tmp"), READ, WRITE, DELETE_ON_CLOSE);
@@ -30,7 +30,7 @@ record ScratchSpace(Path directory) {
   /**
    * Returns zeroed memory, which is a mapped file if it is large. The garbage collector frees it.
    */
-  MemorySegment allocateMemory(long byteCount) {
+  public MemorySegment allocateMemory(long byteCount) {
     if (byteCount <= MAX_HEAP_BYTES) {
       return MemorySegment.ofArray(new byte[(int) byteCount]);
     }
@@ -46,7 +46,7 @@ record ScratchSpace(Path directory) {
     }
   }
 
-  UncheckedIOException wrapException(IOException exception) {
+  public UncheckedIOException wrapException(IOException exception) {
     return new UncheckedIOException("cannot use a scratch file in " + directory, exception);
   }
 }
