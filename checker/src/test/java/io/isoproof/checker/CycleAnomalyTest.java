@@ -27,6 +27,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CycleAnomalyTest {
   @ParameterizedTest
@@ -219,5 +220,33 @@ class CycleAnomalyTest {
                 .withExtraAnomalyTypes(Set.of(extraType)));
 
     assertThat(result.proofs()).containsOnlyKeys(G_SINGLE_ITEM);
+  }
+
+  @Test
+  void manyProcessCyclesDoNotHideARealtimeCycleThatDecidesAVerdict() {
+    List<String> lines = new ArrayList<>();
+    for (int key = 1000; key < 1500; key++) {
+      Collections.addAll(lines, "p1 a%c1".formatted(key), "p1 r%c".formatted(key));
+    }
+    Collections.addAll(lines, "@0-1 rx1", "@2-3 ax1");
+
+    CheckResult result =
+        Checker.check(Histories.parseHistory(lines.toArray(String[]::new)), Histories.ALL_MODELS);
+
+    assertThat(result.modelVerdicts())
+        .containsEntry(ConsistencyModel.STRONG_SESSION_READ_COMMITTED, Verdict.VALID)
+        .containsEntry(ConsistencyModel.STRONG_READ_COMMITTED, Verdict.INVALID);
+  }
+
+  /** Either order of the two appends to z turns the write skew into G-single. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void violationUnderEveryOrderOfUnreadAppendsDoesNotPass() {
+    CheckResult result =
+        Checker.check(
+            Histories.parseHistory("rx ay1 az1", "ry ax1 az2"),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
+
+    assertThat(result.verdict()).isNotEqualTo(Verdict.VALID);
   }
 }
