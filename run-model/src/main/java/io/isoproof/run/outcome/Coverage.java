@@ -45,7 +45,7 @@ public record Coverage(
     long dueMillis =
         duration.computeJudgedMillis()
             - (duration.stoppedByUser() ? WorkloadTimeline.MIN_OBSERVED_MILLIS : 0);
-    boolean hasStuckFault = RunEvidence.hasFailingFault(workload.log());
+    boolean excusesSkips = RunEvidence.excusesSkips(workload.log());
     long plannedCount = 0;
     SortedMap<String, Long> effectiveCountByKind = new TreeMap<>();
     for (PlannedFault fault : workload.faults()) {
@@ -54,7 +54,7 @@ public record Coverage(
           fault.effective()
               && isUnderLoad(schedule, timeline, duration.actualMillis(), options.timeoutMillis());
       if (schedule.specification().role() == TargetRole.DATABASE
-          && !(fault.skipped() && hasStuckFault)
+          && !(fault.skipped() && excusesSkips)
           && (effective || schedule.startMillis() < dueMillis)) {
         plannedCount += fault.skipped() ? 0 : 1;
         effectiveCountByKind.merge(fault.kind().toString(), effective ? 1L : 0L, Long::sum);
@@ -152,15 +152,15 @@ public record Coverage(
   /**
    * Returns how too few of the whole run's faults took effect, if so.
    *
-   * @param hasStuckFault whether the run fails for a stuck fault, which explains the skips
+   * @param excusesSkips see {@link RunEvidence#excusesSkips}
    */
-  Optional<String> findInsufficientFaults(boolean hasStuckFault) {
+  Optional<String> findInsufficientFaults(boolean excusesSkips) {
     String advice = ". Read each fault's detail in results.json, and run 'isoproof doctor'.";
     long scheduledCount = plannedFaultCount + skippedFaultCount;
     if (scheduledCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
       return Optional.of("Only " + formatFaults() + advice);
     }
-    if (!hasStuckFault
+    if (!excusesSkips
         && 4 * effectiveFaultCount < scheduledCount
         && effectiveFaultCount < SUFFICIENT_EFFECTIVE_FAULT_COUNT) {
       return Optional.of(

@@ -42,9 +42,10 @@ final class CoverageWindows {
     }
     // With an odd count, commits that end before half of the plan could reach a majority.
     // Only a plan that is too short for a report in each half has a single window.
-    count =
-        Math.max(
-            durationMillis < 2 * WorkloadTimeline.MIN_OBSERVED_MILLIS ? 1 : 2, count - count % 2);
+    boolean allowsOneWindow =
+        durationMillis < 2 * WorkloadTimeline.MIN_OBSERVED_MILLIS
+            || workload.log().hasReleasedRules();
+    count = Math.max(allowsOneWindow ? 1 : 2, count - count % 2);
 
     // Each fault is excused in the same proportion.
     double faultWeight = 1 - (double) excusedMillis / Math.max(1, faultMillis);

@@ -57,7 +57,7 @@ public record RunEvidence(
                   .formatted(untested.size(), clusters.size())));
     }
     coverage
-        .findInsufficientFaults(hasFailingFault(log))
+        .findInsufficientFaults(excusesSkips(log))
         .map(Finding::createUnknown)
         .ifPresent(findings::add);
     findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
@@ -70,8 +70,9 @@ public record RunEvidence(
     return fault.state() == FaultState.STUCK && !fault.isStuckOnlyOnLostMachines();
   }
 
-  static boolean hasFailingFault(RunLog log) {
-    return log.getStuckFaults().stream().anyMatch(RunEvidence::failsRun);
+  /** A stuck fault that fails the run explains the skips. Earlier releases had no floor on them. */
+  static boolean excusesSkips(RunLog log) {
+    return log.hasReleasedRules() || log.getStuckFaults().stream().anyMatch(RunEvidence::failsRun);
   }
 
   static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults) {

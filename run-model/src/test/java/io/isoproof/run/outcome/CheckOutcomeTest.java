@@ -589,4 +589,19 @@ class CheckOutcomeTest {
   private static JepsenHistory readHistory(byte[] text) throws IOException {
     return JepsenHistory.readStream(new ByteArrayInputStream(text), new JepsenOptions(null, null));
   }
+
+  @Test
+  void storedRunIsJudgedWithoutTheFloorsThatItsReleaseLacked() {
+    LoggedRun skipping = new LoggedRun("duration=5m");
+    skipping.isSkipped = fault -> fault.startMillis() > 20_000;
+    LoggedRun brief = new LoggedRun("faults=none", "duration=7s");
+    brief.appendsCommit = second -> second < 1;
+    verifyOutcome(skipping, 2, "A run needs a quarter");
+    verifyOutcome(brief, 2, "2 windows");
+
+    for (LoggedRun run : List.of(skipping, brief)) {
+      run.hasRulesVersion = false;
+      verifyPass(run);
+    }
+  }
 }

@@ -39,6 +39,7 @@ final class LoggedRun {
 
   Predicate<ScheduledFault> takesEffect = _ -> true;
   Predicate<ScheduledFault> isSkipped = _ -> false;
+  boolean hasRulesVersion = true;
   String sweepFailure;
   String rereadFailure;
 
@@ -110,7 +111,11 @@ final class LoggedRun {
     records.add(new ControlRecord.SweepEnded(0, 0, sweepFailure));
     records.add(new ControlRecord.RereadsEnded(0, 0, rereadFailure));
     records.addAll(finalRecords);
-    return RunLog.decodeRecords(records.stream().map(ControlRecord::encodeJson).toList());
+    return RunLog.decodeRecords(
+        records.stream()
+            .map(ControlRecord::encodeJson)
+            .map(json -> hasRulesVersion ? json : json.replaceFirst(",\"rulesVersion\":\\d+", ""))
+            .toList());
   }
 
   private int countTransactions(int second) {
