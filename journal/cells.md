@@ -29,8 +29,6 @@ The alternatives below were rejected by reasoning. None was built or measured.
 - A standby copies the outcome but not the results. If the coordinator's machine dies before the root has fetched them, a valid cell became unknown. The standby now checks the sealed history again, and an invalid outcome is kept whatever that check says.
 - A default that always divides 200 agents would refuse a fleet with five recorder machines, which ran before. The default is the first count that can be placed.
 
-## Limits
+## Later changes
 
-A cell whose coordinator's machine is lost before it has placed the cell does not start. Letting the standby plan again is unsafe: two placements can have different recorders, and fencing needs the same ones.
-
-Only the two machines of a cell's coordinators can resume it. If 5% of the machines are lost at random, one of ten cells loses both in about 2.5% of runs.
+At first only the two machines of a cell's coordinators could resume it, and a cell whose first coordinator was lost before it had placed the cell did not start. Now [any machine resumes it](BUG-k4-cell-loses-both-coordinator-machines.md), and [the root places it](BUG-hung-cell-blocks-root.md).

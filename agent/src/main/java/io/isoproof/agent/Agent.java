@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -53,6 +55,7 @@ public final class Agent implements AutoCloseable {
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
           4, Thread.ofPlatform().daemon().name("agent-timer").factory());
+  private final Set<Connection> cellConnections = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   private Agent(
@@ -63,7 +66,8 @@ public final class Agent implements AutoCloseable {
     this.lock = lock;
     this.transport = transport;
     this.service = service;
-    membership = new CellMembership(configuration, service, this::maintainConnection);
+    membership =
+        new CellMembership(configuration, service, this::maintainConnection, this::relayStop);
   }
 
   /**
@@ -216,7 +220,21 @@ public final class Agent implements AutoCloseable {
               : new Register(description.restrictRoles(cell.roles()), cell.runId()),
           REGISTRATION_TIMEOUT);
       LOGGER.info("Connected to coordinator {}", address);
-      connection.awaitClose();
+      if (cell != null) {
+        cellConnections.add(connection);
+      }
+      try {
+        connection.awaitClose();
+      } finally {
+        cellConnections.remove(connection);
+      }
+    }
+  }
+
+  /** The root repeats its request until the cell has ended, so no reply is awaited. */
+  private void relayStop(AgentRequest.RelayStop request) {
+    for (Connection connection : cellConnections) {
+      var _ = connection.sendRequest(request, AgentProtocols.IDLE_TIMEOUT);
     }
   }
 

@@ -6,6 +6,7 @@ import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.agent.os.ProcessTree;
@@ -19,13 +20,31 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The supervisor of a cell's coordinator on this machine, and its run directory. That process
- * outlives a crash of the agent, and holds the secrets for its coordinator's restarts.
+ * outlives a crash of the agent, and holds the secrets for its coordinator's restarts. Not
+ * thread-safe.
  */
-record CellCoordinator(AgentConfiguration configuration, String runId) {
+final class CellCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CellCoordinator.class);
   private static final int MAX_LOG_BYTE_COUNT = 256 << 10;
+
+  private final AgentConfiguration configuration;
+  private final String runId;
+  private Heartbeat heartbeat;
+
+  CellCoordinator(AgentConfiguration configuration, String runId) {
+    this.configuration = configuration;
+    this.runId = runId;
+    heartbeat = new Heartbeat(resolveHeartbeatFile(), System::nanoTime);
+  }
+
+  private Path resolveHeartbeatFile() {
+    return resolveDirectory().resolve(CoordinatorState.HEARTBEAT_FILE);
+  }
 
   private Path resolveDirectory() {
     return configuration.resolveRunDirectory(runId).root().resolve(CoordinatorState.DIRECTORY);
@@ -38,11 +57,14 @@ record CellCoordinator(AgentConfiguration configuration, String runId) {
         .resolve("coordinator.json");
   }
 
-  private Optional<ProcessTree> findRunningProcess() throws IOException {
+  private Optional<ProcessTree> findProcess() throws IOException {
     return Files.exists(resolveProcessFile())
         ? Optional.of(DurableFiles.readJson(resolveProcessFile(), ProcessTree.class))
-            .filter(ProcessTree::isRootAlive)
         : Optional.empty();
+  }
+
+  private Optional<ProcessTree> findRunningProcess() throws IOException {
+    return findProcess().filter(ProcessTree::isRootAlive);
   }
 
   /** Has no effect while the process runs. */
@@ -50,9 +72,12 @@ record CellCoordinator(AgentConfiguration configuration, String runId) {
     if (findRunningProcess().isPresent()) {
       return;
     }
+    killProcess(); // A suspended coordinator outlives its supervisor, and keeps the port.
     Path directory = resolveDirectory();
     Path logFile = new RunDirectory(directory).resolveLog("supervisor");
     Files.createDirectories(logFile.getParent());
+    Files.write(resolveHeartbeatFile(), new byte[0]);
+    heartbeat = new Heartbeat(resolveHeartbeatFile(), System::nanoTime);
     ProcessBuilder builder =
         new ProcessBuilder(
                 Commands.concatenate(
@@ -80,15 +105,20 @@ record CellCoordinator(AgentConfiguration configuration, String runId) {
   }
 
   void killProcess() throws IOException {
-    Optional<ProcessTree> process = findRunningProcess();
+    Optional<ProcessTree> process = findProcess().filter(tree -> !tree.predatesBoot());
     if (process.isPresent()) {
       process.get().kill();
     }
   }
 
+  /** Kills a supervisor that hangs, so that the root can start another. */
   CoordinatorState readState(AgentRequest.GetCoordinatorState request, boolean member)
       throws IOException {
     Path directory = resolveDirectory();
+    if (findRunningProcess().isPresent() && heartbeat.isOverdue()) {
+      LOGGER.warn("Killing the coordinator of run {}, because its supervisor hangs", runId);
+      killProcess();
+    }
     boolean running = findRunningProcess().isPresent();
     String manifest = readText(directory.resolve("run.json"));
     byte[] log = readLog(request.logOffset());

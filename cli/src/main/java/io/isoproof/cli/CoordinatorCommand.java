@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.protocol.CoordinatorLaunch;
+import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.coordinator.host.MachineHost;
 import io.isoproof.coordinator.launch.CellSupervisor;
 import io.isoproof.coordinator.launch.SupervisorProcess;
@@ -46,6 +47,7 @@ final class CoordinatorCommand implements Callable<Integer> {
       throw new BadInputException("expected the plugin's local options on standard input");
     }
     if (supervisesCell) {
+      Heartbeat.startWriting(directory.resolve(CoordinatorState.HEARTBEAT_FILE));
       new CellSupervisor(files, Json.MAPPER.readValue(line, CoordinatorLaunch.class))
           .superviseCell();
       return 0;

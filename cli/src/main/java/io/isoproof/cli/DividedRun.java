@@ -94,7 +94,12 @@ record DividedRun(Path directory, RunManifest manifest) {
     Path cellOutput = outputDirectory == null ? null : resolveCell(outputDirectory, cell);
     String reason =
         "%s has no recorded history. Run 'isoproof fetch %s'.".formatted(cellDirectory, directory);
-    if (RunHistory.isRunDirectory(cellDirectory)) {
+    boolean replacesResults = outputDirectory != null && ReportDirectory.holdsRun(outputDirectory);
+    Optional<String> shortfall =
+        replacesResults ? FetchedCopy.findShortfall(cellDirectory) : Optional.empty();
+    if (shortfall.isPresent()) {
+      reason = shortfall.get();
+    } else if (RunHistory.isRunDirectory(cellDirectory)) {
       HistoryCheck check =
           new HistoryCheck(
               cellDirectory.toString(),
@@ -107,7 +112,7 @@ record DividedRun(Path directory, RunManifest manifest) {
         reason = FileErrors.createBadInput(cellDirectory, exception).getMessage() + ".";
       }
     }
-    if (outputDirectory != null && ReportDirectory.holdsRun(outputDirectory)) {
+    if (outputDirectory != null && replacesResults) {
       return CellResult.readResult(
           cell, new RunFiles(outputDirectory), RunOutcome.Kind.UNKNOWN, reason);
     }

@@ -41,6 +41,7 @@ final class FetchCommand implements Callable<Integer> {
     if (wholeRun.readManifest().usesFleet()) {
       wholeRun.requireInactive();
       try (FleetMaintenance fleet = new FleetMaintenance(wholeRun)) {
+        fleet.locateCellRecorders();
         if (files.readManifest().listCells().isEmpty()) {
           fleet.fetchHistory(files, allCopies);
         } else {

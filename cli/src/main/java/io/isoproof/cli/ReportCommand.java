@@ -56,6 +56,11 @@ final class ReportCommand implements Callable<Integer> {
   }
 
   private int writeRunReport(PrintWriter output) {
+    FetchedCopy.findShortfall(directory)
+        .ifPresent(
+            message -> {
+              throw new BadInputException(message);
+            });
     OutputDirectories.markUnfinished(directory);
     return new HistoryCheck(directory.toString(), directory, OutputFormat.TEXT, output)
         .checkPath(directory, new JepsenOptions(null, null), UnaryOperator.identity());

@@ -192,6 +192,9 @@ public final class MergedReport implements Report {
           DECODER
               .convertValue(runFields, RunFacts.class)
               .describeFacts(describeSweep(), getUnplannedEvents()));
+      if (runFields.hasNonNull("clock-skew-bound")) {
+        facts.merge(RunFacts.CLOCK_SKEW_LABEL, ", each the highest of any cell", String::concat);
+      }
     }
     return facts;
   }

@@ -19,6 +19,8 @@ record RunFacts(
     Coverage coverage,
     List<HealthCheck> health,
     @Nullable SkewBound clockSkewBound) {
+  static final String CLOCK_SKEW_LABEL = "Clock-skew bound";
+
   /** Returns the facts and {@code events} as texts, by their labels. */
   Map<String, String> describeFacts(String sweepDescription, UnplannedEvents events) {
     Map<String, String> facts = new LinkedHashMap<>();
@@ -33,8 +35,7 @@ record RunFacts(
             : Formats.joinNames(
                 health.stream().map(check -> check.name() + " " + check.status()).toList()));
     facts.put(
-        "Clock-skew bound",
-        clockSkewBound == null ? "not measured" : clockSkewBound.formatSummary());
+        CLOCK_SKEW_LABEL, clockSkewBound == null ? "not measured" : clockSkewBound.formatSummary());
     facts.putAll(events.describeEvents());
     return facts;
   }

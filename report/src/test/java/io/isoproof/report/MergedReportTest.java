@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.log.FaultRecord;
@@ -23,6 +24,7 @@ import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -41,6 +43,7 @@ class MergedReportTest {
 
   @TempDir private Path directory;
   private Integer maxLostCount;
+  private RunManifest manifest;
 
   /** What the subdirectory of a cell holds. */
   enum CellState {
@@ -226,12 +229,31 @@ class MergedReportTest {
     assertThat(result.reason()).contains("had found G1a.", "may be stuck there: pause c2n1.");
   }
 
+  @Test
+  void medianOfTheClockSkewBoundIsLabelledAsTheHighestCells() throws IOException {
+    mergeCells(CellState.VALID, CellState.VALID);
+    RunFiles run = new RunFiles(directory);
+    List<CellResult> cells = new ArrayList<>();
+    for (Cell cell : manifest.listCells()) {
+      CellResult result = CellResult.readResult(cell, run);
+      ((ObjectNode) result.results())
+          .putObject("clock-skew-bound")
+          .put("median-micros", 1_000 * (cells.size() + 1))
+          .put("max-micros", 5_000);
+      cells.add(result);
+    }
+
+    assertThat(new MergedReport("my run", manifest, cells).describeRun())
+        .containsEntry(
+            "Clock-skew bound", "median 2.00 ms, widest 5.00 ms, each the highest of any cell");
+  }
+
   private MergedReport mergeCells(CellState... states) throws IOException {
     List<Cell> cells =
         IntStream.rangeClosed(1, states.length)
             .mapToObj(n -> new Cell("cell" + n, "id" + n, n - 1, 1, List.of(), List.of("a" + n)))
             .toList();
-    RunManifest manifest =
+    manifest =
         new RunManifest(
             "id",
             RunFixture.createConfiguration("nightly", 60, null, maxLostCount),

@@ -9,17 +9,22 @@ import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +71,40 @@ class CellCommandsTest {
 
     DurableFiles.deleteRecursively(run.resolve("cells/cell2/recorders"));
     runCommand(1, "report", run);
+  }
+
+  @Test
+  void reportOfAnIncompleteCopyKeepsTheResultsOfTheWholeHistory() throws Exception {
+    Path run = createRun("valid", "stale-cluster");
+    runCommand(1, "report", run);
+    RunFiles cell = new RunFiles(run.resolve("cells/cell2"));
+    RunManifest local = cell.readManifest();
+    var fleet = new LocalSettings.FleetSection(List.of("127.0.0.1:1"), null, 1, Duration.ZERO);
+    RunManifest manifest =
+        new RunManifest(
+            local.runId(),
+            local.configuration(),
+            new LocalSettings(List.of(), Map.of(), null, List.of(), Map.of(), false, fleet, 0),
+            "127.0.0.1:1",
+            null,
+            false);
+    cell.writeManifest(manifest);
+    cell.writeStatus(
+        RunStatus.createIdle(manifest, new RunOutcome(RunOutcome.Kind.INVALID, "", List.of("r1"))));
+    try (Stream<Path> files = Files.walk(cell.directory().resolve("recorders"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.size(file) > 4_096) {
+          Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
+        }
+      }
+    }
+    assertThat(RunHistory.findGaps(cell.directory())).isNotEmpty();
+    String results = Files.readString(cell.directory().resolve("results.json"));
+
+    runCommand(1, "report", run);
+    assertThat(runCommand(254, "report", cell.directory())).contains("isoproof fetch");
+
+    assertThat(cell.directory().resolve("results.json")).hasContent(results);
   }
 
   private Path createRun(String... archiveNames) throws IOException {

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs with cells, on agents that are separate processes with the default roles. */
 class CellRunTest {
   private static final int PORTS_PER_AGENT = 30;
-  private static final int MAX_AGENT_COUNT = 3;
+  private static final int MAX_AGENT_COUNT = 6;
 
   @TempDir Path directory;
   private PortReservation ports;
@@ -52,13 +52,19 @@ class CellRunTest {
   }
 
   private void startAgents(int... numbers) throws IOException {
-    Files.writeString(directory.resolve("agent.yaml"), "plugin-jars: " + pluginJars);
+    startAgents("", numbers);
+  }
+
+  private void startAgents(String settings, int... numbers) throws IOException {
     for (int number : numbers) {
+      Files.writeString(
+          directory.resolve("agent" + number + ".yaml"),
+          "plugin-jars: " + pluginJars + "\n" + settings);
       ProcessBuilder builder =
           IsoproofProcess.createBuilder(
               "agent",
               "--coordinator=" + roots,
-              "--configuration=agent.yaml",
+              "--configuration=agent" + number + ".yaml",
               "--credentials=credentials",
               "--directory=" + directory.resolve("agent" + number),
               "--name=agent" + number,
@@ -147,6 +153,52 @@ class CellRunTest {
       IsoproofProcess.waitUntil(
           "agent" + number + " has no process but itself",
           () -> TestRun.listMarkedProcesses(directory.resolve("agent" + number)).size() == 1);
+    }
+  }
+
+  /** Returns the coordinator {@code index} of {@code cell} and its supervisor. */
+  private List<ProcessHandle> listCoordinatorProcesses(Cell cell, int index) throws IOException {
+    return TestRun.listMarkedProcesses(directory.resolve(cell.coordinators().get(index).agent()))
+        .stream()
+        .filter(process -> TestRun.readProcessFile(process, "cmdline").contains("Main coordinator"))
+        .toList();
+  }
+
+  @ExtendedTest
+  @Test
+  void cellThatLosesBothCoordinatorMachinesDeliversItsProofs() throws Exception {
+    startAgents(1, 2);
+    startAgents("roles: [checker]", 3, 4, 5, 6);
+    try (TestRun run =
+        startRun("run", 6, 2, "--set=database.cluster-options={c1: {bug: stale-read}}")) {
+      awaitCommitsInAllCells(run);
+      RunFiles cell = resolveCell(run, 0);
+      awaitStatus(cell, "an anomaly is proven", status -> !status.anomalyTypes().isEmpty());
+      for (var coordinator : listCells(run).getFirst().coordinators()) {
+        TestRun.killMarkedProcesses(directory.resolve(coordinator.agent()));
+      }
+      run.requestStop();
+      run.awaitExit(1);
+      assertThat(cell.directory().resolve(readResults(cell).at("/clusters/0/proofs/0").asText()))
+          .isRegularFile();
+      awaitIdleAgents(1, 2);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void suspendedCoordinatorOfACellWithOneAgentIsReplaced() throws Exception {
+    startAgents(1, 2);
+    try (TestRun run = startRun("run", 2, 2)) {
+      awaitCommitsInAllCells(run);
+      List<ProcessHandle> coordinator = listCoordinatorProcesses(listCells(run).getFirst(), 0);
+      assertThat(coordinator).hasSize(2);
+      TestRun.sendSignal("STOP", coordinator);
+      awaitStatus(resolveCell(run, 0), "a takeover", status -> status.epoch() > 1);
+      awaitCommits(List.of(resolveCell(run, 0)));
+      run.requestStop();
+      run.awaitExit(0);
+      awaitIdleAgents(1, 2);
     }
   }
 
@@ -289,13 +341,7 @@ class CellRunTest {
           resolveCoordinator(cell, 1),
           "the cell's standby follows it",
           status -> status.sample() != null);
-      List<ProcessHandle> coordinator =
-          TestRun.listMarkedProcesses(directory.resolve(cell.coordinators().getFirst().agent()))
-              .stream()
-              .filter(
-                  process ->
-                      TestRun.readProcessFile(process, "cmdline").contains("Main coordinator"))
-              .toList();
+      List<ProcessHandle> coordinator = listCoordinatorProcesses(cell, 0);
       assertThat(coordinator).hasSize(2);
       TestRun.killMarkedProcesses(root.getDirectory());
       TestRun.sendSignal("STOP", coordinator);

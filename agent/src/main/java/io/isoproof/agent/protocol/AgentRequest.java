@@ -77,7 +77,7 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /**
    * Starts or resumes the coordinator of the agent's cell, unless it is running.
    *
-   * @param manifest the run to start. The agent replaces its paths with its own
+   * @param manifest the run to start or resume. The agent replaces its paths with its own
    * @param secrets the options of scope SECRET, which are never stored
    * @param finishRequested whether the workload is to end at once, as for {@code isoproof heal}
    */
@@ -89,6 +89,18 @@ public sealed interface AgentRequest<R> extends Request<R> {
       return "StartCoordinator[runId=" + runId + "]";
     }
   }
+
+  /**
+   * Makes an agent of the cell with {@code runId} also dial those {@code addresses} that are new.
+   */
+  record AddCoordinators(String runId, List<String> addresses) implements CellRequest<Void> {}
+
+  /**
+   * Is passed on to the cell's connected coordinators, which end the workload.
+   *
+   * @param byUser false if the run's processes died, so that the cell is judged on its whole plan
+   */
+  record RelayStop(String runId, boolean byUser) implements CellRequest<Void> {}
 
   /** Returns what is new since the sender's last {@link CoordinatorState} of that run. */
   record GetCoordinatorState(String runId, long logOffset, int manifestHashCode)

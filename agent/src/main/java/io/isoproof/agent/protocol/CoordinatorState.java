@@ -23,4 +23,7 @@ public record CoordinatorState(
     long logOffset) {
   /** The coordinator's run directory, relative to the agent's directory of the cell's run. */
   public static final String DIRECTORY = "coordinator";
+
+  /** The heartbeat of the coordinator's supervisor, relative to {@link #DIRECTORY}. */
+  public static final String HEARTBEAT_FILE = "supervisor.heartbeat";
 }

@@ -2,22 +2,26 @@ package io.isoproof.coordinator.cell;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
+import io.isoproof.report.ResultsJson;
 import io.isoproof.run.config.CellConfiguration;
 import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.state.RunDescription;
+import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,99 +33,162 @@ final class CellDirectory {
   /** The agents dial their cell before its coordinator starts, so one that takes longer is lost. */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final String STAGING_DIRECTORY = "results.partial";
+
   private final Cell cell;
   private final RunFiles files;
-  private final RunManifest initialManifest;
+  private final LocalSettings.FleetSection rootFleet;
+  private final TestConfiguration configuration;
   private @Nullable Placement placement;
 
   CellDirectory(RunFiles root, RunManifest rootManifest, Cell cell) throws IOException {
     this.cell = cell;
     files = root.resolveCell(cell);
-    Duration agentTimeout = rootManifest.configuration().timeouts().agent();
-    initialManifest =
+    rootFleet = requireNonNull(rootManifest.localSettings().fleet());
+    configuration =
+        new CellConfiguration(
+                rootManifest.configuration(),
+                cell.firstClusterIndex(),
+                cell.clusterCount(),
+                cell.agents())
+            .createConfiguration();
+    if (files.hasManifest()) {
+      placement = files.readManifest().placement();
+    } else {
+      placement = cell.placement();
+      Files.createDirectories(files.directory());
+      writeManifest(placement);
+    }
+  }
+
+  private void writeManifest(@Nullable Placement newPlacement) throws IOException {
+    List<String> addresses = cell.listCoordinatorAddresses();
+    files.writeManifest(
         new RunManifest(
             cell.runId(),
-            new CellConfiguration(
-                    rootManifest.configuration(),
-                    cell.firstClusterIndex(),
-                    cell.clusterCount(),
-                    cell.agents())
-                .createConfiguration(),
-            new LocalSettings(
-                List.of(),
-                Map.of(),
-                null,
-                List.of(),
-                Map.of(),
-                false,
-                new LocalSettings.FleetSection(
-                    cell.listCoordinatorAddresses(),
-                    requireNonNull(rootManifest.localSettings().fleet()).credentialsDirectory(),
-                    cell.agents().size() + cell.missingAgentCount(),
-                    agentTimeout.compareTo(JOIN_TIMEOUT) > 0 ? agentTimeout : JOIN_TIMEOUT),
-                0),
-            cell.listCoordinatorAddresses().getFirst(),
-            null,
-            false);
-    if (!files.hasManifest()) {
-      Files.createDirectories(files.directory());
-      files.writeManifest(initialManifest);
-    }
+            configuration,
+            createSettings(addresses),
+            addresses.getFirst(),
+            newPlacement,
+            false));
+  }
+
+  private LocalSettings createSettings(List<String> coordinatorAddresses) {
+    Duration agentTimeout = configuration.timeouts().agent();
+    return new LocalSettings(
+        List.of(),
+        Map.of(),
+        null,
+        List.of(),
+        Map.of(),
+        false,
+        new LocalSettings.FleetSection(
+            coordinatorAddresses,
+            rootFleet.credentialsDirectory(),
+            cell.agents().size() + cell.missingAgentCount(),
+            agentTimeout.compareTo(JOIN_TIMEOUT) > 0 ? agentTimeout : JOIN_TIMEOUT),
+        0);
   }
 
   RunFiles getFiles() {
     return files;
   }
 
-  /** Returns the manifest with which the cell's coordinator {@code index} starts. */
-  RunManifest createManifest(int index) {
+  /** Returns the manifest with which the planned coordinator {@code index} starts a new cell. */
+  RunManifest createFirstManifest(int index) {
+    List<String> addresses = cell.listCoordinatorAddresses();
     return new RunManifest(
         cell.runId(),
-        initialManifest.configuration(),
-        initialManifest.localSettings(),
-        cell.listCoordinatorAddresses().get(index),
+        configuration,
+        createSettings(addresses),
+        addresses.get(index),
         null,
-        index > 0);
+        index > 0,
+        index > 0 ? null : cell.placement());
+  }
+
+  /** Returns the manifest with which the one of {@code addresses} at {@code address} resumes. */
+  RunManifest createSuccessorManifest(String address, List<String> addresses) {
+    return new RunManifest(
+        cell.runId(),
+        configuration,
+        createSettings(addresses),
+        address,
+        requireNonNull(placement),
+        false);
+  }
+
+  boolean hasPlacement() {
+    return placement != null;
   }
 
   RunStatus readStatus() throws IOException {
-    return files.readStatus().orElse(RunStatus.createIdle(initialManifest, null));
+    return files.readStatus().orElse(RunStatus.createIdle(createFirstManifest(0), null));
   }
 
   void updatePlacement(Placement known) throws IOException {
     Placement merged =
         placement == null ? known : placement.mergeRecorders(known.toRecorderPlacement());
     if (!merged.equals(placement)) {
-      files.writeManifest(
-          initialManifest.withRun(
-              new RunDescription(cell.runId(), initialManifest.configuration(), merged)));
+      writeManifest(merged);
       placement = merged;
     }
   }
 
-  void deleteResults() throws IOException {
-    for (String path : CheckerSupervisor.RESULT_PATHS) {
-      DurableFiles.deleteRecursively(files.directory().resolve(path));
+  /** Returns whether results.json has the outcome {@code kind}, and each of its proofs is here. */
+  boolean hasResults(RunOutcome.Kind kind) {
+    try {
+      JsonNode results =
+          ResultsJson.readWithoutProofs(files.directory().resolve(ResultsJson.FILE_NAME));
+      return results.path("outcome").asText().equals(Keywords.formatKeyword(kind))
+          && results
+              .path(ResultsJson.PROOF_FILES_FIELD)
+              .propertyStream()
+              .allMatch(proof -> Files.exists(files.directory().resolve(proof.getKey())));
+    } catch (IOException _) {
+      return false;
     }
   }
 
-  boolean hasResults() {
-    return Files.exists(files.directory().resolve("results.json"));
-  }
-
-  /** Copies the results and the logs from the coordinator on {@code agent}. Logs may be missing. */
+  /**
+   * Copies the results and the logs from the coordinator on {@code agent}. Logs may be missing, and
+   * earlier results stay until {@link #installResults}.
+   */
   CompletableFuture<Void> fetchFiles(AgentSession agent) {
+    Path staging = files.directory().resolve(STAGING_DIRECTORY);
+    try {
+      DurableFiles.deleteRecursively(staging);
+      Files.createDirectory(staging);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     return CompletableFuture.allOf(
         CompletableFuture.allOf(
             CheckerSupervisor.RESULT_PATHS.stream()
-                .map(path -> fetchPath(agent, path))
+                .map(path -> fetchPath(agent, path, staging))
                 .toArray(CompletableFuture<?>[]::new)),
-        fetchPath(agent, "logs").exceptionally(_ -> 0L));
+        fetchPath(agent, "logs", files.directory()).exceptionally(_ -> 0L));
   }
 
-  private CompletableFuture<Long> fetchPath(AgentSession agent, String path) {
+  private CompletableFuture<Long> fetchPath(AgentSession agent, String path, Path directory) {
     return agent.fetchFiles(
-        cell.runId(), CoordinatorState.DIRECTORY + "/" + path, files.directory().resolve(path));
+        cell.runId(), CoordinatorState.DIRECTORY + "/" + path, directory.resolve(path));
+  }
+
+  /** Replaces the results with those of the last {@link #fetchFiles}, if it has found any. */
+  void installResults() throws IOException {
+    Path staging = files.directory().resolve(STAGING_DIRECTORY);
+    if (Files.exists(staging.resolve(ResultsJson.FILE_NAME))) {
+      for (String path : CheckerSupervisor.RESULT_PATHS) {
+        DurableFiles.deleteRecursively(files.directory().resolve(path));
+      }
+      for (String path : CheckerSupervisor.RESULT_PATHS.reversed()) {
+        if (Files.exists(staging.resolve(path))) {
+          Files.move(staging.resolve(path), files.directory().resolve(path));
+        }
+      }
+    }
+    DurableFiles.deleteRecursively(staging);
   }
 
   /** Returns {@code status} as that of a finished run, or of a running one without an outcome. */

@@ -33,9 +33,12 @@ public record CellPlanner(RunManifest manifest, List<AgentDescription> agents, i
    * One cell, as its coordinator will find it.
    *
    * @param agents with the roles that they offer in the cell
-   * @param placement what that coordinator plans if all of them join
    */
-  record PlannedCell(Cell cell, List<AgentDescription> agents, Placement placement) {}
+  record PlannedCell(Cell cell, List<AgentDescription> agents) {
+    Placement placement() {
+      return requireNonNull(cell.placement());
+    }
+  }
 
   /** Returns {@code fleet.cells}, or the count that {@code agentCount} and the rate call for. */
   public static int estimateCellCount(RunManifest manifest, int agentCount) {
@@ -150,10 +153,10 @@ public record CellPlanner(RunManifest manifest, List<AgentDescription> agents, i
                 part.clusterCount(),
                 coordinators.stream().map(CellPlanner::locateCoordinator).toList(),
                 part.agents(),
-                allowance),
-            members,
-            new PlacementPlanner(configuration, members, allowance)
-                .planPlacement(true, portsPerNode));
+                allowance,
+                new PlacementPlanner(configuration, members, allowance)
+                    .planPlacement(true, portsPerNode)),
+            members);
       } catch (ConfigurationException e) {
         if (allowance == missingAgentCount) {
           throw new ConfigurationException(
@@ -165,7 +168,7 @@ public record CellPlanner(RunManifest manifest, List<AgentDescription> agents, i
     }
   }
 
-  private static Placement.Location locateCoordinator(AgentDescription agent) {
+  static Placement.Location locateCoordinator(AgentDescription agent) {
     return new Placement.Location(
         TestConfiguration.COORDINATOR_NAME,
         agent.name(),

@@ -1,12 +1,9 @@
 package io.isoproof.coordinator.cell;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.run.CoordinatorHost;
-import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
@@ -52,9 +49,8 @@ public final class RootCoordinator {
     this.fleet = fleet;
     this.host = host;
     manifest = host.getManifest();
-    LocalSettings.FleetSection section = requireNonNull(manifest.localSettings().fleet());
     for (Cell cell : manifest.listCells()) {
-      cells.add(new CellFollower(loop, fleet, host, cell, section.joinTimeout()));
+      cells.add(new CellFollower(loop, fleet, host, cell));
     }
     lastAnswerRunningMillis = loop.getRunningMillis();
   }
@@ -68,7 +64,7 @@ public final class RootCoordinator {
     return secrets;
   }
 
-  /** Returns when every cell has a result or has lost its coordinators. */
+  /** Returns when every cell has a result or has no machine left that can finish it. */
   public RunOutcome finishRun() {
     manifest.listCells().forEach(this::printCell);
     do {
@@ -138,11 +134,14 @@ public final class RootCoordinator {
     }
   }
 
-  /** The agents of an unsealed cell stay in it, so that {@code isoproof heal} can resume it. */
+  /**
+   * The agents of a cell without a final result stay in it, so that {@code isoproof heal} can
+   * resume it.
+   */
   private void dissolveCells() {
     List<CompletableFuture<Void>> replies =
         cells.stream()
-            .filter(cell -> !requireNonNull(cell.getStatus().outcome()).lacksSealedHistory())
+            .filter(CellFollower::hasFinalResult)
             .map(CellFollower::getCell)
             .flatMap(
                 cell ->

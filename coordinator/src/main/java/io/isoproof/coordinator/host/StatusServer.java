@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.host;
 
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.status.StatusRequest;
@@ -25,7 +26,7 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
   private static final Protocol PROTOCOL =
       new Protocol(
           AgentProtocols.SCOPE,
-          List.of(CoordinatorRequest.class, StatusRequest.class),
+          List.of(CoordinatorRequest.class, StatusRequest.class, AgentRequest.RelayStop.class),
           AgentProtocols.IDLE_TIMEOUT);
 
   private final RunFiles files;
@@ -81,13 +82,12 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
         yield status;
       }
       case StatusRequest.StopCell(String runId, boolean byUser) -> {
-        requireRun(runId);
-        if (byUser) {
-          files.requestStop();
-        } else {
-          files.requestFinish();
-        }
+        stopCell(runId, byUser);
         yield status;
+      }
+      case AgentRequest.RelayStop(String runId, boolean byUser) -> {
+        stopCell(runId, byUser);
+        yield null;
       }
       case CoordinatorRequest.Register register when register.cellRunId() != null -> {
         requireRun(register.cellRunId());
@@ -95,6 +95,15 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
       }
       default -> fleet.onRequest(connection, request);
     };
+  }
+
+  private void stopCell(String runId, boolean byUser) throws IOException {
+    requireRun(runId);
+    if (byUser) {
+      files.requestStop();
+    } else {
+      files.requestFinish();
+    }
   }
 
   private void requireRun(String runId) throws IOException {

@@ -10,6 +10,8 @@ import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Placement;
+import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -30,11 +32,7 @@ import java.util.stream.Stream;
 public record CellSupervisor(RunFiles files, CoordinatorLaunch launch) {
   /** Starts or resumes the cell's run, and returns when its status has an outcome. */
   public void superviseCell() throws IOException, InterruptedException {
-    RunManifest manifest =
-        files.hasManifest()
-            ? files.readManifest()
-            : Json.MAPPER.treeToValue(launch.request().manifest(), RunManifest.class);
-    manifest = applyAgentSettings(manifest);
+    RunManifest manifest = applyAgentSettings(readManifest());
     files.writeManifest(manifest);
     if (launch.request().finishRequested()) {
       files.requestFinish();
@@ -44,6 +42,18 @@ public record CellSupervisor(RunFiles files, CoordinatorLaunch launch) {
     } catch (ConfigurationException e) {
       files.writeStatus(RunStatus.createIdle(manifest, RunOutcome.createBadInput(e)));
     }
+  }
+
+  /** Returns the root's manifest, with the replacements of recorders that this machine knows. */
+  private RunManifest readManifest() throws IOException {
+    Placement stored = files.hasManifest() ? files.readManifest().placement() : null;
+    RunManifest manifest = Json.MAPPER.treeToValue(launch.request().manifest(), RunManifest.class);
+    if (stored == null) {
+      return manifest;
+    }
+    return manifest.placement() == null
+        ? manifest.withRun(new RunDescription(manifest.runId(), manifest.configuration(), stored))
+        : manifest.mergeRecorders(stored.toRecorderPlacement());
   }
 
   private RunManifest applyAgentSettings(RunManifest manifest) {
@@ -66,7 +76,8 @@ public record CellSupervisor(RunFiles files, CoordinatorLaunch launch) {
             0),
         manifest.listenAddress(),
         manifest.placement(),
-        manifest.standby());
+        manifest.standby(),
+        manifest.plannedPlacement());
   }
 
   /** Returns the options that are not stored: the agent's local ones, and the secrets. */

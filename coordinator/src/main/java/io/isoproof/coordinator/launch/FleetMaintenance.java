@@ -3,6 +3,7 @@ package io.isoproof.coordinator.launch;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.coordinator.cell.CellPlacementQuery;
 import io.isoproof.coordinator.cell.CellRelease;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -83,6 +84,11 @@ public final class FleetMaintenance implements AutoCloseable {
         // No coordinator is active at this address.
       }
     }
+  }
+
+  /** Precedes {@link #fetchHistory} for the cells of this run, if it has any. */
+  public void locateCellRecorders() throws IOException {
+    new CellPlacementQuery(loop, fleet, files).updatePlacements();
   }
 
   /**

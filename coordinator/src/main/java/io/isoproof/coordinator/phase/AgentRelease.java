@@ -22,12 +22,20 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
    *
    * @param openFaults the faults of the run's last status
    * @param awaitsHeal whether the run ended unsealed, and so left its nodes running
-   * @return a message for each fault that may remain
+   * @return a message for each fault that may remain, and for each agent that did not answer
    */
   public List<String> releaseAgents(List<FaultRecord> openFaults, boolean awaitsHeal) {
     LocalSettings.FleetSection section = Objects.requireNonNull(manifest.localSettings().fleet());
+    Placement placement = manifest.placement();
     List<String> requiredAgents =
-        openFaults.stream().flatMap(fault -> fault.agents().stream()).distinct().toList();
+        Stream.concat(
+                openFaults.stream().flatMap(fault -> fault.agents().stream()),
+                Stream.ofNullable(placement)
+                    .flatMap(
+                        known -> Stream.concat(known.recorders().stream(), known.nodes().stream()))
+                    .map(Placement.Location::agent))
+            .distinct()
+            .toList();
     loop.runUntil(
         () ->
             fleet.listConnectedAgents().size() >= section.agentCount()
@@ -37,7 +45,6 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
         fleet.listConnectedAgents().stream()
             .filter(agent -> agent.servesRun(manifest.runId()))
             .toList();
-    Placement placement = manifest.placement();
     TestConfiguration.DatabaseSection database = manifest.configuration().database();
     if (placement != null && (!serving.isEmpty() || awaitsHeal || database.leaveRunning())) {
       fleet.resumeEndedRun();
@@ -54,6 +61,16 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
             requiredAgents.stream().filter(agent -> !isConnected(agent)),
             serving.stream().filter(agent -> !agent.isReady()).map(AgentSession::getName))
         .forEach(agent -> problems.add(Fleet.describeMissingAgent(agent, openFaults)));
+    // The placement does not name the agents that have only workers, checkers or their faults.
+    long unnamedCount =
+        section.agentCount()
+            - fleet.listConnectedAgents().size()
+            - requiredAgents.stream().filter(agent -> !isConnected(agent)).count();
+    if (placement != null && unnamedCount > 0) {
+      problems.add(
+          "%d of the %d fleet.agents did not connect, and may have faults or processes of the run."
+              .formatted(unnamedCount, section.agentCount()));
+    }
     problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
     return problems;
   }

@@ -57,6 +57,10 @@ record RunPlanner(
                 messageSink.accept(
                     "warning: agent %s has version %s, and this coordinator has %s"
                         .formatted(agent.name(), agent.version(), Machine.VERSION)));
+    if (manifest.plannedPlacement() != null) {
+      return new RunDescription(
+          manifest.runId(), manifest.configuration(), manifest.plannedPlacement());
+    }
     CellPlanner cellPlanner = new CellPlanner(manifest, agents, portsPerNode);
     int cellCount = cellPlanner.countCells();
     if (cellCount > 1) {

@@ -62,7 +62,12 @@ public final class CheckerSupervisor {
       Throttle resendThrottle,
       CompletableFuture<Optional<CheckerMessage>> answer) {}
 
-  CheckerSupervisor(RunContext context, RecorderSupervisor recorders, ExitMonitor exitMonitor) {
+  CheckerSupervisor(
+      RunContext context,
+      RecorderSupervisor recorders,
+      ExitMonitor exitMonitor,
+      List<String> provenTypes) {
+    anomalyTypes.addAll(provenTypes);
     this.context = context;
     this.recorders = recorders;
     pool = new CheckerPool(context, exitMonitor);
@@ -93,6 +98,9 @@ public final class CheckerSupervisor {
   private void recordAnomaly(String type) {
     if (anomalyTypes.add(type)) {
       context.printMessage("anomaly proven: " + type);
+      context
+          .log()
+          .appendRecord(new ControlRecord.AnomalyAnnounced(context.getWallTimeMillis(), type));
     }
   }
 

@@ -30,7 +30,9 @@ public record Supervisors(
     var nodes = new NodeSupervisor(context, predecessorLog, sampler::getElapsedMillis);
     var workers =
         new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());
-    var checker = new CheckerSupervisor(context, recorders, exitMonitor);
+    var checker =
+        new CheckerSupervisor(
+            context, recorders, exitMonitor, predecessorLog.getAnnouncedAnomalyTypes());
     var faults =
         new FaultScheduler(
             context,

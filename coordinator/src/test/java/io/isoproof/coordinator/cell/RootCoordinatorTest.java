@@ -11,13 +11,16 @@ import io.isoproof.coordinator.fleet.AgentConnection;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Scheduler;
+import io.isoproof.coordinator.phase.AgentRelease;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.config.LocalSettings;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
@@ -31,14 +34,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a root in virtual time, with two cells whose coordinators are models. */
 class RootCoordinatorTest {
@@ -50,7 +58,19 @@ class RootCoordinatorTest {
   private final Fleet fleet = new Fleet(loop, _ -> {});
   private final Map<String, FakeAgent> agents = new LinkedHashMap<>();
   private final List<AgentDescription> descriptions = new ArrayList<>();
+  private final Map<String, FakeCell> cellsByRunId = new HashMap<>();
+  private final List<String> messages = new ArrayList<>();
   private RunManifest manifest;
+  private long stopMillis = Long.MAX_VALUE;
+  private boolean isHeal;
+  private RunOutcome runOutcome;
+
+  /** What the recorders of a cell keep. */
+  private final class FakeCell {
+    final long startMillis = loop.getClockMillis();
+    long endMillis = startMillis + CELL_DURATION_MILLIS;
+    int epoch;
+  }
 
   private static final class VirtualScheduler implements Scheduler {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -86,17 +106,31 @@ class RootCoordinatorTest {
     }
   }
 
-  /** An agent whose coordinator ends with {@code kind}. Only an active one has results. */
+  /**
+   * An agent whose coordinator ends with {@code kind}. Only an active one has results, and a
+   * standby never takes over.
+   */
   private final class FakeAgent implements AgentConnection {
     long outageStartMillis = Long.MAX_VALUE;
     long outageEndMillis = Long.MAX_VALUE;
     Kind kind = Kind.VALID;
     Kind kindAfterResumption = Kind.VALID;
+    List<String> completeRecorders = List.of("r1");
     boolean writesResults = true;
+    boolean writesProofs = true;
+    boolean writesOutcome = true;
+    boolean hasPlugin = true;
     boolean connected = true;
+
+    /** How long each coordinator runs until it is killed. */
+    long lifetimeMillis = Integer.MAX_VALUE;
+
     int startCount;
-    private RunManifest cellManifest;
-    private long endMillis;
+    List<String> addedAddresses = List.of();
+    RunManifest cellManifest;
+    private FakeCell cell;
+    private long startMillis;
+    private int epoch;
 
     @Override
     public boolean isOpen() {
@@ -109,53 +143,112 @@ class RootCoordinatorTest {
       if (loop.getClockMillis() >= outageStartMillis && loop.getClockMillis() < outageEndMillis) {
         return CompletableFuture.failedFuture(new IOException("no route"));
       }
-      if (request instanceof AgentRequest.EndCellRun) {
-        return CompletableFuture.completedFuture((R) List.of());
+      Object reply = null;
+      switch (request) {
+        case AgentRequest.EndCellRun _ -> reply = List.of();
+        case AgentRequest.GetCoordinatorState _ -> reply = createState();
+        case AgentRequest.StartCoordinator start -> startCoordinator(start);
+        case AgentRequest.AddCoordinators added -> addedAddresses = added.addresses();
+        case AgentRequest.RelayStop stop ->
+            Optional.ofNullable(cellsByRunId.get(stop.runId()))
+                .ifPresent(
+                    found -> found.endMillis = Math.min(found.endMillis, loop.getClockMillis()));
+        default -> {}
       }
-      if (request instanceof AgentRequest.StartCoordinator start) {
-        startCount++;
-        endMillis = loop.getClockMillis() + CELL_DURATION_MILLIS;
-        cellManifest = Json.MAPPER.convertValue(start.manifest(), RunManifest.class);
-      }
-      return CompletableFuture.completedFuture(
-          request instanceof AgentRequest.GetCoordinatorState ? (R) createState() : null);
+      return CompletableFuture.completedFuture((R) reply);
+    }
+
+    private void startCoordinator(AgentRequest.StartCoordinator request) {
+      startCount++;
+      startMillis = loop.getClockMillis();
+      cellManifest = Json.MAPPER.convertValue(request.manifest(), RunManifest.class);
+      cell = cellsByRunId.computeIfAbsent(request.runId(), _ -> new FakeCell());
+      epoch = cellManifest.standby() || !hasPlugin ? cell.epoch : ++cell.epoch;
+    }
+
+    private long getEndMillis() {
+      return Math.max(cell.endMillis, startMillis + 2_000);
+    }
+
+    private Kind getKind() {
+      return cellManifest.placement() == null ? kind : kindAfterResumption;
+    }
+
+    private boolean hasFinished() {
+      return getEndMillis() <= Math.min(loop.getClockMillis(), startMillis + lifetimeMillis);
     }
 
     private boolean hasResults() {
-      return writesResults && (!cellManifest.standby() || startCount > 1);
+      return hasPlugin && writesResults && !cellManifest.standby() && hasFinished();
     }
 
     private CoordinatorState createState() {
       if (startCount == 0) {
         return new CoordinatorState(true, false, "/cell", null, null, false, "", 0);
       }
-      boolean running = loop.getClockMillis() < endMillis;
-      RunManifest placed =
-          cellManifest.withRun(
-              new RunDescription(
-                  cellManifest.runId(),
-                  cellManifest.configuration(),
-                  new Placement(List.of(), List.of())));
+      if (!hasPlugin) {
+        RunOutcome refusal = new RunOutcome(Kind.BAD_INPUT, "unknown plugin");
+        return createState(false, cellManifest, RunStatus.createIdle(cellManifest, refusal));
+      }
+      if (epoch == 0) {
+        return createState(true, cellManifest, RunStatus.createIdle(cellManifest, null));
+      }
+      long exitMillis = Math.min(getEndMillis(), startMillis + lifetimeMillis);
       RunOutcome outcome =
-          new RunOutcome(startCount > 1 ? kindAfterResumption : kind, "", List.of("r1"));
+          hasFinished() && writesOutcome ? new RunOutcome(getKind(), "", completeRecorders) : null;
+      Placement placement =
+          manifest.listCells().stream()
+              .filter(other -> other.runId().equals(cellManifest.runId()))
+              .findFirst()
+              .orElseThrow()
+              .placement();
+      return createState(
+          loop.getClockMillis() < exitMillis,
+          cellManifest.withRun(
+              new RunDescription(cellManifest.runId(), cellManifest.configuration(), placement)),
+          new RunStatus(
+              cellManifest.runId(),
+              outcome == null ? RunPhase.RUNNING : RunPhase.FINISHED,
+              epoch,
+              Math.min(loop.getClockMillis(), exitMillis) - cell.startMillis,
+              CELL_DURATION_MILLIS,
+              0,
+              null,
+              null,
+              List.of(),
+              List.of(),
+              outcome));
+    }
+
+    private CoordinatorState createState(boolean running, RunManifest stored, RunStatus status) {
       return new CoordinatorState(
           true,
           running,
           "/cell",
-          Json.MAPPER.valueToTree(placed).toString(),
-          Json.MAPPER
-              .valueToTree(RunStatus.createIdle(placed, running ? null : outcome))
-              .toString(),
-          !running && hasResults(),
+          Json.MAPPER.valueToTree(stored).toString(),
+          Json.MAPPER.valueToTree(status).toString(),
+          hasResults(),
           "",
           0);
     }
 
     @Override
     public CompletableFuture<Long> fetchFiles(String runId, String remotePath, Path localPath) {
+      boolean isInvalid = getKind() == Kind.INVALID;
       try {
-        if (remotePath.endsWith("results.json") && hasResults()) {
-          Files.writeString(localPath, "{}");
+        if (remotePath.endsWith("/results.json") && hasResults()) {
+          Files.writeString(
+              localPath,
+              """
+              {"outcome": "%s", "run": {"id": "%s"}, "proof-files": {%s},
+               "duration": {}, "coverage": {"effective-fault-count-by-kind": {}}}"""
+                  .formatted(
+                      Keywords.formatKeyword(getKind()),
+                      runId,
+                      isInvalid ? "\"proofs/G1a-1.json\": \"\"" : ""));
+        }
+        if (remotePath.endsWith("/proofs") && hasResults() && isInvalid && writesProofs) {
+          Files.writeString(Files.createDirectory(localPath).resolve("G1a-1.json"), "{}");
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -222,6 +315,29 @@ class RootCoordinatorTest {
     return agents.get(manifest.listCells().get(cellIndex).coordinators().get(index).agent());
   }
 
+  /** Returns the cell's three agents: its coordinator's, its standby's and another. */
+  private List<FakeAgent> listAgents(int cellIndex) {
+    Cell cell = manifest.listCells().get(cellIndex);
+    return Stream.concat(
+            cell.coordinators().stream().map(Placement.Location::agent), cell.agents().stream())
+        .distinct()
+        .map(agents::get)
+        .toList();
+  }
+
+  private void plantAnomaly(int cellIndex) {
+    for (FakeAgent agent : listAgents(cellIndex)) {
+      agent.kind = Kind.INVALID;
+      agent.kindAfterResumption = Kind.INVALID;
+    }
+  }
+
+  private void assertAnomalyIsProvenInFirstCell() throws IOException {
+    assertThat(finishRun()).containsExactly(Kind.INVALID, Kind.VALID);
+    assertThat(runOutcome.kind().getExitCode()).isEqualTo(1);
+    assertThat(directory.resolve("cells/cell1/proofs/G1a-1.json")).exists();
+  }
+
   /** Returns the outcome in each cell's subdirectory. */
   private List<Kind> finishRun() throws IOException {
     CoordinatorHost host =
@@ -229,17 +345,18 @@ class RootCoordinatorTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {CoordinatorHost.class},
-                (_, method, _) ->
+                (_, method, arguments) ->
                     switch (method.getName()) {
                       case "getManifest" -> manifest;
                       case "getRunDirectory" -> directory;
-                      case "isStopRequested", "isFinishRequested" -> false;
-                      case "printMessage" -> null;
+                      case "isStopRequested" -> isHeal || loop.getClockMillis() >= stopMillis;
+                      case "isFinishRequested" -> isHeal;
+                      case "printMessage" -> messages.add((String) arguments[0]);
                       case "sendStatusRequest" ->
                           CompletableFuture.failedFuture(new IOException("no route"));
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
-    new RootCoordinator(loop, fleet, host).finishRun();
+    runOutcome = new RootCoordinator(loop, fleet, host).finishRun();
     List<Kind> kinds = new ArrayList<>();
     for (Cell cell : manifest.listCells()) {
       kinds.add(new RunFiles(directory).resolveCell(cell).readOutcome().orElseThrow().kind());
@@ -260,10 +377,9 @@ class RootCoordinatorTest {
   }
 
   @Test
-  void cellWithoutCoordinatorsIsUnknownAndDelaysNothing() throws IOException {
+  void cellWithoutMachinesIsUnknownAndDelaysNothing() throws IOException {
     formCells();
-    getCoordinator(1, 0).outageStartMillis = 30_000;
-    getCoordinator(1, 1).outageStartMillis = 30_000;
+    listAgents(1).forEach(agent -> agent.outageStartMillis = 30_000);
 
     assertThat(finishRun()).containsExactly(Kind.VALID, Kind.UNKNOWN);
     assertThat(loop.getClockMillis()).isLessThan(CELL_DURATION_MILLIS + 3_000);
@@ -312,9 +428,146 @@ class RootCoordinatorTest {
   void validOutcomeWithoutResultsIsUnknown() throws IOException {
     formCells();
     getCoordinator(0, 0).outageStartMillis = CELL_DURATION_MILLIS;
-    getCoordinator(0, 1).writesResults = false;
+    listAgents(0).forEach(agent -> agent.writesResults = false);
 
     assertThat(finishRun()).containsExactly(Kind.UNKNOWN, Kind.VALID);
+  }
+
+  @Test
+  void thirdMachineResumesACellThatHasLostBothCoordinators() throws IOException {
+    formCells();
+    plantAnomaly(0);
+    getCoordinator(0, 0).outageStartMillis = 30_000;
+    getCoordinator(0, 1).outageStartMillis = 30_000;
+
+    assertAnomalyIsProvenInFirstCell();
+
+    FakeAgent third = listAgents(0).getLast();
+    assertThat(third.addedAddresses).contains(third.cellManifest.listenAddress());
+    assertThat(third.cellManifest.listOtherCoordinators())
+        .isEqualTo(manifest.listCells().getFirst().listCoordinatorAddresses());
+  }
+
+  @Test
+  void standbyWithoutThePluginDoesNotEndItsCell() throws IOException {
+    formCells();
+    plantAnomaly(0);
+    getCoordinator(0, 1).hasPlugin = false;
+
+    assertAnomalyIsProvenInFirstCell();
+    assertThat(messages).anyMatch(message -> message.contains("unknown plugin"));
+  }
+
+  @Test
+  void machineWithoutThePluginIsPassedOver() throws IOException {
+    formCells();
+    getCoordinator(0, 0).outageStartMillis = 30_000;
+    getCoordinator(0, 1).hasPlugin = false;
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
+    assertThat(getCoordinator(0, 1).startCount).isEqualTo(1);
+  }
+
+  @Test
+  void firstCoordinatorsWithoutThePluginRefuseTheRun() throws IOException {
+    formCells();
+    getCoordinator(0, 0).hasPlugin = false;
+    getCoordinator(1, 0).hasPlugin = false;
+
+    assertThat(finishRun()).containsExactly(Kind.BAD_INPUT, Kind.BAD_INPUT);
+    assertThat(runOutcome.kind().getExitCode()).isEqualTo(254);
+    assertThat(loop.getClockMillis()).isLessThan(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"outcome", "results", "proofs"})
+  void anotherMachineChecksAgainIfAFullDiskLosesTheCoordinators(String lostFiles)
+      throws IOException {
+    formCells();
+    plantAnomaly(0);
+    getCoordinator(0, 0).writesProofs = false;
+    getCoordinator(0, 0).writesResults = lostFiles.equals("proofs");
+    getCoordinator(0, 0).writesOutcome = !lostFiles.equals("outcome");
+
+    assertAnomalyIsProvenInFirstCell();
+  }
+
+  @Test
+  void cellThatAdvancesSurvivesAnyNumberOfAgentRestarts() throws IOException {
+    formCells();
+    listAgents(0).forEach(agent -> agent.lifetimeMillis = 5_000);
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
+    assertThat(runOutcome.kind().getExitCode()).isZero();
+    assertThat(cellsByRunId.get(manifest.listCells().getFirst().runId()).epoch).isGreaterThan(10);
+  }
+
+  @Test
+  void cellThatEndsUnsealedIsResumedOnlyByHeal() throws IOException {
+    formCells();
+    for (FakeAgent agent : listAgents(0)) {
+      agent.kind = Kind.UNKNOWN;
+      agent.completeRecorders = List.of();
+    }
+    assertThat(finishRun()).containsExactly(Kind.UNKNOWN, Kind.VALID);
+    assertThat(listAgents(0)).map(agent -> agent.startCount).containsExactly(1, 1, 0);
+
+    isHeal = true;
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
+  }
+
+  @Test
+  void healCollectsTheProofsOfAnInvalidCell() throws IOException {
+    formCells();
+    plantAnomaly(0);
+    listAgents(0).forEach(agent -> agent.writesResults = false);
+    assertThat(finishRun()).containsExactly(Kind.INVALID, Kind.VALID);
+    new RunFiles(directory).writeStatus(RunStatus.createIdle(manifest, runOutcome));
+    assertThat(new RunFiles(directory).lacksSealedHistory()).isTrue();
+
+    listAgents(0).forEach(agent -> agent.writesResults = true);
+    isHeal = true;
+
+    assertAnomalyIsProvenInFirstCell();
+  }
+
+  @Test
+  void cellWhoseFirstCoordinatorIsLostAtItsStartRunsWithThePlannedPlacement() throws IOException {
+    formCells();
+    getCoordinator(0, 0).outageStartMillis = 0;
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
+    assertThat(getCoordinator(0, 1).cellManifest.placement())
+        .isEqualTo(manifest.listCells().getFirst().placement());
+    assertThat(getCoordinator(1, 0).cellManifest.plannedPlacement())
+        .isEqualTo(manifest.listCells().getLast().placement());
+  }
+
+  @Test
+  void stopReachesACoordinatorThroughTheAgentsOfItsCell() throws IOException {
+    formCells();
+    getCoordinator(0, 0).outageStartMillis = 10_000;
+    stopMillis = 20_000;
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
+    assertThat(cellsByRunId.values()).allMatch(cell -> cell.endMillis < stopMillis + 2_000);
+  }
+
+  @Test
+  void standbyOfTheRootFindsEachCellsRecordersAfterTheRun() throws IOException {
+    formCells();
+    finishRun();
+    RunFiles standby = new RunFiles(Files.createDirectory(directory.resolve("standby")));
+    standby.writeManifest(manifest);
+
+    new CellPlacementQuery(loop, fleet, standby).updatePlacements();
+
+    for (Cell cell : manifest.listCells()) {
+      assertThat(standby.resolveCell(cell).readManifest().placement().recorders())
+          .hasSize(1)
+          .isEqualTo(cell.placement().recorders());
+    }
   }
 
   @Test
@@ -329,6 +582,27 @@ class RootCoordinatorTest {
         .singleElement()
         .asString()
         .contains("agent e did not answer");
+  }
+
+  @Test
+  void cleanUpOfAnUndividedRunNeedsEveryAgentsAnswer() {
+    Placement.Location node = new Placement.Location("n1", "e", "e", 1);
+    AgentRelease release =
+        new AgentRelease(
+            loop,
+            fleet,
+            manifest.withRun(
+                new RunDescription(
+                    "run", manifest.configuration(), new Placement(List.of(), List.of(node)))));
+    assertThat(release.releaseAgents(List.of(), false)).isEmpty();
+
+    agents.get("e").connected = false;
+    agents.get("f").connected = false;
+
+    assertThat(release.releaseAgents(List.of(), false))
+        .satisfiesExactly(
+            problem -> assertThat(problem).contains("agent e did not answer"),
+            problem -> assertThat(problem).contains("1 of the 6 fleet.agents did not connect"));
   }
 
   @Test

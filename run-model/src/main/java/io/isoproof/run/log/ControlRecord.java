@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.Checkpoint.class),
   @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
   @JsonSubTypes.Type(ControlRecord.FinalStopStarted.class),
+  @JsonSubTypes.Type(ControlRecord.AnomalyAnnounced.class),
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.RecorderReplaced.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
@@ -56,6 +57,7 @@ public sealed interface ControlRecord
         ControlRecord.Checkpoint,
         ControlRecord.PhaseStarted,
         ControlRecord.FinalStopStarted,
+        ControlRecord.AnomalyAnnounced,
         ControlRecord.AgentLocated,
         ControlRecord.RecorderReplaced,
         ControlRecord.WorkerAssigned,
@@ -143,6 +145,12 @@ public sealed interface ControlRecord
 
   /** Durable before any node is stopped for good. From here on, none is started or swept. */
   record FinalStopStarted(long timeMillis) implements ControlRecord {}
+
+  /**
+   * A live checker has proven an anomaly of {@code anomalyType}, so a successor seals the history
+   * even if it cannot sweep. The verdict comes from the final check alone.
+   */
+  record AnomalyAnnounced(long timeMillis, String anomalyType) implements ControlRecord {}
 
   /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
   record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}

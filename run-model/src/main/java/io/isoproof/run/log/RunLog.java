@@ -57,6 +57,7 @@ public final class RunLog {
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
   private boolean finalStopStarted;
+  private final List<String> announcedAnomalyTypes = new ArrayList<>();
 
   /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
   private boolean hasMeasuredEarlyEnd;
@@ -124,6 +125,8 @@ public final class RunLog {
         phases.add(phase);
       }
       case ControlRecord.FinalStopStarted _ -> finalStopStarted = true;
+      case ControlRecord.AnomalyAnnounced anomaly ->
+          announcedAnomalyTypes.add(anomaly.anomalyType());
       case ControlRecord.AgentLocated location ->
           directoriesByAgent.put(location.agent(), location.directory());
       case MachineRecord machineRecord -> machines.applyRecord(machineRecord);
@@ -192,6 +195,10 @@ public final class RunLog {
 
   public RunPhase getLastPhase() {
     return phases.isEmpty() ? RunPhase.STARTING : phases.getLast().phase();
+  }
+
+  public List<String> getAnnouncedAnomalyTypes() {
+    return announcedAnomalyTypes;
   }
 
   public boolean hasFinalStopStarted() {

@@ -1,6 +1,7 @@
 package io.isoproof.run.placement;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of a large run that is a run of its own, with its own agents, clusters and history.
@@ -10,6 +11,8 @@ import java.util.List;
  * @param coordinators the cell's coordinator, then its standby
  * @param agents the names of all of the cell's agents
  * @param missingAgentCount the agents that did not join the run, if the cell lacks their roles
+ * @param placement the one with which each of the cell's coordinators starts, so that any can
+ *     replace the first. Null in a stored run whose cells placed themselves
  */
 public record Cell(
     String name,
@@ -18,7 +21,8 @@ public record Cell(
     int clusterCount,
     List<Placement.Location> coordinators,
     List<String> agents,
-    int missingAgentCount) {
+    int missingAgentCount,
+    @Nullable Placement placement) {
   public Cell(
       String name,
       String runId,
@@ -26,7 +30,7 @@ public record Cell(
       int clusterCount,
       List<Placement.Location> coordinators,
       List<String> agents) {
-    this(name, runId, firstClusterIndex, clusterCount, coordinators, agents, 0);
+    this(name, runId, firstClusterIndex, clusterCount, coordinators, agents, 0, null);
   }
 
   public List<String> listCoordinatorAddresses() {

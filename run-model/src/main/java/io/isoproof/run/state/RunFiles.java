@@ -143,11 +143,21 @@ public record RunFiles(Path directory) {
     return readStatus().map(RunStatus::outcome);
   }
 
-  /** Returns whether the run, or one of its cells, has neither a verdict nor a sealed history. */
+  /** Returns whether this cell was refused, or has an outcome that a heal cannot improve. */
+  public boolean hasFinalResult() throws IOException {
+    return readOutcome()
+        .filter(
+            outcome ->
+                outcome.kind() == RunOutcome.Kind.BAD_INPUT
+                    || (!outcome.lacksSealedHistory()
+                        && Files.exists(directory.resolve(RESULTS_FILE))))
+        .isPresent();
+  }
+
+  /** Returns whether the run has neither a verdict nor a sealed history, or a cell no result. */
   public boolean lacksSealedHistory() throws IOException {
     for (Cell cell : readManifest().listCells()) {
-      RunFiles cellFiles = resolveCell(cell);
-      if (!cellFiles.hasManifest() || cellFiles.lacksSealedHistory()) {
+      if (!resolveCell(cell).hasFinalResult()) {
         return true;
       }
     }

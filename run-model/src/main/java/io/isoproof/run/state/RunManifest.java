@@ -1,5 +1,6 @@
 package io.isoproof.run.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress this coordinator's entry in the fleet's list; null for a local run
  * @param placement null until the run has been placed
  * @param standby whether the run is to be learned from another coordinator first
+ * @param plannedPlacement for a cell's first coordinator, the placement that the root has planned
  */
 public record RunManifest(
     String runId,
@@ -26,7 +28,19 @@ public record RunManifest(
     LocalSettings localSettings,
     @Nullable String listenAddress,
     @Nullable Placement placement,
-    boolean standby) {
+    boolean standby,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Placement plannedPlacement) {
+
+  public RunManifest(
+      String runId,
+      TestConfiguration configuration,
+      LocalSettings localSettings,
+      @Nullable String listenAddress,
+      @Nullable Placement placement,
+      boolean standby) {
+    this(runId, configuration, localSettings, listenAddress, placement, standby, null);
+  }
+
   public RunManifest withRun(RunDescription run) {
     return new RunManifest(
         run.runId(), run.configuration(), localSettings, listenAddress, run.placement(), false);
