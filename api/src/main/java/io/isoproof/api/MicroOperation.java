@@ -22,6 +22,12 @@ public sealed interface MicroOperation {
      */
     public static final long CORRUPT_ELEMENT = -1;
 
+    /**
+     * Ten times the most appends that a workload gives a key. A result may be cut to this length,
+     * because such a prefix has a duplicate or an element that nothing appended.
+     */
+    public static final int MAX_ELEMENT_COUNT = 100_000;
+
     private final long key;
     private long @Nullable [] result;
     private @Nullable String corruption;

@@ -211,9 +211,11 @@ final class Session {
               : Outcome.INDETERMINATE;
       error = reportError(callOrDefault(() -> openClient.describeError(e), e.getClass().getName()));
     }
-    if (outcome == Outcome.OK && hasReadWithoutResult(transaction)) {
+    String problem =
+        outcome == Outcome.OK ? ReadResults.fitResults(transaction).orElse(null) : null;
+    if (problem != null) {
       outcome = Outcome.INDETERMINATE;
-      error = reportError("the plugin returned without calling setResult on a read");
+      error = reportError(problem);
     }
     String corruption = transaction.describeCorruption();
     if (outcome == Outcome.OK && corruption != null) {
@@ -252,15 +254,6 @@ final class Session {
       reportError("the client failed to handle an error: " + e);
       return defaultValue;
     }
-  }
-
-  private static boolean hasReadWithoutResult(Transaction transaction) {
-    for (MicroOperation operation : transaction.getOperations()) {
-      if (operation instanceof MicroOperation.Read read && read.getResult() == null) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Keeps instant failures from inflating the rate and from rotating keys that nothing wrote. */

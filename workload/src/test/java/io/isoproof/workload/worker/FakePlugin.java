@@ -37,6 +37,8 @@ final class FakePlugin implements DatabasePlugin {
   /** The key whose next read returns an element that nothing appended, or -1. */
   final AtomicLong onceCorruptKey = new AtomicLong(-1);
 
+  volatile long[] corruptList = {-1};
+
   /** Receives the name of each plugin method that is called, and may block. */
   volatile Consumer<String> callListener = _ -> {};
 
@@ -118,7 +120,7 @@ final class FakePlugin implements DatabasePlugin {
         case MicroOperation.Read read when transaction.getNode().index() == staleNodeIndex ->
             read.setResult();
         case MicroOperation.Read read when onceCorruptKey.compareAndSet(read.key(), -1) ->
-            read.setResult(-1);
+            read.setResult(corruptList);
         case MicroOperation.Read read -> {
           read.setResult(list.toLongArray());
           keysWithUnreadAppend.remove(read.key());

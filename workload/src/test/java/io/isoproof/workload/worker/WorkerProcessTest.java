@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
+import io.isoproof.history.MicroOperation.Read;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -96,6 +98,28 @@ class WorkerProcessTest {
     assertThat(writer.getCompletions()).hasSize((int) plugin.transactionCount.get());
     assertThat(writer.endedInvocations.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, writer.invocationCount.get()).boxed().toList());
+  }
+
+  @Test
+  void corruptListThatExceedsABatchIsRecordedAsCommittedWithItsStart() throws Exception {
+    plugin.corruptList = new Random(1).longs(4_500_000).toArray();
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getOperations().getFirst() instanceof MicroOperation.Read read) {
+            plugin.onceCorruptKey.set(read.key());
+            plugin.interceptor = _ -> {};
+          }
+        };
+    startWorkload(2, 2_000);
+    exitProcess();
+
+    assertThat(
+            writer.transactions.stream()
+                .flatMap(transaction -> transaction.microOperations().stream()))
+        .filteredOn(operation -> operation instanceof Read read && read.values() != null)
+        .map(operation -> ((Read) operation).values().size())
+        .contains(MicroOperation.Read.MAX_ELEMENT_COUNT);
+    assertThat(writer.getCompletions()).allMatch(completion -> completion.outcome() == Outcome.OK);
   }
 
   @Test

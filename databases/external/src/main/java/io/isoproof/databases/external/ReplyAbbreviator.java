@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
+import io.isoproof.api.MicroOperation;
 import io.isoproof.api.support.LineSplitter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,12 +19,7 @@ import java.util.function.Consumer;
  * against the database. Owned by one thread.
  */
 final class ReplyAbbreviator extends OutputStream {
-  /**
-   * Ten times the most appends that a workload gives a key, so a prefix of this length has a
-   * duplicate or an element that nothing appended.
-   */
-  static final int MAX_ELEMENT_COUNT = 100_000;
-
+  static final int MAX_ELEMENT_COUNT = MicroOperation.Read.MAX_ELEMENT_COUNT;
   private static final int MAX_STRING_LENGTH = 1_000;
   private static final JsonFactory FACTORY = new JsonFactory();
 
