@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.function.BooleanSupplier;
@@ -45,12 +47,38 @@ final class LogFile implements Closeable {
   private final RandomAccessFile file;
   private Cursor cursor = Cursor.START;
   private boolean behind;
+  private boolean writerStopped;
   private long lastUseNanos = System.nanoTime();
   private long lastReadNanos = lastUseNanos;
 
   LogFile(Path path) throws IOException {
-    name = String.valueOf(path.getFileName());
+    this(String.valueOf(path.getFileName()), path);
+  }
+
+  private LogFile(String name, Path path) throws IOException {
+    this.name = name;
     file = new RandomAccessFile(path.toFile(), "r");
+  }
+
+  /** Opens the text of a compressed file, which is held in a temporary file without a name. */
+  static LogFile openCompressed(Path path) throws IOException {
+    Path textFile = Files.createTempFile("isoproof-log", null);
+    try (OutputStream output = Files.newOutputStream(textFile)) {
+      LogPaths.readCompressed(path, text -> text.transferTo(output));
+      return new LogFile(String.valueOf(path.getFileName()), textFile);
+    } finally {
+      Files.delete(textFile);
+    }
+  }
+
+  /** Notes that nothing follows the cursor until the node's next start, which may truncate. */
+  void markWriterStopped() {
+    writerStopped = !behind;
+  }
+
+  /** Returns whether lines may have been written since the last read. */
+  boolean mayHaveUnreadLines() {
+    return !writerStopped;
   }
 
   String getName() {
@@ -64,6 +92,7 @@ final class LogFile implements Closeable {
   void setCursor(Cursor newCursor) {
     if (!newCursor.equals(cursor)) {
       cursor = newCursor;
+      writerStopped = false;
       markUsed();
     }
   }

@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -62,7 +64,7 @@ final class LogFileSet implements Closeable {
     // A copy is complete before its original is truncated, so it is listed after this check.
     for (LogFile file : getFiles()) {
       if (!file.containsCursor(file.getCursor())) {
-        restoreCursor(file.getCursor(), file.isBehind());
+        restoreCursor(file.getCursor(), file.mayHaveUnreadLines());
         file.setCursor(Cursor.START);
       }
     }
@@ -72,6 +74,11 @@ final class LogFileSet implements Closeable {
       }
     }
     closeIdleFiles();
+    for (Map.Entry<Cursor, Boolean> detached : detachedCursors.entrySet()) {
+      if (detached.getValue() && !containsCursor(detached.getKey())) {
+        linesLost |= !openCompressedCopy(paths, detached.getKey());
+      }
+    }
     List<Cursor> knownCursors = new ArrayList<>(listCursors());
     knownCursors.addAll(initialCursors);
     List<LogFile> readableFiles = new ArrayList<>();
@@ -82,9 +89,6 @@ final class LogFileSet implements Closeable {
         skipKnownContent(file, knownCursors);
         readableFiles.add(file);
       }
-    }
-    for (Map.Entry<Cursor, Boolean> detached : detachedCursors.entrySet()) {
-      linesLost |= detached.getValue() && !containsCursor(detached.getKey());
     }
     detachedCursors.clear();
     return readableFiles;
@@ -103,6 +107,35 @@ final class LogFileSet implements Closeable {
       if (Files.exists(path)) {
         throw e;
       }
+    }
+  }
+
+  /** Returns whether the newest compressed form of one of {@code paths} has {@code cursor}. */
+  private boolean openCompressedCopy(List<Path> paths, Cursor cursor) throws IOException {
+    for (Path path : paths) {
+      Optional<Path> newest =
+          LogPaths.listAllFiles(path).stream()
+              .filter(LogPaths::isCompressed)
+              .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+      if (newest.isPresent() && openIfContaining(newest.get(), cursor)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean openIfContaining(Path compressedFile, Cursor cursor) {
+    try {
+      LogFile copy = LogFile.openCompressed(compressedFile);
+      if (copy.containsCursor(cursor)) {
+        copy.setCursor(cursor);
+        filesByKey.put(copy, copy);
+        return true;
+      }
+      copy.close();
+      return false;
+    } catch (IOException _) {
+      return false; // The caller reports the lines as lost.
     }
   }
 

@@ -71,7 +71,7 @@ public final class LogFollower {
       }
       logsByNode.put(node, logs);
     }
-    logs.readLogs(POLL_TIMEOUT, true);
+    logs.readBeforeStart(POLL_TIMEOUT);
   }
 
   /** Reads the new lines, and returns whether they have a new match. Call it periodically. */

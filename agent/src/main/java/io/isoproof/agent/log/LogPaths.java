@@ -1,7 +1,9 @@
 package io.isoproof.agent.log;
 
 import io.isoproof.agent.os.DurableFiles;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Finds the files that the path of a log stands for. */
 public final class LogPaths {
@@ -54,6 +58,16 @@ public final class LogPaths {
 
   static List<Path> listTextFiles(Path path) throws IOException {
     return listAllFiles(path).stream().filter(file -> !isCompressed(file)).toList();
+  }
+
+  /** Passes the text of a compressed file to {@code reader}. */
+  public static void readCompressed(Path file, IOConsumer<InputStream> reader) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
+        InputStream text =
+            new CompressorStreamFactory(/* decompressUntilEOF= */ true)
+                .createCompressorInputStream(input)) {
+      reader.accept(text);
+    }
   }
 
   public static boolean isCompressed(Path file) {

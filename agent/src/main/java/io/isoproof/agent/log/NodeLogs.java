@@ -145,6 +145,18 @@ final class NodeLogs {
     }
   }
 
+  /** Reads the logs of the stopped node, so that its start may overwrite them without a gap. */
+  void readBeforeStart(Duration timeout) {
+    if (acquireLock(timeout)) {
+      try {
+        readLogs(timeout, true);
+        files.getFiles().forEach(LogFile::markWriterStopped);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
   private boolean acquireLock(Duration timeout) {
     try {
       return lock.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS);

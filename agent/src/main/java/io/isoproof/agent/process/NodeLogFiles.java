@@ -7,9 +7,7 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,7 +17,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
 /** The nodes' output, and the log files that their plugin names. Thread-safe. */
 record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implements LogSource {
@@ -131,11 +128,8 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
       redactor.redactFile(file);
     } else if (redactor.hasSecrets()) {
       Path textFile = Path.of(file + ".txt");
-      try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
-          InputStream text =
-              new CompressorStreamFactory(/* decompressUntilEOF= */ true)
-                  .createCompressorInputStream(input)) {
-        redactor.writeRedacted(text, textFile);
+      try {
+        LogPaths.readCompressed(file, text -> redactor.writeRedacted(text, textFile));
       } catch (IOException e) {
         Files.writeString(
             textFile,

@@ -12,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogFollowerTest implements LogSource {
   private static final String LOG = "server.log";
@@ -178,6 +180,50 @@ class LogFollowerTest implements LogSource {
 
     startAgent();
     assertThat(follower.listMatches()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PANIC", "running"})
+  void copyThatIsCompressedBetweenPollsIsReadFromTheCursor(String line) throws IOException {
+    appendText(LOG, "PANIC in an earlier run\n");
+    startRun();
+    appendText(LOG, "started\n");
+    follower.pollLogs();
+    appendText(LOG, line + "\n");
+    try (var copy =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve(ROTATED_LOG + ".gz")))) {
+      Files.copy(directory.resolve(LOG), copy);
+    }
+    Files.writeString(directory.resolve(LOG), "");
+
+    if (line.equals("PANIC")) {
+      verifyMatch("server.log.1.gz: PANIC");
+    } else {
+      verifyPass(2);
+    }
+  }
+
+  @Test
+  void truncationWithoutACopyIsAGapUnlessItIsPartOfAStart() throws IOException {
+    startRun();
+    appendText(LOG, "started\n");
+    follower.prepareStart("n1", false);
+    follower.pollLogs();
+    Files.writeString(directory.resolve(LOG), "restarted\n");
+    verifyPass(2);
+
+    appendText(LOG, "PANIC\n");
+    Files.writeString(directory.resolve(LOG), "");
+    assertThat(readStatus().problem()).contains("truncated");
+  }
+
+  @Test
+  @ExpectedToFail("A log that is overwritten with the same bytes looks unchanged")
+  void fileThatIsOverwrittenWithItsOwnContentIsReadAgain() throws IOException {
+    appendText(LOG, "PANIC\n");
+    startRun();
+    Files.writeString(directory.resolve(LOG), "PANIC\nrecovered\n");
+    verifyMatch("PANIC");
   }
 
   @Test
