@@ -42,7 +42,7 @@ public final class BoundsFile implements AutoCloseable {
     try {
       Files.createFile(path);
     } catch (FileAlreadyExistsException e) {
-      if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS) || !isOwnedByThisUser(path)) {
         throw e;
       }
     }
@@ -53,6 +53,16 @@ public final class BoundsFile implements AutoCloseable {
               file.readLong(),
               file.readLong(),
               TermIndex.valueOf(file.readLong(), file.readLong()));
+    }
+  }
+
+  /** Every user may create files in shared memory. */
+  private static boolean isOwnedByThisUser(Path path) throws IOException {
+    Path ownFile = Files.createTempFile(path.resolveSibling("."), NAME_PREFIX, null);
+    try {
+      return Files.getOwner(path).equals(Files.getOwner(ownFile));
+    } finally {
+      Files.delete(ownFile);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.isoproof.databases.reference.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.api.Node;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class BoundsFileTest {
   @Test
@@ -22,6 +25,14 @@ class BoundsFileTest {
 
     assertThat(expiredFile).doesNotExist();
     assertThat(recentFile).exists();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void refusesTheFileOfAnotherUser() throws IOException {
+    Path path = Files.setAttribute(createFile(Duration.ZERO), "unix:uid", 65_534);
+
+    assertThatThrownBy(() -> new BoundsFile(path)).isInstanceOf(FileAlreadyExistsException.class);
   }
 
   private static Path createFile(Duration age) throws IOException {
