@@ -10,6 +10,7 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.placement.Placement.Location;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkloadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -92,9 +93,13 @@ public final class PlacementPlanner {
   }
 
   private static int getBytesPerTransaction(TestConfiguration configuration) {
-    return configuration.database().countClusters() > 1
-        ? MULTI_CLUSTER_BYTES_PER_TRANSACTION
-        : HISTORY_BYTES_PER_TRANSACTION;
+    WorkloadOptions workload = configuration.workload().options();
+    // The constants hold for 1 to 4 micro-operations. Each further one takes 2 bytes.
+    int extraBytes = Math.max(0, workload.minOperationCount() + workload.maxOperationCount() - 5);
+    return extraBytes
+        + (configuration.database().countClusters() > 1
+            ? MULTI_CLUSTER_BYTES_PER_TRANSACTION
+            : HISTORY_BYTES_PER_TRANSACTION);
   }
 
   /** Returns the disk space that the live checker needs, or 0 if the rate is unlimited. */

@@ -136,14 +136,16 @@ class PlacementPlannerTest {
   }
 
   @Test
-  void severalClustersNeedMoreSpaceForEachTransaction() {
+  void severalClustersOrLongerTransactionsNeedMoreSpace() {
     freeDiskBytes = 8L << 30;
     freeScratchBytes = 32L << 30;
     addAgents("machine", 3, ALL_ROLES);
 
     assertThat(planFleet("duration=2h", "workload.rate=50000").recorders()).hasSize(3);
-    assertThatThrownBy(() -> planFleet("duration=2h", "workload.rate=50000", "database.clusters=2"))
-        .hasMessageContaining("of free disk on each of 3 machines");
+    for (String setting : List.of("database.clusters=2", "workload.max-operations=12")) {
+      assertThatThrownBy(() -> planFleet("duration=2h", "workload.rate=50000", setting))
+          .hasMessageContaining("of free disk on each of 3 machines");
+    }
   }
 
   @Test
