@@ -104,6 +104,11 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
+  public boolean hasStartedWorkload() {
+    return files.hasStartedWorkload();
+  }
+
+  @Override
   public void printMessage(String message) {
     CoordinatorOutput.printMessage(message);
   }

@@ -244,6 +244,9 @@ final class ActiveCoordinator {
               predecessorLog,
               Supervisors.startSupervisors(context, predecessorLog, exitMonitor, recorders));
       return phases.runPhases();
+    } catch (LostHistoryException _) {
+      return RunOutcome.createUnknown(
+          "The recorders no longer have this run's history, so it cannot be finished. A copy that was fetched earlier can still be checked.");
     } catch (ConfigurationException e) {
       return new RunOutcome(
           RunOutcome.Kind.BAD_INPUT, context.database().redactSecrets(EventLoop.describeError(e)));
@@ -283,6 +286,10 @@ final class ActiveCoordinator {
       }
       fleet.listReadyAgents().forEach(agent -> agent.postRequest(new AgentRequest.HealAllFaults()));
       return new RunLog(List.of());
+    }
+    if (log.findRunStart().isEmpty() && host.hasStartedWorkload()) {
+      // Recorders that all have empty directories form a new group, as at a first start.
+      throw new LostHistoryException();
     }
     int epoch = context.log().getEpoch();
     context
@@ -346,4 +353,7 @@ final class ActiveCoordinator {
       messageSink.accept(status.formatProgress());
     }
   }
+
+  /** A second history under the run's ID would be sealed, and then taken for the run's. */
+  private static final class LostHistoryException extends RuntimeException {}
 }

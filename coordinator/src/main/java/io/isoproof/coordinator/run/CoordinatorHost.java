@@ -52,6 +52,9 @@ public interface CoordinatorHost {
    */
   boolean isFinishRequested();
 
+  /** Returns whether the run directory has seen the workload run, under any coordinator. */
+  boolean hasStartedWorkload();
+
   /** Returns about how many retired keys the final sweep records as lists, without digests. */
   default int getRecentKeyCount() {
     return 10_000;

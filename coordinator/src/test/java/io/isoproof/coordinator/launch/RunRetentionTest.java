@@ -28,6 +28,7 @@ class RunRetentionTest {
       new RunOutcome(RunOutcome.Kind.INVALID, "", List.of("r1"));
 
   @TempDir Path parent;
+  @TempDir Path suites;
 
   private final List<String> messages = new ArrayList<>();
   private LocalSettings.FleetSection fleet;
@@ -44,9 +45,14 @@ class RunRetentionTest {
             null,
             null,
             false));
-    files.writeTestFilePath(Path.of("suite-a/test.yaml"));
+    files.writeTestFilePath(createTestFile("suite-a"));
     files.writeStatus(RunStatus.createIdle(files.readManifest(), outcome));
     return files;
+  }
+
+  private Path createTestFile(String suite) throws IOException {
+    return Files.writeString(
+        Files.createDirectories(suites.resolve(suite)).resolve("test.yaml"), "");
   }
 
   private void endRun(String name, RunOutcome outcome, int retainedRunCount) throws IOException {
@@ -68,7 +74,7 @@ class RunRetentionTest {
   @Test
   void deletesOnlyOldFinishedRunsOfTheSameTest() throws IOException {
     createRun("other-name", INVALID, "name=other");
-    createRun("other-file", INVALID).writeTestFilePath(Path.of("suite-b/test.yaml"));
+    createRun("other-file", INVALID).writeTestFilePath(createTestFile("suite-b"));
     createRun("oldest", INVALID);
     createRun("newer", INVALID);
     Files.createDirectory(parent.resolve("unrelated"));

@@ -152,6 +152,11 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public boolean hasStartedWorkload() {
+    return directory.hasStartedWorkload;
+  }
+
+  @Override
   public void printMessage(String message) {
     simulator.addTrace(machine.name + ": " + message);
   }
@@ -160,6 +165,7 @@ final class SimulatedCoordinator extends SimulatedProcess
   public void printStatus(RunStatus status) {
     lastOutputMillis = simulator.getNowMillis();
     directory.outcome = status.outcome();
+    directory.hasStartedWorkload |= status.elapsedMillis() > 0;
     if (status.outcome() != null) {
       printMessage(status.outcome().toString());
       run.outcomes.add(status.outcome());

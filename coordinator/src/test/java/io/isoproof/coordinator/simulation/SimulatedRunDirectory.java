@@ -13,6 +13,7 @@ final class SimulatedRunDirectory {
 
   boolean stopRequested;
   boolean finishRequested;
+  boolean hasStartedWorkload;
 
   SimulatedRunDirectory(SimulatedMachine machine, RunManifest manifest) {
     this.machine = machine;

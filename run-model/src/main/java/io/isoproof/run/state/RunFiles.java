@@ -20,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ public record RunFiles(Path directory) {
   private static final String STOP_FILE = "stop-requested";
   private static final String FINISH_FILE = "finish-requested";
   private static final String HEALED_FILE = "healed";
+  private static final String STARTED_FILE = "workload-started";
   private static final String TEST_PATH_FILE = "test-file-path";
   private static final String LOCK_FILE = "run.lock";
 
@@ -70,16 +72,21 @@ public record RunFiles(Path directory) {
   }
 
   static RunFiles selectRun(Path parent, boolean preferStarted) throws IOException {
-    List<RunFiles> runs = sortByStartTime(listRuns(parent)).reversed();
-    if (runs.isEmpty()) {
+    List<RunFiles> allRuns = listRuns(parent);
+    if (allRuns.isEmpty()) {
       throw new ConfigurationException(
           "there is no run in " + parent.toAbsolutePath() + ". Name the run directory.");
     }
-    for (RunFiles run : runs) {
+    List<RunFiles> activeRuns = new ArrayList<>();
+    for (RunFiles run : allRuns) {
       if (run.isActive()) {
-        return run;
+        activeRuns.add(run);
       }
     }
+    if (!activeRuns.isEmpty()) {
+      return sortByStartTime(activeRuns).getLast();
+    }
+    List<RunFiles> runs = sortByStartTime(allRuns).reversed();
     for (RunFiles run : runs) {
       if (preferStarted && run.readManifest().placement() != null) {
         return run;
@@ -166,20 +173,22 @@ public record RunFiles(Path directory) {
 
   /**
    * Records which test file the run has. The path is relative to the parent of the run directory,
-   * so it stays the same if a project moves together with its runs.
+   * so it stays the same if a project moves together with its runs. A pipe has no path that
+   * identifies a test, so nothing is recorded for it.
    *
    * @param testFile null if the run has none
    */
   public void writeTestFilePath(@Nullable Path testFile) throws IOException {
-    Files.writeString(
-        directory.resolve(TEST_PATH_FILE),
-        testFile == null
-            ? "\n"
-            : directory.resolve("..").normalize().relativize(testFile.toAbsolutePath().normalize())
-                + "\n");
+    Path file = directory.resolve(TEST_PATH_FILE);
+    if (testFile == null) {
+      Files.writeString(file, "\n");
+    } else if (Files.isRegularFile(testFile)) {
+      Path parent = directory.resolve("..").normalize().toRealPath();
+      Files.writeString(file, parent.relativize(testFile.toRealPath()) + "\n");
+    }
   }
 
-  /** Returns what {@link #writeTestFilePath} wrote, or empty if it was not called. */
+  /** Returns what {@link #writeTestFilePath} wrote, or empty if it wrote nothing. */
   public Optional<String> readTestFilePath() throws IOException {
     Path file = directory.resolve(TEST_PATH_FILE);
     return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
@@ -196,6 +205,19 @@ public record RunFiles(Path directory) {
 
   public void writeStatus(RunStatus status) throws IOException {
     replaceFile(STATUS_FILE, status, StandardOpenOption.WRITE);
+    markWorkloadStart(status);
+  }
+
+  /** A resumed run's status starts at 0 again, so the start needs a file of its own. */
+  private void markWorkloadStart(RunStatus status) throws IOException {
+    if (status.elapsedMillis() > 0 && !hasStartedWorkload()) {
+      Files.write(directory.resolve(STARTED_FILE), new byte[0]);
+    }
+  }
+
+  /** Returns whether a status has shown that the recorders hold a history of this run. */
+  public boolean hasStartedWorkload() {
+    return Files.exists(directory.resolve(STARTED_FILE));
   }
 
   /** Adds {@code time-to-verdict} to the results that the checker wrote. */
@@ -262,6 +284,10 @@ public record RunFiles(Path directory) {
   /** Ends the workload of a run whose processes died. The run is still judged on its whole plan. */
   public void requestFinish() throws IOException {
     Files.write(directory.resolve(FINISH_FILE), new byte[0]);
+    Optional<RunStatus> status = readStatus();
+    if (status.isPresent()) {
+      markWorkloadStart(status.get()); // Earlier releases wrote no mark.
+    }
   }
 
   /** Returns whether {@link #requestStop} or {@link #requestFinish} was called. */

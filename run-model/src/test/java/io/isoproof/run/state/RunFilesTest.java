@@ -7,6 +7,7 @@ import io.isoproof.run.placement.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,5 +42,39 @@ class RunFilesTest {
 
     assertThat(RunFiles.selectRun(parent, false)).isEqualTo(latest);
     assertThat(RunFiles.selectRun(parent, true)).isEqualTo(latest);
+  }
+
+  @Test
+  void damagedOldRunDoesNotHideTheActiveOne() throws IOException {
+    Files.write(createRun("1", null).directory().resolve("run.json"), new byte[0]);
+    RunFiles active = createRun("2", null);
+
+    try (var _ = active.lockRun()) {
+      assertThat(RunFiles.selectRun(parent, false)).isEqualTo(active);
+    }
+  }
+
+  @Test
+  void projectsThatLinkToOneParentDirectoryHaveDifferentTestFiles() throws IOException {
+    Path shared = Files.createDirectory(parent.resolve("shared"));
+    List<String> paths = new ArrayList<>();
+    for (String name : List.of("a", "b")) {
+      Path project = Files.createDirectory(parent.resolve(name));
+      Path link = Files.createSymbolicLink(project.resolve("runs"), shared);
+      RunFiles run = new RunFiles(Files.createDirectory(link.resolve(name)));
+      run.writeTestFilePath(Files.createFile(project.resolve("test.yaml")));
+      paths.add(run.readTestFilePath().orElseThrow());
+    }
+
+    assertThat(paths).containsExactly("../a/test.yaml\n", "../b/test.yaml\n");
+  }
+
+  @Test
+  void deviceIdentifiesNoTestFile() throws IOException {
+    RunFiles run = createRun("1", null);
+
+    run.writeTestFilePath(Path.of("/dev/null"));
+
+    assertThat(run.readTestFilePath()).isEmpty();
   }
 }
