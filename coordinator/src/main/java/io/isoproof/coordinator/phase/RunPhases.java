@@ -106,7 +106,7 @@ final class RunPhases {
   private void stopNodes() {
     context.log().appendRecord(new ControlRecord.FinalStopStarted(context.getWallTimeMillis()));
     if (phases.awaitDurableLog()) {
-      supervisors.nodes().stopNodes();
+      supervisors.nodes().stopNodes(node -> supervisors.getExemptNodes().isStuck(node));
     } else {
       sweepPrevented = true; // A successor that lacks the record would sweep the stopped nodes.
     }

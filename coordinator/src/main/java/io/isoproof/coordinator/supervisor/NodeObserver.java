@@ -8,6 +8,7 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.NodeTimeline;
@@ -261,6 +262,24 @@ final class NodeObserver {
       context.printMessage(
           "%s stays down: %s has lost its data".formatted(node, observation.agent));
     }
+  }
+
+  /** Logs that {@code node} has run for {@code timeout} since its restart, and is not ready. */
+  void logFailedRestart(String node, Duration timeout) {
+    NodeChanged change =
+        new NodeChanged(
+            context.getWallTimeMillis(),
+            elapsedMillis.getAsLong(),
+            node,
+            requireNonNull(observationsByNode.get(node)).agent,
+            NodeState.STOPPED,
+            null,
+            "was restarted, and was not ready after " + Quantities.formatDuration(timeout),
+            /* failed= */ true,
+            /* dataLost= */ false);
+    timeline.addChange(change);
+    context.log().appendRecord(change);
+    context.printMessage(node + " " + change.reason());
   }
 
   private void logChange(

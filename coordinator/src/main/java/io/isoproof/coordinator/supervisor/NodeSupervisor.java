@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,16 +97,13 @@ public final class NodeSupervisor {
   /**
    * Stops the nodes for good, and waits until each stop is confirmed or its agent is gone. An agent
    * that returns before {@link #finishTimeline} still stops its nodes.
+   *
+   * @param isNodeStuck whether a stuck fault may keep a node and its cluster from being ready
    */
-  public void stopNodes() {
+  public void stopNodes(Predicate<String> isNodeStuck) {
     finalStopStarted = true;
     observer.awaitReports();
-    // A server may exit abnormally if a signal interrupts its start.
-    context
-        .loop()
-        .runUntil(
-            () -> nodesByName.values().stream().noneMatch(ManagedNode::isRestarting),
-            context.getTimeouts().recovery());
+    awaitRestarts(isNodeStuck);
     observer.expectStops();
     stopped = true;
     nodesByName.values().forEach(ManagedNode::reconcileNode);
@@ -122,6 +121,44 @@ public final class NodeSupervisor {
     // An agent has at most one report in flight, which may be older than the stops. Only the report
     // after it, which awaitLastReports takes, is certain to have their results.
     observer.awaitReports();
+  }
+
+  /**
+   * A server may exit abnormally if a signal interrupts its start. One that does not finish it has
+   * failed, although its cluster's sweep may have ended before the restart.
+   */
+  private void awaitRestarts(Predicate<String> isNodeStuck) {
+    long startMillis = context.getClockMillis();
+    Duration timeout = context.getTimeouts().recovery();
+    Predicate<ManagedNode> isOverdue =
+        node ->
+            context.getClockMillis()
+                    - Math.max(startMillis, findRestartMillis(node.name).orElse(startMillis))
+                >= timeout.toMillis();
+    context
+        .loop()
+        .runUntil(
+            () ->
+                nodesByName.values().stream().filter(ManagedNode::isRestarting).allMatch(isOverdue),
+            timeout.multipliedBy(2));
+    for (ManagedNode node : nodesByName.values()) {
+      if (findRestartMillis(node.name).isPresent()
+          && isOverdue.test(node)
+          && context.listNodeLocations(node.clusterIndex).stream()
+              .map(Placement.Location::name)
+              .noneMatch(peer -> isNodeStuck.test(peer) && !isNodeLost(peer))) {
+        observer.logFailedRestart(node.name, timeout);
+      }
+    }
+  }
+
+  /**
+   * Returns since when a node that the harness has restarted could have become ready: it runs, and
+   * so does a majority of its cluster. Empty in any other state.
+   */
+  public OptionalLong findRestartMillis(String name) {
+    ManagedNode node = nodesByName.get(name);
+    return node != null && node.isRestarting() ? node.restartMillis : OptionalLong.empty();
   }
 
   /** Returns whether the node will not serve again: its machine or its directory is lost. */
@@ -173,6 +210,7 @@ public final class NodeSupervisor {
     /** A check that began before this time may have reached an earlier server. */
     private long checkStartMillis;
 
+    private OptionalLong restartMillis = OptionalLong.empty();
     private boolean marking;
     private boolean stopInFlight;
     private boolean stopConfirmed;
@@ -193,6 +231,10 @@ public final class NodeSupervisor {
     }
 
     void reconcileNode() {
+      restartMillis =
+          isRestarting() && hasRunningMajority()
+              ? OptionalLong.of(restartMillis.orElse(context.getClockMillis()))
+              : OptionalLong.empty();
       AgentSession agent = context.fleet().findReadyAgent(agentName).orElse(null);
       if (agent != null && stopped) {
         reconcileStop(agent);
@@ -228,6 +270,15 @@ public final class NodeSupervisor {
           && !context.clusters().hasFailed(clusterIndex)
           && !context.machines().hasLostMajority(clusterIndex)
           && context.fleet().isProcessRunning(agentName, name);
+    }
+
+    private boolean hasRunningMajority() {
+      List<Placement.Location> peers = context.listNodeLocations(clusterIndex);
+      return 2
+              * peers.stream()
+                  .filter(peer -> context.fleet().isProcessRunning(peer.agent(), peer.name()))
+                  .count()
+          > peers.size();
     }
 
     private void reconcileStop(AgentSession agent) {

@@ -431,10 +431,7 @@ public final class ClusterSweep {
       enterState(State.PROBE);
     } else if (state == State.MARKER
         && startMillis - stateStartMillis >= timeouts.recovery().toMillis()) {
-      pendingNodes.stream()
-          .filter(node -> !node.hasUnansweredRead())
-          .findFirst()
-          .ifPresent(node -> finishSweep(describeMissingMarker(node, pendingNodes)));
+      handleMissingMarker(pendingNodes);
     } else if (state == State.READ && reads.isFinished()) {
       enterState(State.LIST);
       readEndMillis = OptionalLong.of(stateStartMillis);
@@ -449,15 +446,33 @@ public final class ClusterSweep {
     }
   }
 
-  private String describeMissingMarker(SweptNode node, List<SweptNode> pendingNodes) {
-    return node.name
-        + " lacks the run's marker, so "
-        + nodes.stream()
-            .filter(other -> other.isAwaited() && !pendingNodes.contains(other))
-            .findFirst()
-            .map(other -> "it has stopped replicating from " + other.name + " or ")
-            .orElse("")
-        + "its data is not this run's";
+  /**
+   * The data is this run's if most nodes have the marker. Half suffice if agents have verified the
+   * nodes' directories. The others have diverged, and are not read in case their data is foreign.
+   */
+  private void handleMissingMarker(List<SweptNode> pendingNodes) {
+    List<SweptNode> unmarkedNodes =
+        pendingNodes.stream().filter(node -> !node.hasUnansweredRead()).toList();
+    if (unmarkedNodes.isEmpty()) {
+      return;
+    }
+    List<SweptNode> markedNodes =
+        nodes.stream().filter(node -> node.isAwaited() && !pendingNodes.contains(node)).toList();
+    int minMarkedCount =
+        unmarkedNodes.size() + (context.getConfiguration().database().managesNodes() ? 0 : 1);
+    if (markedNodes.size() >= minMarkedCount) {
+      String detail =
+          "lacks the run's marker, which %s has, after %s"
+              .formatted(markedNodes.getFirst().name, formatDuration(timeouts.recovery()));
+      unmarkedNodes.forEach(node -> node.deactivate(Status.FAILED, detail));
+      logEvidence();
+    } else {
+      finishSweep(
+          unmarkedNodes.getFirst().name
+              + " lacks the run's marker, so "
+              + (markedNodes.isEmpty() ? "" : "it has stopped replicating or ")
+              + "its data is not this run's");
+    }
   }
 
   private void pollPage() {

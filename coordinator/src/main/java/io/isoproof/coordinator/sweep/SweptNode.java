@@ -9,6 +9,7 @@ import io.isoproof.workload.ReadResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -150,8 +151,9 @@ final class SweptNode {
     if (!lastFailedHosts.isEmpty()) {
       unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
       // It is not to blame if the harness may keep it down, or if only one route to it failed.
+      OptionalLong restartMillis = supervisor.findRestartMillis(name);
       boolean isConfirmed =
-          !supervisor.isInterrupted(name)
+          (restartMillis.isPresent() || !supervisor.isInterrupted(name))
               && (!context.host().getManifest().usesFleet()
                   || unansweredHosts.stream().filter(repeatedlyFailedHosts::contains).count() > 1
                   || !supervisor.pollReadiness(name, firstUnansweredMillis));
@@ -160,9 +162,8 @@ final class SweptNode {
           Math.max(
               context.getTimeouts().recovery().toMillis(),
               2 * context.getTimeouts().agent().toMillis());
-      if (timedOut
-          || passStartMillis - firstUnansweredMillis >= timeoutMillis
-          || status == Status.FAILED) {
+      long sinceMillis = Math.max(firstUnansweredMillis, restartMillis.orElse(Long.MIN_VALUE));
+      if (timedOut || passStartMillis - sinceMillis >= timeoutMillis || status == Status.FAILED) {
         setStatus(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,
             "%sdid not answer the reads from %s for %s (%slast error: %s)"

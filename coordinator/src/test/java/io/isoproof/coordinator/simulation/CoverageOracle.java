@@ -34,12 +34,11 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
                       truth.disturbsCoordinator(failure)
                           && failure.kind() == FailureInjector.FailureKind.HANG),
           "the plan's clock pauses without a takeover or a hang of the coordinator");
-    } else {
-      ExpectedCoverage expected = new ExpectedCoverage(truth);
-      run.databases.forEach(database -> checkCommits(database, expected));
-      checkFaults(outcome.run().coverage(), expected.listPlannedFaults());
-      checkDuration(outcome.run().duration());
     }
+    ExpectedCoverage expected = new ExpectedCoverage(truth);
+    run.databases.forEach(database -> checkCommits(database, expected));
+    checkFaults(outcome.run().coverage(), expected.listPlannedFaults());
+    checkDuration(outcome.run().duration());
     RunOutcome.Kind kind = applyTable(outcome.run());
     Verdict verdict =
         switch (kind) {
@@ -72,6 +71,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         commitCount,
         coverage);
     if (truth.schedule.isEmpty()
+        && !run.hasClockPaused // The windows after a pause have other times.
         && !run.isStoppedByUser()
         && database.defect != DatabaseDefect.FAILS_READS) {
       long windowMillis = run.configuration.duration().toMillis() / coverage.windowCount();
@@ -200,7 +200,9 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
                 .filter(
                     node ->
                         truth.log.getMachines().isNodeLost(node.name())
-                            || truth.log.getNodeTimeline().hasLostData(node.name()))
+                            || truth.log.getNodeTimeline().hasLostData(node.name())
+                            || truth.log.listSweeps().stream()
+                                .anyMatch(sweep -> sweep.lostNodes().contains(node.name())))
                 .map(node -> node.agent())
                 .distinct()
                 .count()

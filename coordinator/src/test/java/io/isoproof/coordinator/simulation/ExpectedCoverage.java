@@ -21,9 +21,6 @@ record ExpectedCoverage(RunTruth truth) {
   record PlannedFault(int clusterIndex, FaultKind kind, Certainty effective) {}
 
   Certainty hasShortfall() {
-    if (truth.run.hasClockPaused) {
-      return Certainty.MAYBE;
-    }
     Certainty shortfall =
         Certainty.matchAny(truth.run.databases.stream(), this::lacksCommits).or(lacksFaults());
     return truth.run.isStoppedByUser() && !isStopLongAfterStart()
@@ -40,11 +37,19 @@ record ExpectedCoverage(RunTruth truth) {
   }
 
   /** A run that the user stops is judged on the time that it ran. */
-  private long getEndMillis() {
-    long plannedMillis = getStartMillis() + truth.run.configuration.duration().toMillis();
+  private long getJudgedMillis() {
+    long plannedMillis = truth.run.configuration.duration().toMillis();
     return truth.run.isStoppedByUser() && !truth.healed
-        ? Math.min(plannedMillis, truth.observer.workloadEndMillis)
+        ? Math.min(plannedMillis, truth.observer.workloadEndMillis - getStartMillis())
         : plannedMillis;
+  }
+
+  /** A pause of the plan's clock delays its end, and counts as time without commits here. */
+  private long getEndMillis() {
+    long endMillis = getStartMillis() + getJudgedMillis();
+    return truth.run.hasClockPaused
+        ? Math.max(endMillis, truth.observer.workloadEndMillis)
+        : endMillis;
   }
 
   /** Returns whether appends did not commit in most windows, however those are laid out. */
@@ -74,7 +79,7 @@ record ExpectedCoverage(RunTruth truth) {
 
   /** Returns a time that is clearly below half of the time that no fault excuses. */
   private long computeMinorityMillis(SimulatedDatabase database) {
-    long durationMillis = getEndMillis() - getStartMillis();
+    long durationMillis = getJudgedMillis();
     long faultMillis =
         truth.schedule.stream()
             .filter(fault -> concerns(fault, database))
@@ -207,9 +212,6 @@ record ExpectedCoverage(RunTruth truth) {
 
   /** Returns whether workers ran for longer than {@code limitMillis} without a commit. */
   Certainty exceedsOutage(SimulatedDatabase database, long limitMillis) {
-    if (truth.run.hasClockPaused) {
-      return Certainty.MAYBE;
-    }
     RunObserver.ClusterSamples samples = truth.observer.getSamples(database);
     long outageMillis =
         samples.commits().measureLongestMillis(getStartMillis(), getEndMillis(), false);

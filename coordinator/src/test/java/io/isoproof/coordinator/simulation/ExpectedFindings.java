@@ -4,11 +4,13 @@ import static io.isoproof.coordinator.simulation.Certainty.MAYBE;
 import static io.isoproof.coordinator.simulation.Certainty.NO;
 import static io.isoproof.coordinator.simulation.Certainty.matchAny;
 
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -93,13 +95,28 @@ record ExpectedFindings(RunTruth truth) {
     return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
   }
 
-  /** Returns whether a heal's restart broke the node only after its cluster's last sweep. */
+  /** Returns whether a restart broke the node only after its cluster's last sweep. */
   private boolean isBrokenAfterSweep(SimulatedDatabase database) {
-    return truth.healed
-        && database.hasOccurred(DatabaseDefect.HANGS_AFTER_RESTART)
+    return database.hasOccurred(DatabaseDefect.HANGS_AFTER_RESTART)
         && database.getDefectMillis()
             > truth.observer.sweptMillisByCluster.getOrDefault(
                 database.clusterIndex, Long.MAX_VALUE);
+  }
+
+  /** Returns whether the node ends the run hung in a restart that was no fault's. */
+  private Certainty hangsInRestart(SimulatedDatabase database) {
+    Node node = truth.getDefectiveNode(database);
+    boolean hangs = database.hasOccurred(DatabaseDefect.HANGS_AFTER_RESTART);
+    return Certainty.of(
+        hangs
+            && !database.isBrokenByFault
+            && truth.log.getFaults().stream()
+                .noneMatch(fault -> fault.specification().targets().contains(node.name()))
+            && truth.log.getStuckFaults().isEmpty()
+            && database.getDefectMillis() < truth.observer.observationEndMillis
+            && !truth.hasFailure(database.getDefectMillis(), truth.endMillis, _ -> true)
+            && truth.canCommit(database) == Certainty.YES,
+        hangs);
   }
 
   /** Returns whether a reboot ended the node's hang before its time to answer was over. */
@@ -266,7 +283,17 @@ record ExpectedFindings(RunTruth truth) {
         || (truth.isImpaired(node) && mayBeUnobserved(node))
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))
-            && !truth.failures.isEmpty());
+            && truth.hasLateFailure(failure -> hindersReads(failure, node)));
+  }
+
+  /** Returns whether {@code failure} takes the node's agent, or one of the machines that try it. */
+  private static boolean hindersReads(InjectedFailure failure, Node node) {
+    return failure.isLong()
+        && (failure.hidesAgent(node.machine())
+            || failure.victim() == Victim.WORKER
+            || (failure.machine().roles.contains(Role.WORKER)
+                && (failure.hidesAgent(failure.machine())
+                    || failure.kind() == FailureKind.REFUSAL)));
   }
 
   /** A successor can still heal a fault after the seal, but adds no evidence about a node. */
@@ -309,15 +336,29 @@ record ExpectedFindings(RunTruth truth) {
   Certainty isStuck(Node node) {
     SimulatedDatabase database = node.database();
     boolean lacksQuorum =
-        truth.canCommit(database) != Certainty.YES
+        (truth.canCommit(database) != Certainty.YES && missesRecovery(node))
             || (database.cutOffMachine != null && truth.failures.size() > 1);
+    boolean isTarget =
+        truth.log.getFaults().stream()
+            .anyMatch(fault -> fault.specification().targets().contains(node.name()));
     if (!node.isDefective() || database.brokenMillis < 0) {
-      return Certainty.of(false, lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
+      return Certainty.of(
+          false, isTarget && lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
     }
     return Certainty.of(
         database.isBrokenByFault
             && !truth.hasFailure(failure -> failure.hidesAgent(node.machine())),
-        true);
+        isTarget);
+  }
+
+  /** Returns whether the node was not ready for about {@code timeouts.recovery}. */
+  private boolean missesRecovery(Node node) {
+    return truth
+            .getSamples(node)
+            .ready()
+            .measureLongestMillis(
+                truth.run.getStartMillis(RunPhase.RUNNING), truth.endMillis, false)
+        >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
   }
 
   /** Returns, for each enabled check, whether it must fail. */
@@ -364,7 +405,18 @@ record ExpectedFindings(RunTruth truth) {
         .or(
             isReported(database, DatabaseDefect.LOGS_CRASH)
                 .and(Certainty.of(truth.run.hasCrashPatterns)))
-        .or(isReported(database, DatabaseDefect.EXITS_AFTER_RESTART).and(MAYBE));
+        .or(hangsInRestart(database))
+        .or(
+            isReported(database, DatabaseDefect.EXITS_AFTER_RESTART)
+                .and(Certainty.of(endsWithFailedStarts(database), true)));
+  }
+
+  /** Returns whether the node had the time to fail three starts, which no stuck fault reports. */
+  private boolean endsWithFailedStarts(SimulatedDatabase database) {
+    long startMillis = truth.observer.observationEndMillis - 3 * RunTruth.DETECTION_MILLIS;
+    return database.getDefectMillis() < startMillis
+        && !truth.hasFailure(startMillis, truth.endMillis, _ -> true)
+        && truth.log.getStuckFaults().isEmpty();
   }
 
   /** Returns whether the cluster has one of {@code defects}, and its agent could report that. */
@@ -380,14 +432,19 @@ record ExpectedFindings(RunTruth truth) {
             defectMillis - RunTruth.DETECTION_MILLIS,
             reportMillis,
             failure -> failure.victim() != Victim.WORKER && failure.victim() != Victim.CHECKER);
+    // The agent's journal keeps the event, until the agent reports it or loses its disk or power.
+    long observedMillis = truth.observer.observationEndMillis;
     boolean isJournalKept =
-        !truth.hasFailure(
-            failure ->
-                (failure.hidesAgent(machine)
-                        && (failure.isLong()
-                            || failure.cutsPower()
-                            || defectMillis > truth.observer.workloadEndMillis))
-                    || failure.kind() == FailureKind.FULL_DISK);
+        defectMillis < observedMillis
+            && !truth
+                .observer
+                .getSamples(machine)
+                .agentAway()
+                .containsAny(observedMillis - RunTruth.DETECTION_MILLIS, observedMillis)
+            && !truth.hasFailure(
+                defectMillis,
+                observedMillis,
+                failure -> failure.cutsPower() && failure.machine().equals(machine));
     return Certainty.of(
         defectMillis < truth.endMillis && (isReportedAtOnce || isJournalKept), true);
   }

@@ -159,11 +159,8 @@ final class SimulatedDatabase {
     return abortedValueRead;
   }
 
-  /** Returns whether every readable node applies the marker. One that stalled earlier does not. */
   boolean hasMarker() {
-    long stallMillis = isStalled() && canReadDefectiveNode() ? defectMillis : Long.MAX_VALUE;
-    return log.stream()
-        .anyMatch(entry -> KeySpace.isMarkerKey(entry.key()) && entry.commitMillis() < stallMillis);
+    return log.stream().anyMatch(entry -> KeySpace.isMarkerKey(entry.key()));
   }
 
   private boolean isStalled() {

@@ -203,6 +203,30 @@ class SweepEvidenceScenarioTest extends SweepScenario {
   }
 
   @ParameterizedTest
+  @CsvSource({"NONE, VALID", "HANGS_AFTER_RESTART, UNHEALTHY"})
+  void nodeThatIsRestartedAfterItsSweepMustBecomeReady(DatabaseDefect defect, Kind expectedKind) {
+    startRun(DatabaseDefect.NONE, defect);
+    run.databases.getFirst().lagMillis = 20_000;
+    run.database.recoveryMillis = 45_000;
+    runWhen(
+        () -> run.observer.hasFinishedSweep(1),
+        () -> failNodeMachine("c2n3", FailureKind.CRASH, 1_000));
+
+    assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, Status.PASSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, VALID, PASSED", "HANGS_AFTER_RESTART, UNHEALTHY, FAILED"})
+  void nodeThatIsRestartedDuringItsSweepHasTheRecoveryTimeoutFromThenOn(
+      DatabaseDefect defect, Kind expectedKind, Status expectedStatus) {
+    startRun(defect);
+    run.database.recoveryMillis = 59_000;
+    run.scheduleInPhase(RunPhase.HEALING, 0, () -> failNodeMachine("n3", FailureKind.CRASH, 1_000));
+
+    assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, expectedStatus);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, UNHEALTHY, FAILED", "false, VALID, PASSED"})
   void replicaThatLacksAnOlderKeyFailsUnlessTheTestReadsThoseOnOneNode(
       boolean sweepAllNodes, Kind expectedKind, Status expectedStatus) {

@@ -379,18 +379,35 @@ class SweepScenarioTest extends SweepScenario {
     awaitOutcome(Kind.INVALID);
   }
 
-  @Test
-  void healDoesNotSweepANodeThatStalledBeforeTheMarker() {
-    startRun(DatabaseDefect.STALLED_REPLICA);
-    run.database.defectDelayMillis = 0;
+  @ParameterizedTest
+  @CsvSource({"NONE, UNHEALTHY", "LOST_WRITE, INVALID"})
+  void healFailsAReplicaWithoutTheMarkerAndSweepsTheOthers(
+      DatabaseDefect defect, Kind expectedKind) {
+    startRun(defect);
+    run.database.lagMillis = Integer.MAX_VALUE;
     endRunWithoutASweep();
 
     assertThat(run.healRun()).isTrue();
 
-    assertThat(run.database.hasMarker()).isFalse();
+    ClusterSwept result = awaitOutcome(expectedKind);
+    assertStatuses(result, Status.PASSED, Status.PASSED, Status.FAILED);
+    assertThat(result.nodes().getLast().detail())
+        .startsWith("lacks the run's marker, which n1 has");
+    assertThat(run.database.reads.countKeys(2)).isZero();
+  }
+
+  @Test
+  void healDoesNotSweepIfMostNodesLackTheMarker() {
+    startRun(DatabaseDefect.NONE);
+    run.database.lagMillis = Integer.MAX_VALUE;
+    run.database.readRouter = index -> index == 1 ? 2 : index;
+    endRunWithoutASweep();
+
+    assertThat(run.healRun()).isTrue();
+
     assertThat(awaitOutcome(Kind.UNKNOWN).failure())
         .isEqualTo(
-            "n3 lacks the run's marker, so it has stopped replicating from n1 or its data is not this run's");
+            "n2 lacks the run's marker, so it has stopped replicating or its data is not this run's");
   }
 
   @Test

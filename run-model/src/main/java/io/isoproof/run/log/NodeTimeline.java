@@ -51,6 +51,7 @@ public final class NodeTimeline {
     boolean repeatsState =
         eventId == null
             && !change.dataLost()
+            && !change.failed()
             && !observed.isEmpty()
             && observed.getLast().state() == change.state();
     return !repeatsState && observed.add(change);
