@@ -7,6 +7,8 @@ import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.network.NftablesFilter;
+import io.isoproof.agent.os.Heartbeat;
+import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.AgentService;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,27 +25,39 @@ import java.util.TreeMap;
 /** Removes what earlier runs left on this machine. */
 public final class AgentCleanup {
   private static final String LOCK_FILE = "lock";
+  private static final Duration UNLOCK_TIMEOUT = Duration.ofSeconds(5);
 
   private AgentCleanup() {}
 
   /**
    * Heals the faults and stops the processes that dead agents left, and returns the statuses of
-   * those faults. No file of a run is deleted.
+   * those faults. An agent that hangs is killed first. No file of a run is deleted.
    *
    * @param directory a local run's directory, or an agent's directory
    * @param localOptions a local run's options of scope LOCAL, which may stop its services. A fleet
    *     agent's are read from its configuration file
-   * @throws IOException if an agent that serves a run in {@code directory} is running
+   * @throws IOException if an agent that serves a run in {@code directory} is running, and does not
+   *     hang
    */
   public static List<FaultStatus> cleanUp(Path directory, Map<String, String> localOptions)
       throws IOException {
     List<FaultStatus> statuses = new ArrayList<>();
     for (SavedRun saved : SavedRun.findAll(directory)) {
-      try (var _ = lockAgent(saved.configuration())) {
+      killHungAgent(saved.configuration());
+      try (var _ = acquireLock(saved.configuration())) {
         statuses.addAll(cleanUpRun(saved, localOptions));
       }
     }
     return statuses;
+  }
+
+  private static void killHungAgent(AgentConfiguration configuration) throws IOException {
+    Path heartbeat = resolveHeartbeat(configuration);
+    if (isAgentRunning(configuration) && Heartbeat.detectHang(heartbeat)) {
+      System.err.println("isoproof: killing agent " + configuration.name() + ", which hangs");
+      Heartbeat.killWriter(heartbeat);
+      Polling.waitUntil(UNLOCK_TIMEOUT, () -> !isAgentRunning(configuration));
+    }
   }
 
   private static List<FaultStatus> cleanUpRun(SavedRun saved, Map<String, String> localOptions)
@@ -99,8 +114,21 @@ public final class AgentCleanup {
     }
   }
 
-  /** Takes the lock that allows one agent for each name and directory, until it is closed. */
+  /** Takes the lock for this process as the agent, whose heartbeat shows a cleanup if it hangs. */
   static FileChannel lockAgent(AgentConfiguration configuration) throws IOException {
+    FileChannel lock = acquireLock(configuration);
+    if (configuration.ownerPid() == null) { // A local run's agent has a heartbeat from its start.
+      Heartbeat.startWriting(resolveHeartbeat(configuration));
+    }
+    return lock;
+  }
+
+  private static Path resolveHeartbeat(AgentConfiguration configuration) {
+    return configuration.resolveStateDirectory().resolve(LocalAgent.HEARTBEAT_FILE);
+  }
+
+  /** Takes the lock that allows one agent for each name and directory, until it is closed. */
+  private static FileChannel acquireLock(AgentConfiguration configuration) throws IOException {
     Path file = Files.createDirectories(configuration.resolveStateDirectory()).resolve(LOCK_FILE);
     FileChannel channel = FileChannel.open(file, CREATE, WRITE);
     if (channel.tryLock() == null) {

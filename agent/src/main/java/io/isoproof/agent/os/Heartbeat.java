@@ -53,6 +53,13 @@ public final class Heartbeat {
             });
   }
 
+  /** Waits for a change of {@code file}, and returns whether its writer has hung instead. */
+  public static boolean detectHang(Path file) throws IOException {
+    long modifiedMillis = file.toFile().lastModified();
+    return Files.exists(file)
+        && !Polling.waitUntil(TIMEOUT, () -> file.toFile().lastModified() != modifiedMillis);
+  }
+
   /** Kills the process that {@code file} names, if it is alive, but none of its descendants. */
   public static void killWriter(Path file) throws IOException {
     if (Files.exists(file)) {

@@ -248,4 +248,23 @@ class AgentRecoveryTest {
       Commands.runCommand(List.of("umount", "--lazy", disk.toString()));
     }
   }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void cleanupKillsAHungAgentAndHealsItsFaults(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      List<ProcessEntry> tree = agent.listTree("n1");
+      agent.applyFault(1, PAUSE);
+      agent.suspendAgent();
+      try {
+        assertThat(AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of()))
+            .extracting(FaultStatus::state)
+            .containsExactly(FaultStatus.State.HEALED);
+        assertThat(tree).noneMatch(ProcessEntry::isAlive);
+      } finally {
+        agent.killAgent();
+      }
+    }
+  }
 }
