@@ -6,6 +6,6 @@
 
 **Cause.** The exit watcher could not write the code, and `CleanStop` took a missing code as a clean exit.
 
-**Fix.** The code's file is allocated at the start and overwritten in place. A code that is still missing makes the stop unobserved, and `node-exits` is not checked.
+**Fix.** The code's file is allocated at the start and overwritten in place. A code that is still missing makes the stop unobserved, and `node-exits` is not checked. The first version also did that for a node whose exit watcher had been killed, which made every `heal` after a kill of the whole harness `unknown`. Such a node now stops like a service, without an exit code.
 
-**Test.** `NodeJournalTest.exitCodeIsKeptOnAFullDisk` and `stopWithoutAnExitWatcherIsNotClean`, and `NodeExitCheckTest`.
+**Test.** `NodeJournalTest.exitCodeIsKeptOnAFullDisk` and `stopWhoseExitCodeCannotBeWrittenIsNotClean`, and `NodeExitCheckTest`.

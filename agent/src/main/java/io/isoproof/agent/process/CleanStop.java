@@ -50,8 +50,10 @@ record CleanStop(
     ProcessTree tree = incarnation.tree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {
-      return createResult(true, List.of());
+      return createResult(true, true, List.of());
     }
+    ExitWatcher watcher = incarnation.exitWatcher();
+    boolean isWatched = watcher != null && watcher.process().isRootAlive();
     tree.resume();
     List<ProcessEntry> servers = serverFinder.get();
     List<ProcessEntry> root =
@@ -70,8 +72,8 @@ record CleanStop(
           signalServersThenRoot(
               targets, WrappedServers.selectServers(targets, members), root, deadlineNanos);
     } else {
-      runStopCommand(timeout);
       onExitRequested.run();
+      runStopCommand(timeout);
     }
     awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
     boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
@@ -82,7 +84,7 @@ record CleanStop(
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
     return exited
-        ? createResult(rootExited, serverExitCodes)
+        ? createResult(isWatched, rootExited, serverExitCodes)
         : new StopResult(true, OptionalInt.empty());
   }
 
@@ -111,10 +113,12 @@ record CleanStop(
   /**
    * Judges a stop that ended in time.
    *
+   * @param isWatched false for a node that has outlived its exit watcher, as when the whole harness
+   *     was killed. Like a service, it has no exit code.
    * @param serverExitCodes those of the servers under a wrapper, each empty if it is unknown
    */
-  private StopResult createResult(boolean rootExited, List<OptionalInt> serverExitCodes)
-      throws IOException {
+  private StopResult createResult(
+      boolean isWatched, boolean rootExited, List<OptionalInt> serverExitCodes) throws IOException {
     ExitWatcher watcher = incarnation.exitWatcher();
     if (watcher == null) {
       return new StopResult(false, OptionalInt.empty());
@@ -129,7 +133,7 @@ record CleanStop(
     boolean lacksExitCode =
         (rootExited && rootExitCode.isEmpty())
             || (rootExitCode.orElse(-1) != 0 && serverExitCodes.contains(OptionalInt.empty()));
-    return new StopResult(false, abnormalExitCode, lacksExitCode);
+    return new StopResult(false, abnormalExitCode, isWatched && lacksExitCode);
   }
 
   private boolean isCleanExit(int exitCode) {

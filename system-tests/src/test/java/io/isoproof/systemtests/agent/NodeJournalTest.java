@@ -263,10 +263,21 @@ class NodeJournalTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void stopWithoutAnExitWatcherIsNotClean(Environment environment, @TempDir Path directory)
-      throws Exception {
+  void nodeThatHasOutlivedItsExitWatcherStopsLikeAService(
+      Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       killProcess(findServer(agent).parentPid());
+      agent.applyFault(1, new Fault.Restart(N1));
+      assertThat(agent.listExits("n1")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void stopWhoseExitCodeCannotBeWrittenIsNotClean(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      DurableFiles.deleteRecursively(agent.resolveRunFile("agents/n1/processes/exit-codes"));
       agent.applyFault(1, new Fault.Restart(N1));
       assertThat(agent.listExits("n1"))
           .extracting(ProcessEvent::kind)

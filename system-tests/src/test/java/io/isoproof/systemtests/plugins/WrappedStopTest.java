@@ -5,16 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.systemtests.TestRun;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs Redis under a shell that reports a failed shutdown a moment after the server's exit. */
+/** Runs a server under a shell that passes its exit code on only after a moment. */
 @Requires(Prerequisite.REDIS)
 class WrappedStopTest {
+  /** A proxy for Redis that exits with 101 on SIGTERM. */
+  private static final String SERVER =
+      """
+      import asyncio, os, signal
+      signal.signal(signal.SIGTERM, lambda *_: os._exit(101))
+      async def copy_stream(reader, writer):
+          try:
+              while chunk := await reader.read(65536):
+                  writer.write(chunk)
+          finally:
+              writer.close()
+      async def serve_client(reader, writer):
+          redis_reader, redis_writer = await asyncio.open_unix_connection("redis.sock")
+          await asyncio.gather(copy_stream(reader, redis_writer), copy_stream(redis_reader, writer))
+      async def serve_clients():
+          address = os.environ["ISOPROOF_HOST"], int(os.environ["ISOPROOF_PORT"])
+          await (await asyncio.start_server(serve_client, *address)).serve_forever()
+      asyncio.run(serve_clients())
+      """;
+
   @Test
   void failedStopUnderAWrapperExitsWithFour(@TempDir Path directory) throws Exception {
+    Files.writeString(directory.resolve("server.py"), SERVER);
     Path testFile =
         RedisRuns.writeTestFile(
             directory,
@@ -23,15 +44,16 @@ class WrappedStopTest {
         nodes: 1
         options:
           start-command: >
-            redis-server --protected-mode no --bind "$ISOPROOF_HOST" --port "$ISOPROOF_PORT"
-            --appendonly yes --appendfsync always; sleep 0.1; exit 101
+            redis-server --port 0 --unixsocket redis.sock --appendonly yes --appendfsync always &
+            until redis-cli -s redis.sock ping; do sleep 0.1; done;
+            /usr/bin/python3 "${TEST_DIRECTORY}/server.py"; code=$?; sleep 0.1; exit $code
         """);
 
     try (TestRun run =
         new TestRun(
             directory.resolve("run"),
-            RedisRuns.createRunCommand(testFile, List.of("kind: restart")))) {
-      RedisRuns.awaitHealedFaults(run, 1);
+            RedisRuns.createRunCommand(testFile, RedisRuns.PROCESS_FAULTS))) {
+      RedisRuns.awaitHealedFaults(run, RedisRuns.PROCESS_FAULTS.size());
       run.stopAfterCoverage();
       assertThat(run.awaitExit(4).standardOutput()).contains("node-exits", "exited with code 101");
     }
