@@ -158,7 +158,8 @@ public final class FaultStateMachine {
       }
     }
     synchronized (existing) {
-      return Objects.requireNonNull(existing.status);
+      FaultStatus resolved = findResolution(faultId);
+      return resolved != null ? resolved : Objects.requireNonNull(existing.status);
     }
   }
 

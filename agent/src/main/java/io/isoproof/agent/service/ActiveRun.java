@@ -212,8 +212,10 @@ final class ActiveRun {
           throw new RequestFailedException(Reason.NOT_LOGGED, String.valueOf(e.getMessage()));
         }
       }
-      case AgentRequest.HealFault(long faultId) ->
-          faults.healFault(epoch > 0 ? epoch : getEpoch(), faultId);
+      case AgentRequest.HealFault(long faultId) -> {
+        processFaults.cancelQueuedFault(faultId);
+        yield faults.healFault(epoch > 0 ? epoch : getEpoch(), faultId);
+      }
       case AgentRequest.HealAllFaults _ -> faults.healAllFaults("requested");
       case AgentRequest.SendToWorker(var name, var message) -> {
         supervisor.sendMessage(name, message);

@@ -11,6 +11,7 @@ import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Applies and undoes process faults, on all local targets concurrently. Thread-safe. */
@@ -21,6 +22,10 @@ final class ProcessFaults {
 
   private record Outcome(boolean succeeded, String detail) {}
 
+  /** A longer wait for a process is one for its stop or its start. */
+  private static final long MAX_TOLERATED_WAIT_MILLIS = 1_000;
+
+  private final Set<Long> endedFaultIds = ConcurrentHashMap.newKeySet();
   private final ProcessSupervisor supervisor;
   private final AgentHost host;
   private final RunHost runHost;
@@ -36,6 +41,11 @@ final class ProcessFaults {
   /** Makes later heals leave processes stopped, for a run that is ending. */
   void disableRestarts() {
     restartsEnabled = false;
+  }
+
+  /** Makes a fault miss each target for whose stop or start it is still waiting. */
+  void cancelQueuedFault(long faultId) {
+    endedFaultIds.add(faultId);
   }
 
   /** Runs the code that finds and signals the targets, without an effect. Its first run is slow. */
@@ -78,12 +88,26 @@ final class ProcessFaults {
       long faultId, ProcessFault fault, SupervisedProcess process, Runnable onInjected)
       throws IOException {
     return switch (fault) {
-      case Fault.Crash _ -> process.applyCrash(faultId, onInjected);
-      case Fault.Restart _ -> process.applyCleanStop(faultId, onInjected);
-      case Fault.Pause _ -> process.applyPause(faultId);
+      case Fault.Crash _ ->
+          applyUnlessEnded(faultId, process, _ -> process.applyCrash(faultId, onInjected));
+      case Fault.Restart _ ->
+          applyUnlessEnded(faultId, process, _ -> process.applyCleanStop(faultId, onInjected));
+      case Fault.Pause _ -> applyUnlessEnded(faultId, process, _ -> process.applyPause(faultId));
       case Fault.ClockOffset offset ->
           process.getControl().applyClockOffset(faultId, offset.offsetMillis());
     };
+  }
+
+  private String applyUnlessEnded(long faultId, SupervisedProcess process, Action action)
+      throws IOException {
+    long startMillis = host.getClockMillis();
+    synchronized (process) { // Each transition holds this lock.
+      if (host.getClockMillis() - startMillis > MAX_TOLERATED_WAIT_MILLIS
+          && endedFaultIds.contains(faultId)) {
+        throw new IOException("it was stopping or starting until the fault had ended");
+      }
+      return action.run(process);
+    }
   }
 
   /** Returns the evidence for each target, and fails if any target may still be affected. */

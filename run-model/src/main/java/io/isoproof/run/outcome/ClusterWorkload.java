@@ -40,6 +40,7 @@ record ClusterWorkload(
    * A fault of the schedule, and what became of it.
    *
    * @param kind the kind that was applied, which after a skip can differ from the scheduled one
+   * @param effective whether an agent confirmed an effect, and no delay put that after the workload
    * @param skipped whether it left the plan
    * @param durationMillis the scheduled duration, or less if the fault was healed earlier
    */
@@ -54,7 +55,7 @@ record ClusterWorkload(
   static List<ClusterWorkload> listWorkloads(
       TestConfiguration configuration, RunLog log, RunDuration duration) {
     Map<Integer, List<PlannedFault>> faultsByClusterNumber =
-        listPlannedFaults(configuration, log).stream()
+        listPlannedFaults(configuration, log, duration).stream()
             .collect(Collectors.groupingBy(fault -> fault.schedule.specification().cluster()));
     Map<Integer, List<WorkerActivity>> activities = groupActivities(configuration, log);
     List<String> allNodes = configuration.listProcessNames(TargetRole.DATABASE);
@@ -80,7 +81,8 @@ record ClusterWorkload(
     return workloads;
   }
 
-  private static List<PlannedFault> listPlannedFaults(TestConfiguration configuration, RunLog log) {
+  private static List<PlannedFault> listPlannedFaults(
+      TestConfiguration configuration, RunLog log, RunDuration duration) {
     Map<Integer, FaultRecord> recordsById =
         log.getFaults().stream().collect(Collectors.toMap(FaultRecord::id, record -> record));
     Set<Integer> skippedIds =
@@ -108,11 +110,21 @@ record ClusterWorkload(
               id,
               fault,
               kind,
-              record != null && record.effective(),
+              record != null
+                  && record.effective()
+                  && !isDelayedPastWorkload(fault, record, duration),
               skipped,
               measureDurationMillis(fault, record)));
     }
     return faults;
+  }
+
+  private static boolean isDelayedPastWorkload(
+      ScheduledFault fault, FaultRecord record, RunDuration duration) {
+    // The lateness is an upper bound, and the workload's end is known to a report's delay.
+    return record.timing() != null
+        && fault.startMillis() + record.timing().applicationLatenessMillis()
+            > duration.actualMillis() + WorkloadTimeline.REPORT_DELAY_MILLIS;
   }
 
   private static long measureDurationMillis(ScheduledFault fault, @Nullable FaultRecord record) {

@@ -252,4 +252,29 @@ class WrappedNodeTest {
       assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail()).contains("was killed");
     }
   }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void faultThatEndsDuringASlowStopHasNoEffect(Environment environment, @TempDir Path directory)
+      throws Exception {
+    String wrapper =
+        "trap : TERM; SERVER; touch stopping; until test -e finish; do sleep 0.1; done";
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      agent.sendWithoutWaiting(
+          new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
+      waitUntil(
+          "the stop has begun", () -> Files.exists(agent.resolveRunFile("nodes/n1/stopping")));
+      agent.sendWithoutWaiting(
+          new AgentRequest.ApplyFault(2, new Fault.Crash(N1), AgentFixture.LONG_LEASE));
+      waitUntil(
+          "the crash is logged",
+          () -> Files.readString(agent.resolveRunFile("agents/n1/undo.jsonl")).contains("Crash"));
+      agent.sendWithoutWaiting(new AgentRequest.HealFault(2));
+      Thread.sleep(3_000); // The stop is slow.
+      Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
+
+      assertThat(agent.expectNoEffect(2, new Fault.Crash(N1))).contains("it was stopping");
+    }
+  }
 }
