@@ -166,7 +166,8 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
 
   @Override
   public List<ControlRecord> getControlRecords() {
-    return streamControlRecords()
+    // The sort of a parallel stream does not keep the order of equal elements in a large input.
+    return streamControlRecords().toList().stream()
         .sorted(Comparator.comparingLong(record -> Math.abs((long) record.stream())))
         .toList();
   }
