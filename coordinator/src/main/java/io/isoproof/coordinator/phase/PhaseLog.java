@@ -25,11 +25,11 @@ final class PhaseLog {
   }
 
   void enterPhase(RunPhase next) {
-    enterPhase(next, null);
+    enterPhase(next, null, null);
   }
 
   /** Logs {@code next}, unless a predecessor has already passed that phase. */
-  void enterPhase(RunPhase next, @Nullable EarlyEnd earlyEnd) {
+  void enterPhase(RunPhase next, @Nullable EarlyEnd earlyEnd, @Nullable Long elapsedMillis) {
     if (next.compareTo(phase) > 0) {
       phase = next;
       context
@@ -39,7 +39,8 @@ final class PhaseLog {
                   context.getWallTimeMillis(),
                   next,
                   earlyEnd == null ? null : context.database().redactSecrets(earlyEnd.reason()),
-                  earlyEnd != null && earlyEnd.requestedByUser()));
+                  earlyEnd != null && earlyEnd.requestedByUser(),
+                  elapsedMillis));
       context.printMessage(next + (earlyEnd == null ? "" : ", because " + earlyEnd.reason()));
     }
   }

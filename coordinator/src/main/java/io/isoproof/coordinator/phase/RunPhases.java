@@ -69,7 +69,10 @@ final class RunPhases {
         predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
             ? supervisors.sampler().getElapsedMillis() - predecessorLog.getWorkloadMillis()
             : 0);
-    phases.enterPhase(RunPhase.HEALING, earlyEnd.orElse(null));
+    phases.enterPhase(
+        RunPhase.HEALING,
+        earlyEnd.orElse(null),
+        workloadStarted ? supervisors.sampler().getElapsedMillis() : null);
     workload.endWorkload();
     if (workloadStarted
         && context.getConfiguration().durability()

@@ -117,10 +117,20 @@ public sealed interface ControlRecord
    *
    * @param reason why the previous phase ended early, or null if it ran to its end
    * @param requestedByUser whether a stop or fail-fast is that reason
+   * @param elapsedMillis at the end of the workload, the monotonic time since its start
    */
   record PhaseStarted(
-      long timeMillis, RunPhase phase, @Nullable String reason, boolean requestedByUser)
+      long timeMillis,
+      RunPhase phase,
+      @Nullable String reason,
+      boolean requestedByUser,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long elapsedMillis)
       implements ControlRecord {
+    public PhaseStarted(
+        long timeMillis, RunPhase phase, @Nullable String reason, boolean requestedByUser) {
+      this(timeMillis, phase, reason, requestedByUser, null);
+    }
+
     public PhaseStarted(long timeMillis, RunPhase phase, @Nullable String reason) {
       this(timeMillis, phase, reason, false);
     }
@@ -131,7 +141,8 @@ public sealed interface ControlRecord
         @JsonProperty("timeMillis") long timeMillis,
         @JsonProperty("phase") RunPhase phase,
         @JsonProperty("reason") @Nullable String reason,
-        @JsonProperty("requestedByUser") @Nullable Boolean requestedByUser) {
+        @JsonProperty("requestedByUser") @Nullable Boolean requestedByUser,
+        @JsonProperty("elapsedMillis") @Nullable Long elapsedMillis) {
       return new PhaseStarted(
           timeMillis,
           phase,
@@ -139,7 +150,8 @@ public sealed interface ControlRecord
           Objects.requireNonNullElse(
               requestedByUser,
               "a stop was requested".equals(reason)
-                  || "an anomaly was proven, and fail-fast is set".equals(reason)));
+                  || "an anomaly was proven, and fail-fast is set".equals(reason)),
+          elapsedMillis);
     }
   }
 

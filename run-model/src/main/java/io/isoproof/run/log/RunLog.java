@@ -115,11 +115,13 @@ public final class RunLog {
       case ControlRecord.IntentWithdrawn withdrawal -> faults.removeFault(withdrawal.faultId());
       case PhaseStarted phase -> {
         if (getLastPhase() == RunPhase.RUNNING && progressTimeMillis != null) {
-          workloadMillis +=
-              Math.clamp(phase.timeMillis() - progressTimeMillis, 0, MAX_UNSAMPLED_MILLIS);
-          hasMeasuredEarlyEnd =
-              phase.reason() != null
-                  && phase.timeMillis() - progressTimeMillis <= MAX_UNSAMPLED_MILLIS;
+          // Earlier releases logged only the wall clock, which can step.
+          long unsampledMillis =
+              phase.elapsedMillis() == null
+                  ? phase.timeMillis() - progressTimeMillis
+                  : phase.elapsedMillis() - workloadMillis;
+          workloadMillis += Math.clamp(unsampledMillis, 0, MAX_UNSAMPLED_MILLIS);
+          hasMeasuredEarlyEnd = phase.reason() != null && unsampledMillis <= MAX_UNSAMPLED_MILLIS;
         }
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);

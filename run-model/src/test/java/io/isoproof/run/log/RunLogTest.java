@@ -76,4 +76,18 @@ class RunLogTest {
             replayRecords(createStart(1), INTENT, createStart(2, INTENT.toHealed(5))).getFaults())
         .containsExactly(INTENT.toHealed(5));
   }
+
+  @Test
+  void wallClockStepAtAnEarlyEndDoesNotLengthenTheWorkload() {
+    RunLog log =
+        RunLog.decodeRecords(
+            Stream.of(
+                    new ControlRecord.PhaseStarted(0, RunPhase.RUNNING, null),
+                    new ControlRecord.PhaseStarted(
+                        3_600_000, RunPhase.HEALING, "hangup", false, 300L))
+                .map(ControlRecord::encodeJson)
+                .toList());
+
+    assertThat(log.getWorkloadMillis()).isEqualTo(300);
+  }
 }
