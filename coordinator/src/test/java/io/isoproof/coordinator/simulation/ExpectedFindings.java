@@ -415,6 +415,7 @@ record ExpectedFindings(RunTruth truth) {
   private boolean endsWithFailedStarts(SimulatedDatabase database) {
     long startMillis = truth.observer.observationEndMillis - 3 * RunTruth.DETECTION_MILLIS;
     return database.getDefectMillis() < startMillis
+        && !truth.mayBeExempt(truth.getDefectiveNode(database))
         && !truth.hasFailure(startMillis, truth.endMillis, _ -> true)
         && truth.log.getStuckFaults().isEmpty();
   }

@@ -150,7 +150,8 @@ class SweepEvidenceScenarioTest extends SweepScenario {
   @Test
   void confirmingAppendsNeedNotAppearWithinTheRecoveryTimeout() {
     startRun(DatabaseDefect.NONE);
-    run.database.stalenessMillis = 45_000;
+    // The workload's appends appear just before timeouts.recovery, and the confirming ones after.
+    run.database.stalenessMillis = 59_000;
 
     assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
     assertThat(countConfirmations()).isPositive();
