@@ -8,6 +8,8 @@
 
 **Fix.** If those results are from the whole sealed history and the copy is not whole, `report` asks for a `fetch` and changes nothing. In a run with cells, such a cell counts as not fetched.
 
-Two disagreements stay, because `status` tells how the run ended and `report` what the fetched histories show. A passing cell that is not fetched makes `report` `unknown`, as documented. A cell that ended without a result keeps `status` at 2, even if its fetched history gives `report` a verdict; `heal` collects it. Neither is a false pass or discards a proof.
+A second case: a cell ended without a result, and its fetched history gave `report` a verdict, while `status` stayed at 2. `report` now stores that outcome for the whole run, if the run had none from sealed histories.
 
-**Test.** `CellCommandsTest.reportOfAnIncompleteCopyKeepsTheResultsOfTheWholeHistory`.
+One disagreement stays, as documented: a passing cell that is not fetched makes `report` `unknown`. That is no false pass, and discards no proof.
+
+**Test.** `CellCommandsTest.reportOfAnIncompleteCopyKeepsTheResultsOfTheWholeHistory`, `proofsAndExportsBelongToACell`.

@@ -1,9 +1,11 @@
 package io.isoproof.cli;
 
+import io.isoproof.coordinator.cell.CellSummary;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.html.RunIndex;
+import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -47,9 +49,12 @@ final class ReportCommand implements Callable<Integer> {
     try {
       Optional<DividedRun> run = DividedRun.findRun(directory);
       run.ifPresent(DividedRun::requireAnyHistory);
-      return run.isPresent() || RunHistory.isRunDirectory(directory)
-          ? writeRunReport(output)
-          : writeIndex(output);
+      if (run.isPresent()) {
+        int exitCode = writeRunReport(output);
+        CellSummary.adoptCheckedOutcome(new RunFiles(directory));
+        return exitCode;
+      }
+      return RunHistory.isRunDirectory(directory) ? writeRunReport(output) : writeIndex(output);
     } catch (IOException | HistoryFormatException exception) {
       throw FileErrors.createBadInput(directory, exception);
     }

@@ -61,6 +61,7 @@ class CellCommandsTest {
 
     assertThat(runCommand(1, "report", run))
         .contains("In cluster c2:", "Verify: isoproof verify " + run.resolve("cells/cell2/proofs"));
+    assertThat(runCommand(1, "status", run)).contains(": invalid");
     assertThat(runCommand(0, "verify", run, "--history", run).lines())
         .isNotEmpty()
         .allMatch(line -> line.contains("cell2") && line.endsWith("confirmed against the history"));

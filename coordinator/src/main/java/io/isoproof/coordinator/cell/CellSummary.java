@@ -1,7 +1,9 @@
 package io.isoproof.coordinator.cell;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.report.CellResult;
 import io.isoproof.report.MergedReport;
+import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextReport;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.outcome.RunOutcome;
@@ -61,6 +63,27 @@ public final class CellSummary {
       kind = kind == RunOutcome.Kind.VALID ? RunOutcome.Kind.UNKNOWN : kind;
     }
     return new RunOutcome(kind, summary, listCompleteRecorders(run, report));
+  }
+
+  /**
+   * Gives an ended {@code run} that lacked a cell's result the outcome in its results.json, which a
+   * check of the fetched histories has written. {@code isoproof heal} can still finish that cell.
+   */
+  public static void adoptCheckedOutcome(RunFiles run) throws IOException {
+    RunStatus status = run.readStatus().orElse(RunStatus.createIdle(run.readManifest(), null));
+    RunOutcome earlier = status.outcome();
+    JsonNode results =
+        ResultsJson.readWithoutProofs(run.directory().resolve(ResultsJson.FILE_NAME));
+    String keyword = results.path("outcome").asText();
+    RunOutcome.Kind kind = RunOutcome.Kind.findByKeyword(keyword).orElse(RunOutcome.Kind.UNKNOWN);
+    if (kind != RunOutcome.Kind.UNKNOWN
+        && (earlier == null || earlier.lacksSealedHistory())
+        && !run.isActive()) {
+      String summary =
+          "%1$s: %2$s\n  %3$s\nResults: %1$s\n"
+              .formatted(run.directory(), keyword, results.path("reason").asText());
+      run.writeStatus(CellDirectory.replaceOutcome(status, new RunOutcome(kind, summary)));
+    }
   }
 
   /** Returns names such as {@code cell2/r1}, or none if a cell's history may still need a heal. */
