@@ -138,9 +138,21 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .flatMap(truth::streamNodes)
                 .noneMatch(node -> node.machine().equals(failure.machine()));
     boolean isReplaced =
-        List.of(Victim.STANDBY, Victim.WORKER, Victim.RECORDER).contains(failure.victim())
+        List.of(Victim.STANDBY, Victim.WORKER).contains(failure.victim())
+            || (failure.victim() == Victim.RECORDER && !overlapsOtherRecorderFailure(failure))
             || (failure.victim() == Victim.CHECKER
                 && run.fleet.layout != SimulatedFleet.Layout.LOCAL);
     return !isLoss && !hitsOtherNodes && !isReplaced;
+  }
+
+  /** Without a majority, no recorder is replaced. */
+  private boolean overlapsOtherRecorderFailure(InjectedFailure failure) {
+    return truth.hasFailure(
+        failure.startMillis(),
+        truth.getEndMillis(failure),
+        other ->
+            !other.equals(failure)
+                && (other.victim() == Victim.RECORDER
+                    || (other.silencesMachine() && other.machine().roles.contains(Role.RECORDER))));
   }
 }
