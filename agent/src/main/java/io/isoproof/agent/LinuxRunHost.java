@@ -153,6 +153,11 @@ final class LinuxRunHost implements RunHost {
     }
   }
 
+  @Override
+  public void applyRetention() throws IOException {
+    new Retention(configuration).recordFinish(getAssignment().runId());
+  }
+
   private SavedRun createEndedRun() {
     return new SavedRun(configuration, getAssignment(), settings.usesSecrets(), true);
   }

@@ -69,8 +69,7 @@ public record Machine(
   public static DiskSpace measureDiskSpace(AgentConfiguration configuration, Path directory)
       throws IOException {
     String scratchDirectory = configuration.scratchDirectory();
-    long freeBytes =
-        directory.toFile().getUsableSpace() + new Retention(configuration).measureExpiredBytes();
+    long freeBytes = directory.toFile().getUsableSpace();
     if (scratchDirectory == null
         || readDeviceId(Path.of(scratchDirectory)).equals(readDeviceId(directory))) {
       return new DiskSpace(freeBytes, null);

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodeUser the user of nodes that refuse to run as root, if the agent is root
  * @param firewall whether the agent may add an nftables table to the machine for each run
  * @param firstGroupId the first of the otherwise unused group IDs that identify packet senders
- * @param retainedRunCount how many runs to keep, the starting one included, or null to keep all
+ * @param retainedRunCount how many runs to keep, the one that has just finished included, or null
+ *     to keep all
  * @param abandonTimeoutSeconds how long a run continues without any coordinator
  * @param ownerPid for a local run, the process whose exit ends the agent. {@code directory} is then
  *     the run directory itself.

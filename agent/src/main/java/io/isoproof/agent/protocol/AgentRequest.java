@@ -254,13 +254,17 @@ public sealed interface AgentRequest<R> extends Request<R> {
    *
    * @param deleteNodeData deletes {@code nodes/NAME} of each stopped node
    * @param status as in {@link RunEnd}, which the agent stores first
-   * @param finished whether {@code status} has the verdict of a sealed history
+   * @param completion {@link RunCompletion#UNFINISHED} unless {@code status} has the verdict of a
+   *     sealed history
    */
   record EndRun(
-      boolean leaveNodesRunning, boolean deleteNodeData, @Nullable String status, boolean finished)
+      boolean leaveNodesRunning,
+      boolean deleteNodeData,
+      @Nullable String status,
+      RunCompletion completion)
       implements RunRequest<List<FaultStatus>> {
     public EndRun(boolean leaveNodesRunning, boolean deleteNodeData) {
-      this(leaveNodesRunning, deleteNodeData, null, false);
+      this(leaveNodesRunning, deleteNodeData, null, RunCompletion.UNFINISHED);
     }
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The disk space that a machine has for a new run.
  *
- * @param freeBytes for the run's files, including what retention deletes when the run starts
+ * @param freeBytes for the run's files
  * @param freeScratchBytes for the live checker, or null if it shares {@code freeBytes}
  */
 public record DiskSpace(long freeBytes, @Nullable Long freeScratchBytes) {

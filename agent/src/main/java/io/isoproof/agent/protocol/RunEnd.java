@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the highest epoch that the agent had accepted
  * @param status the run's last status as JSON, with its outcome. Null if no coordinator sent one
+ * @param completion of {@code status}
  */
 public record RunEnd(
-    String runId, long epoch, Kind kind, boolean leaveNodesRunning, @Nullable String status) {
+    String runId,
+    long epoch,
+    Kind kind,
+    boolean leaveNodesRunning,
+    @Nullable String status,
+    RunCompletion completion) {
   /** Which coordinators can open the run again. One that is to resume it always can. */
   public enum Kind {
     /** The agent ended it, or a coordinator without an epoch. Any but a replaced one can. */
@@ -35,6 +41,13 @@ public record RunEnd(
   }
 
   public RunEnd withKind(Kind newKind) {
-    return new RunEnd(runId, epoch, newKind, leaveNodesRunning, status);
+    return new RunEnd(runId, epoch, newKind, leaveNodesRunning, status, completion);
+  }
+
+  /** Returns this end with the status of {@code earlier}, if it has none of its own. */
+  public RunEnd inheritStatus(RunEnd earlier) {
+    return status != null
+        ? this
+        : new RunEnd(runId, epoch, kind, leaveNodesRunning, earlier.status, earlier.completion);
   }
 }

@@ -11,6 +11,7 @@ import io.isoproof.agent.protocol.AgentRequest.RunRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.transport.Json;
 import io.isoproof.transport.RequestFailedException;
@@ -301,7 +302,8 @@ final class ActiveRun {
                         .map(RunEnd::kind)
                         .orElse(RunEnd.Kind.INTERRUPTED),
                     false,
-                    null)),
+                    null,
+                    RunCompletion.UNFINISHED)),
         false);
   }
 
@@ -320,18 +322,24 @@ final class ActiveRun {
       throws RequestFailedException {
     rejectReplacedCoordinator(attachment); // A successor may have attached during the wait.
     RunEnd.Kind kind;
-    if (request.finished()) {
+    if (request.completion() != RunCompletion.UNFINISHED) {
       kind = RunEnd.Kind.FINISHED;
     } else if (attachment.epoch() > 0 || attachment.resumesEndedRun()) {
       kind = RunEnd.Kind.UNSEALED;
     } else {
       kind = RunEnd.Kind.INTERRUPTED;
     }
-    return Optional.of(createEnd(kind, request.leaveNodesRunning(), request.status()));
+    return Optional.of(
+        createEnd(kind, request.leaveNodesRunning(), request.status(), request.completion()));
   }
 
-  private RunEnd createEnd(RunEnd.Kind kind, boolean leaveNodesRunning, @Nullable String status) {
-    return new RunEnd(getAssignment().runId(), getEpoch(), kind, leaveNodesRunning, status);
+  private RunEnd createEnd(
+      RunEnd.Kind kind,
+      boolean leaveNodesRunning,
+      @Nullable String status,
+      RunCompletion completion) {
+    return new RunEnd(
+        getAssignment().runId(), getEpoch(), kind, leaveNodesRunning, status, completion);
   }
 
   /** Decides whether and how the run ends, while no coordinator can attach. */
@@ -355,9 +363,12 @@ final class ActiveRun {
           return List.of();
         }
         LOGGER.info("Ending run {}", getAssignment().runId());
-        endedRuns.addEnd(end.get());
+        RunCompletion completion = endedRuns.addEnd(end.get()).completion();
         statuses = healAndStop(!end.get().leaveNodesRunning(), deleteNodeData);
         releaseMachine();
+        if (completion == RunCompletion.FINISHED) {
+          applyRetention();
+        }
         finalFaults = statuses;
       }
       return statuses;
@@ -379,6 +390,14 @@ final class ActiveRun {
         STOP_TIMEOUT);
     runHost.archiveNodes(supervisor.listNames(Set.of(Role.NODE)), stopNodes && deleteNodeData);
     return statuses;
+  }
+
+  private void applyRetention() {
+    try {
+      runHost.applyRetention();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot apply retained-run-count: {}", e.toString());
+    }
   }
 
   private void releaseMachine() {

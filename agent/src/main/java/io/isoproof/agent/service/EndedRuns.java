@@ -31,16 +31,16 @@ final class EndedRuns {
     return ends.stream().filter(end -> end.runId().equals(runId)).findFirst();
   }
 
-  /** An {@code end} without a status keeps that of the run's earlier end. */
-  synchronized void addEnd(RunEnd end) {
-    String status =
-        end.status() != null ? end.status() : findEnd(end.runId()).map(RunEnd::status).orElse(null);
+  /** Returns what is stored: an {@code end} without a status keeps that of the earlier end. */
+  synchronized RunEnd addEnd(RunEnd end) {
+    RunEnd merged = findEnd(end.runId()).map(end::inheritStatus).orElse(end);
     ends.removeIf(earlier -> earlier.runId().equals(end.runId()));
-    ends.add(new RunEnd(end.runId(), end.epoch(), end.kind(), end.leaveNodesRunning(), status));
+    ends.add(merged);
     if (ends.size() > MAX_RUN_COUNT) {
       ends.removeFirst();
     }
     storeChanges();
+    return merged;
   }
 
   /** Notes that run {@code runId} is open, which supersedes all unfinished others. */

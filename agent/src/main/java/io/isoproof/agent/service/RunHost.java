@@ -64,4 +64,7 @@ public interface RunHost {
    * @param hasLeftovers whether a process or a fault may remain, so that the run stays stored
    */
   void releaseRun(boolean hasLeftovers) throws IOException;
+
+  /** Counts the run as finished, and deletes the earlier runs that thereby expire. */
+  default void applyRetention() throws IOException {}
 }

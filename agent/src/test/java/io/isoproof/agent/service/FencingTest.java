@@ -9,6 +9,7 @@ import io.isoproof.agent.protocol.AgentRequest.EndRun;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.api.Cluster;
 import io.isoproof.transport.RequestFailedException;
@@ -47,7 +48,7 @@ class FencingTest {
     }
   }
 
-  private static final EndRun FINISH = new EndRun(false, false, "verdict", true);
+  private static final EndRun FINISH = new EndRun(false, false, "verdict", RunCompletion.FINISHED);
 
   private final InMemoryHost host = new InMemoryHost();
   private AgentService service;
@@ -99,7 +100,8 @@ class FencingTest {
 
     assertThat(hasActiveRun()).isFalse();
     assertThat(getRunEnd())
-        .isEqualTo(new RunEnd("first", 2, RunEnd.Kind.FINISHED, false, "verdict"));
+        .isEqualTo(
+            new RunEnd("first", 2, RunEnd.Kind.FINISHED, false, "verdict", RunCompletion.FINISHED));
     expectRefusal(Reason.RUN_ENDED, () -> service.rejectAssignment("first"));
   }
 
@@ -116,7 +118,10 @@ class FencingTest {
 
   @Test
   void restartedAgentCompletesAnEndThatItHadStored() throws IOException {
-    host.writeRunEnds(List.of(new RunEnd("first", 2, RunEnd.Kind.FINISHED, false, "verdict")));
+    host.writeRunEnds(
+        List.of(
+            new RunEnd(
+                "first", 2, RunEnd.Kind.FINISHED, false, "verdict", RunCompletion.FINISHED)));
 
     startAgent();
 
@@ -126,7 +131,7 @@ class FencingTest {
 
   @Test
   void unsealedRunAdmitsOnlyALaterEpoch() throws IOException {
-    service.handleRequest(link, new EndRun(true, false, "unknown", false));
+    service.handleRequest(link, new EndRun(true, false, "unknown", RunCompletion.UNFINISHED));
 
     expectRefusal(Reason.RUN_ENDED, () -> openRun("first", 0, false));
     expectRefusal(Reason.STALE_EPOCH, () -> openRun("first", 1, false));
@@ -146,7 +151,7 @@ class FencingTest {
 
   @Test
   void cleanUpOfAFinishedRunKeepsItsOutcome() throws IOException {
-    service.handleRequest(link, new EndRun(true, false, "verdict", true));
+    service.handleRequest(link, new EndRun(true, false, "verdict", RunCompletion.FINISHED));
 
     service.handleRequest(openRun("first", 0, true), new EndRun(false, false));
 
@@ -234,7 +239,8 @@ class FencingTest {
 
     service.handleRequest(
         new Link(),
-        new AgentRequest.AdoptRunEnd(new RunEnd("first", epoch, kind, false, "status")));
+        new AgentRequest.AdoptRunEnd(
+            new RunEnd("first", epoch, kind, false, "status", RunCompletion.UNFINISHED)));
 
     assertThat(hasActiveRun()).isEqualTo(!expectsEnd);
     assertThat(node.alive).isEqualTo(!expectsEnd);

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.phase;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.run.CoordinatorHost;
@@ -45,7 +46,7 @@ record RunCleanup(RunContext context) {
                 leaveRunning,
                 deleteData,
                 Json.MAPPER.writeValueAsString(status),
-                context.log().isSealed() && !outcome.lacksSealedHistory()))
+                context.log().isSealed() ? status.classifyCompletion() : RunCompletion.UNFINISHED))
         .forEach(context::printMessage);
     if (leaveRunning) {
       context.getPlacement().nodes().forEach(this::printNodeAccess);

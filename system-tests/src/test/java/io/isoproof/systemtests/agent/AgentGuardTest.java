@@ -9,6 +9,7 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.agent.protocol.RunFile;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -128,14 +129,14 @@ class AgentGuardTest {
       List<ProcessEntry> tree = agent.listTree("n1");
       agent.applyFault(1, new Fault.Pause(List.of("n1")));
       RunAssignment firstRun = agent.call(new AgentRequest.Describe()).activeRun();
-      agent.call(new AgentRequest.EndRun(true, false));
+      agent.call(new AgentRequest.EndRun(true, false, "{}", RunCompletion.FINISHED));
       agent.awaitNode("n1");
       assertThatThrownBy(() -> agent.call(new AgentRequest.StartNode("n1")))
           .hasMessageContaining("has ended");
 
       agent.startRun("run2", 1, Map.of());
       assertThat(tree).noneMatch(ProcessEntry::isAlive);
-      agent.call(new AgentRequest.EndRun(false, true));
+      agent.call(new AgentRequest.EndRun(false, true, "{}", RunCompletion.FINISHED));
       assertThat(agent.resolveRunFile("nodes/n1")).doesNotExist();
       assertThat(agent.call(new AgentRequest.ListFiles(RUN_ID, "")))
           .extracting(RunFile::path)
@@ -145,12 +146,22 @@ class AgentGuardTest {
           .isEqualTo("shutdown\n");
 
       agent.openRun("run3", 1, Map.of());
+      agent.call(new AgentRequest.EndRun(false, false, "{}", RunCompletion.FAILED_START));
+      agent.openRun("run4", 1, Map.of());
+      agent.call(new AgentRequest.EndRun(false, false, "{}", RunCompletion.UNFINISHED));
+      agent.openRun("run5", 1, Map.of());
+      assertThat(agent.getAgentDirectory().resolve(RUN_ID))
+          .as("a finished run, while only one later run has finished")
+          .exists();
+
+      agent.call(new AgentRequest.EndRun(false, false, "{}", RunCompletion.FINISHED));
       assertThat(agent.getAgentDirectory().resolve(RUN_ID)).doesNotExist();
       assertThat(agent.getAgentDirectory().resolve("run2")).exists();
+      assertThat(agent.getAgentDirectory().resolve("run4")).as("a run that awaits heal").exists();
       assertThat(unrelated).exists();
 
-      agent.call(new AgentRequest.EndRun(false, false));
       agent.resumeRun(firstRun);
+      agent.call(new AgentRequest.EndRun(false, false));
       assertThat(agent.getAgentDirectory().resolve("run2"))
           .as("a later run, after an old one is opened again")
           .exists();
