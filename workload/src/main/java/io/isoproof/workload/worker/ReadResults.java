@@ -21,10 +21,11 @@ final class ReadResults {
     long elementCount = countElements(transaction);
     if (elementCount > MAX_TOTAL_ELEMENT_COUNT) {
       for (MicroOperation operation : transaction.getOperations()) {
-        if (operation instanceof MicroOperation.Read read
-            && read.getResult() instanceof long[] result
-            && result.length > MicroOperation.Read.MAX_ELEMENT_COUNT) {
-          read.setResult(Arrays.copyOf(result, MicroOperation.Read.MAX_ELEMENT_COUNT));
+        if (operation instanceof MicroOperation.Read read) {
+          long[] result = read.getResult();
+          if (result != null && result.length > MicroOperation.Read.MAX_ELEMENT_COUNT) {
+            read.setResult(Arrays.copyOf(result, MicroOperation.Read.MAX_ELEMENT_COUNT));
+          }
         }
       }
       elementCount = countElements(transaction);
