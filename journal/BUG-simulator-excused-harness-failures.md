@@ -11,4 +11,6 @@
 
 **What they hid.** One defect: [BUG-overtaken-open-request-drops-epoch.md](BUG-overtaken-open-request-drops-epoch.md). The oracle also needed to know that a node which exits in the tick of a power loss has no interruption.
 
+A run may still need `heal` if a scheduled fault hits one recorder within 7 s of another's long failure, because the majority is then down.
+
 **Still open.** `ExpectedCoverage` takes the skips from the log, without their time limit. Random schedules last at most 24 s, and the limit is 140 s, so only scenarios reach it. Each logged skip is now checked against the truth.

@@ -304,6 +304,15 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         >= fault.startMillis());
   }
 
+  /** A takeover can come long after the coordinator's failure has ended. */
+  private boolean lacksCoordinator(SimulatedDatabase database, long fromMillis, long toMillis) {
+    return truth.hasFailure(0, toMillis, truth::disturbsCoordinator)
+        && truth
+            .streamNodes(database)
+            .map(node -> truth.observer.getSamples(node.machine()).agentAway())
+            .anyMatch(samples -> samples.containsAny(fromMillis, toMillis));
+  }
+
   private void checkFault(int id, ScheduledFault fault) {
     if (fault.specification().role() != TargetRole.DATABASE) {
       return;
@@ -322,6 +331,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             failure -> failure.victim() != Victim.CHECKER && failure.victim() != Victim.STANDBY)
         || hasFixedFaultNear(fault, EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER)))
         || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))
+        || lacksCoordinator(database, dueMillis - RunTruth.DETECTION_MILLIS, dueMillis)
         || run.isStoppedByUser()) {
       return;
     }

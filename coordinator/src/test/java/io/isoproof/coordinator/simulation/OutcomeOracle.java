@@ -60,7 +60,8 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
     assertThat(
             truth.healed
                 && truth.failures.size() <= 1
-                && truth.failures.stream().allMatch(truth::isTolerated))
+                && truth.failures.stream().allMatch(truth::isTolerated)
+                && !truth.hasFailure(truth::coincidesWithRecorderFault))
         .as("a tolerated failure needs no heal")
         .isFalse();
     RunOutcome.Kind kind = run.findOutcome().map(RunOutcome::kind).orElse(null);

@@ -11,6 +11,7 @@ import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What happened to the machines and nodes of a finished run, whatever the harness says. */
@@ -250,6 +251,20 @@ final class RunTruth {
                         .filter(machine -> machine.roles.contains(Role.RECORDER))
                         .count()
                     <= run.configuration.recording().recorderCount()));
+  }
+
+  /**
+   * Returns whether a scheduled fault hit a recorder before the coordinator could know that {@code
+   * failure} had taken another, so that the majority is down until the repair.
+   */
+  boolean coincidesWithRecorderFault(InjectedFailure failure) {
+    return failure.isLong()
+        && failure.machine().roles.contains(Role.RECORDER)
+        && (failure.hidesAgent(failure.machine()) || failure.victim() == Victim.RECORDER)
+        && IntStream.range(0, schedule.size())
+            .filter(index -> schedule.get(index).specification().role() == TargetRole.RECORDER)
+            .mapToObj(index -> run.effectMillisByFaultId.get(index + 1L))
+            .anyMatch(millis -> millis != null && Math.abs(millis - failure.startMillis()) < 7_000);
   }
 
   /** Returns whether the run has what it needs to finish without a heal despite {@code failure}. */
