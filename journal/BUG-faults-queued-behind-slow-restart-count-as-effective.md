@@ -8,4 +8,4 @@
 
 **Fix.** A fault whose heal arrives while it waits for a stop or a start misses that target. Coverage leaves out a fault that was applied after the workload's end.
 
-**Test.** `WrappedNodeTest.faultThatEndsDuringASlowStopHasNoEffect` and `PartialFaultScenarioTest.faultThatIsDelayedUntilAfterTheWorkloadIsNoCoverage`.
+**Test.** `WrappedNodeTest.faultThatEndsDuringASlowStopHasNoEffect` and `CheckOutcomeTest.faultThatIsAppliedAfterTheWorkloadIsNoCoverage`.

@@ -112,9 +112,11 @@ record ClusterWorkload(
               kind,
               record != null
                   && record.effective()
-                  && !isDelayedPastWorkload(fault, record, duration),
+                  && (log.hasReleasedRules() || !isDelayedPastWorkload(fault, record, duration)),
               skipped,
-              measureDurationMillis(fault, record)));
+              log.hasReleasedRules()
+                  ? fault.durationMillis()
+                  : measureDurationMillis(fault, record)));
     }
     return faults;
   }

@@ -19,6 +19,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
@@ -274,6 +275,41 @@ class CheckOutcomeTest {
     verifyPass(run);
     run.takesEffect = fault -> fault.startMillis() > 3_000;
     verifyOutcome(run, 2, "stopped committing at 3s");
+  }
+
+  private static LoggedRun createRunWithPause(long latenessMillis, long healedMillis) {
+    String schedule = "faults.schedule=[{at: 3s, duration: 41s, kind: pause}]";
+    var fault = FakePlugin.createConfiguration(schedule).generateSchedule().getFirst();
+    return new LoggedRun(schedule)
+        .addRecord(
+            FaultRecord.createIntent(1, fault.specification(), List.of(), 0)
+                .toApplied(
+                    3_000 + latenessMillis,
+                    latenessMillis,
+                    new FaultRecord.Timing(3_000, 0, latenessMillis),
+                    true,
+                    null)
+                .toHealed(healedMillis));
+  }
+
+  @Test
+  void faultExcusesNothingAfterItsHeal() {
+    LoggedRun planned = createRunWithPause(0, 44_000);
+    LoggedRun shortened = createRunWithPause(0, 5_000);
+    planned.appendsCommit = second -> second < 3 || second >= 47;
+    shortened.appendsCommit = planned.appendsCommit;
+    verifyPass(planned);
+    verifyOutcome(shortened, 2, "stopped committing");
+    shortened.hasRulesVersion = false;
+    verifyPass(shortened);
+  }
+
+  @Test
+  void faultThatIsAppliedAfterTheWorkloadIsNoCoverage() {
+    LoggedRun run = createRunWithPause(70_000, 74_000);
+    verifyOutcome(run, 2, "planned");
+    run.hasRulesVersion = false;
+    verifyPass(run);
   }
 
   @Test
