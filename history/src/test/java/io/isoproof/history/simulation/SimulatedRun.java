@@ -82,8 +82,8 @@ public final class SimulatedRun {
 
   private final class Recorder extends Host {
     final long incarnation = random.nextLong();
-    final int inboundDelay = random.nextInt(50, 2_000);
-    final int outboundDelay = random.nextInt(50, 2_000);
+    int inboundDelay = random.nextInt(50, 2_000);
+    int outboundDelay = random.nextInt(50, 2_000);
     final List<ClockSample> storedSamples = List.copyOf(lastRecordedSamples.values());
   }
 
@@ -251,6 +251,12 @@ public final class SimulatedRun {
 
   public void pauseRecorder(int index, long millis) {
     recorders.get(index).resumeTime = now + millis * 1000;
+  }
+
+  /** Lengthens the delays of the messages to and from a recorder. */
+  public void addRecorderDelay(int index, int inboundMillis, int outboundMillis) {
+    recorders.get(index).inboundDelay += inboundMillis * 1000;
+    recorders.get(index).outboundDelay += outboundMillis * 1000;
   }
 
   public void freezeRecorderClock(int index) {

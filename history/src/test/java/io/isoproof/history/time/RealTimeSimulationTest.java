@@ -1,5 +1,6 @@
 package io.isoproof.history.time;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -111,6 +112,48 @@ class RealTimeSimulationTest {
       List<Interval> intervals = getIntervals(run, TimedRow.readRows(history));
       assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
       assertThat(countMissedOrders(intervals, 1_000)).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5, 0", "1, 5, 0", "2, 5, 0", "0, 0, 5", "1, 0, 5", "2, 0, 5"})
+  void keepsOrderWhileTheDelayOfOneRecorderGrows(
+      int recorder, int inboundStepMillis, int outboundStepMillis) throws IOException {
+    SimulatedRun run = new SimulatedRun(3, 4, 3, false);
+    run.advanceMillis(500);
+    for (int step = 0; step < 200; step++) {
+      run.addRecorderDelay(recorder, inboundStepMillis, outboundStepMillis);
+      run.advanceMillis(15);
+    }
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals = getIntervals(run, TimedRow.readRows(history));
+      // The handover itself includes the delay of the last sample that was not late.
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS + 25_000)).isZero();
+      intervals.removeIf(interval -> interval.trueStart() < 700_000);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
+  @Test
+  void leavesTheClockOfARecorderThatBecameSlowWhileTheOthersWerePaused() throws IOException {
+    SimulatedRun run = new SimulatedRun(3, 4, 3, false);
+    run.advanceMillis(500);
+    run.pauseRecorder(1, 2_000);
+    run.pauseRecorder(2, 2_000);
+    run.advanceMillis(500);
+    run.addRecorderDelay(0, 400, 400);
+    run.advanceMillis(5_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> interval.trueStart() > 3_500_000)
+              .toList();
+      assertThat(intervals).hasSizeGreaterThan(500);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
     }
   }
 
