@@ -13,6 +13,7 @@ import io.isoproof.run.outcome.CheckOutcome;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ final class ExportCommand implements Runnable {
         System.err.println(
             "The history has gaps. The export marks them, but Elle ignores the marks and may report false anomalies.");
       }
-    } catch (HistoryFormatException exception) {
+    } catch (HistoryFormatException | UncheckedIOException exception) {
       throw FileErrors.createBadInput(path, exception);
     } catch (IOException exception) {
       throw new BadInputException("cannot write to standard output: " + exception.getMessage());

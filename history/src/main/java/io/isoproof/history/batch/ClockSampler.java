@@ -1,17 +1,18 @@
 package io.isoproof.history.batch;
 
-import org.jspecify.annotations.Nullable;
 import io.isoproof.history.ClockSample;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects which of a stream's round trips are recorded, and records a {@link Handover} when one
- * recorder clock stops, or gives only late samples, while another goes on. Omitting a sample only widens real-time intervals, so
- * no choice made here affects soundness. The lock that guards the encoder guards this instance.
+ * recorder clock stops, or gives only late samples, while another goes on. Omitting a sample only
+ * widens real-time intervals, so no choice made here affects soundness. The lock that guards the
+ * encoder guards this instance.
  */
 public final class ClockSampler {
   /** Each end of a transaction's real-time interval widens by at most about this much. */

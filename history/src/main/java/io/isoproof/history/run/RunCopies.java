@@ -113,13 +113,16 @@ final class RunCopies {
    */
   synchronized Scan scanUnsealedRun() {
     List<RecorderCopy> ownCopies = listCopies();
+    // A running recorder lists batches only after it has stored them, so this order misses none.
+    List<Optional<Membership>> memberships =
+        ownCopies.stream().map(RecorderCopy::readMembership).toList();
     List<List<Segment>> segmentsByCopy = scanCopies(ownCopies);
     Set<Integer> intactRecorders = new HashSet<>();
     Map<Integer, Long> knownCounts = new HashMap<>();
     int recorderCount = 0;
     for (int index = 0; index < segmentsByCopy.size(); index++) {
       RecorderCopy copy = ownCopies.get(index);
-      Optional<Membership> membership = copy.readMembership();
+      Optional<Membership> membership = memberships.get(index);
       if (membership.isEmpty()) {
         continue;
       }

@@ -9,9 +9,12 @@ import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.codec.ColumnReader;
+import io.isoproof.history.storage.RunLayout;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
@@ -124,12 +127,25 @@ public final class Segment {
   public static Segment ofFile(Path path) throws IOException {
     SegmentBytes bytes =
         (offset, target, length) -> {
-          try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+          try (RandomAccessFile file = openFile(path)) {
             file.seek(offset);
             file.readFully(target, 0, length);
           }
         };
     return new Segment(path.toString(), bytes, Files.size(path));
+  }
+
+  /** A running recorder may rename the file as damaged. Its intact sections are still valid. */
+  private static RandomAccessFile openFile(Path path) throws FileNotFoundException {
+    try {
+      return new RandomAccessFile(path.toFile(), "r");
+    } catch (FileNotFoundException exception) {
+      File renamed = new File(path + RunLayout.DAMAGED_SUFFIX);
+      if (!renamed.exists()) {
+        throw exception;
+      }
+      return new RandomAccessFile(renamed, "r");
+    }
   }
 
   /** Returns the contents of a segment file with the given checksummed sections. */

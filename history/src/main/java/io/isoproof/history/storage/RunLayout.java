@@ -31,6 +31,9 @@ public final class RunLayout {
   public static final String LOG_SUFFIX = ".log";
   public static final String SEGMENT_SUFFIX = ".segment";
 
+  /** What a recorder appends to the name of a file in which it finds damage. */
+  public static final String DAMAGED_SUFFIX = ".damaged";
+
   private static final Pattern IDENTITY =
       Pattern.compile("recorder \\d+ of \\d+ of run '(.*)' \\(format \\d+\\)", Pattern.DOTALL);
 

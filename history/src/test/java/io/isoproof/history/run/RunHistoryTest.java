@@ -13,7 +13,10 @@ import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.simulation.RunFiles;
 import io.isoproof.history.simulation.SimulatedRun;
 import io.isoproof.history.simulation.TimedRow;
+import io.isoproof.history.storage.Membership;
+import io.isoproof.history.storage.RunLayout;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +25,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunHistoryTest {
   private final SimulatedRun run = SimulatedRun.createShortRun(1);
@@ -138,6 +143,62 @@ class RunHistoryTest {
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining("run the check again");
     }
+  }
+
+  @Test
+  void readsTheSameRowsAfterARecorderHasRenamedTheSegmentAsDamaged() throws IOException {
+    Path segment =
+        RunFiles.listDataFiles(RunFiles.writeSealedRun(directory, batches, 1).getFirst())
+            .getFirst();
+
+    try (RunHistory history = RunHistory.open(directory)) {
+      List<TimedRow> expectedRows = TimedRow.readRows(history);
+      Files.move(segment, Path.of(segment + ".damaged"));
+
+      assertThat(TimedRow.readRows(history)).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("other copies order the rows differently, and the first order is not kept")
+  void readsTheSameRowsFromOtherCopiesAfterTheSegmentIsDeleted() throws IOException {
+    Path copy = RunFiles.writeSealedRun(directory, batches, 1).getFirst();
+
+    try (RunHistory history = RunHistory.open(directory)) {
+      List<TimedRow> expectedRows = TimedRow.readRows(history);
+      Files.delete(RunFiles.listDataFiles(copy).getFirst());
+
+      assertThat(TimedRow.readRows(history)).isEqualTo(expectedRows);
+    }
+  }
+
+  /** The membership files are pipes, so each recorder stores a segment just as its file is read. */
+  @Test
+  @Timeout(60)
+  void findsNoGapIfRecordersStoreBatchesDuringTheScan() throws Exception {
+    List<Batch> earlierBatches = batches.subList(0, batches.size() / 2);
+    List<Batch> laterBatches = batches.subList(earlierBatches.size(), batches.size());
+    for (int index = 0; index < 3; index++) {
+      Path copy = RunFiles.createCopy(directory, index);
+      RunFiles.writeSegment(copy, 0, earlierBatches);
+      Path pipe = copy.resolve(RunLayout.MEMBERSHIP_FILE);
+      Files.delete(pipe);
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      byte[] membership = new Membership(index, 3, RunFiles.countBatches(batches)).toBytes();
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                try (OutputStream output = Files.newOutputStream(pipe)) {
+                  RunFiles.writeSegment(copy, 1, laterBatches);
+                  output.write(membership);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+    }
+
+    assertThat(readTransactions()).hasSize(getExpectedCount());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.isoproof.recorder.storage;
 
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.protocol.StreamCounts;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -13,8 +14,6 @@ import java.util.stream.Stream;
 
 /** The closed logs and the segments, in order of creation. Owned by the replica's thread. */
 final class FileCatalog {
-  static final String DAMAGED_SUFFIX = ".damaged";
-
   private final Disk disk;
   private final StateFile stateFile;
   private final BackgroundExecutor executor;
@@ -110,7 +109,7 @@ final class FileCatalog {
   /** Renames a damaged file so that readers ignore it. It is kept for inspection. */
   void quarantineFile(String name) {
     stateFile.markDamaged();
-    disk.renameFile(name, name + DAMAGED_SUFFIX);
+    disk.renameFile(name, name + RunLayout.DAMAGED_SUFFIX);
   }
 
   private DataFile toDataFile(Entry entry) {
