@@ -12,8 +12,10 @@ import io.isoproof.recorder.protocol.StreamIds;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
@@ -29,6 +31,14 @@ import org.jspecify.annotations.Nullable;
 final class CatchUp {
   private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** Limits the wait for a source that still sends summaries, but whose replies have been slow. */
+  private static final long MAX_TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** How long a source may reply that it has no segment, before another peer is asked. */
+  private static final long COMPACTION_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private static final int MAX_ABANDONED_REQUEST_COUNT = 64;
   private static final long MAX_SILENCE_NANOS = 4 * Replica.SUMMARY_INTERVAL_NANOS;
 
   /** Covers the probe interval of 1,000 writers. */
@@ -47,6 +57,13 @@ final class CatchUp {
   private final Environment environment;
   private final Map<Integer, PeerLengths> peers = new TreeMap<>();
   private final Int2LongMap deliveryNanosByStream = new Int2LongOpenHashMap();
+
+  /** When each request that has timed out was sent, oldest first. Its reply may still arrive. */
+  private final SequencedMap<Long, Long> abandonedRequestNanosById = new LinkedHashMap<>();
+
+  /** Whether a restart or the seal depends on the catch-up, which may then use reserved space. */
+  private boolean urgent;
+
   private boolean fetching;
   private boolean segmentsOnly;
   private boolean installing;
@@ -62,20 +79,29 @@ final class CatchUp {
   private long requestNanos;
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
+  /** The longest time that a recent reply took. It decays with each reply. */
+  private long transferNanos;
+
+  /** When the source last changed, or sent batches. */
+  private long progressNanos;
+
   CatchUp(int index, List<? extends Endpoint> recorders, Storage storage, Environment environment) {
     this.source = index;
     this.recorders = recorders;
     this.storage = storage;
     this.environment = environment;
     requestNanos = environment.readTimerNanos() - MAX_TIMEOUT_NANOS;
+    progressNanos = environment.readTimerNanos();
   }
 
   /**
    * Notes what a peer holds.
    *
-   * @param urgent whether to fetch without first giving writers one summary interval to deliver
+   * @param urgent whether to fetch without first giving writers one summary interval to deliver,
+   *     and even into reserved space
    */
   void onSummary(Summary summary, boolean urgent) {
+    this.urgent = urgent;
     if (urgent) {
       deliveryNanosByStream.clear();
     }
@@ -106,6 +132,7 @@ final class CatchUp {
 
   void onReply(FetchReply reply, Runnable onInstalled) {
     if (!fetching || reply.requestId() != requestId) {
+      onLateReply(reply, onInstalled);
       return;
     }
     if (installing) {
@@ -113,8 +140,8 @@ final class CatchUp {
       return;
     }
     timeoutNanos = MIN_TIMEOUT_NANOS;
-    if (reply.batches().isEmpty() && reply.segment().length == 0) {
-      if (segmentsOnly) {
+    if (isEmpty(reply)) {
+      if (segmentsOnly && environment.readTimerNanos() - progressNanos < COMPACTION_TIMEOUT_NANOS) {
         // The source has yet to compact the next log, so the next tick asks again.
         fetching = false;
         throttled = true;
@@ -124,9 +151,34 @@ final class CatchUp {
       return;
     }
     fetching = false;
+    recordTransfer(requestNanos);
     if (reply.segment().length > 0) {
       requestBatchesAfter(predictLengths(reply.segment()));
     }
+    installReply(reply, onInstalled);
+  }
+
+  /** The batches of a request that has timed out are as valid as any, and have used the link. */
+  private void onLateReply(FetchReply reply, Runnable onInstalled) {
+    Long sendNanos = abandonedRequestNanosById.remove(reply.requestId());
+    if (sendNanos != null && !isEmpty(reply)) {
+      recordTransfer(sendNanos);
+      if (!installing) {
+        installReply(reply, onInstalled);
+      }
+    }
+  }
+
+  private static boolean isEmpty(FetchReply reply) {
+    return reply.batches().isEmpty() && reply.segment().length == 0;
+  }
+
+  private void recordTransfer(long sendNanos) {
+    progressNanos = environment.readTimerNanos();
+    transferNanos = Math.max(transferNanos - transferNanos / 4, progressNanos - sendNanos);
+  }
+
+  private void installReply(FetchReply reply, Runnable onInstalled) {
     installing = true;
     storage.install(
         reply,
@@ -151,12 +203,26 @@ final class CatchUp {
   }
 
   void onTick() {
-    if (fetching && !installing && environment.readTimerNanos() - requestNanos > timeoutNanos) {
+    if (fetching
+        && !installing
+        && environment.readTimerNanos() - requestNanos > getTimeoutNanos()) {
+      abandonedRequestNanosById.put(requestId, requestNanos);
+      if (abandonedRequestNanosById.size() > MAX_ABANDONED_REQUEST_COUNT) {
+        abandonedRequestNanosById.pollFirstEntry();
+      }
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
       abandonSource();
     } else if (throttled) {
       requestMissingBatches();
     }
+  }
+
+  /** A second request would only queue behind a reply that is in transit on a slow link. */
+  private long getTimeoutNanos() {
+    PeerLengths peer = peers.get(source);
+    return peer != null && isReachable(peer)
+        ? Math.clamp(3 * transferNanos, timeoutNanos, MAX_TRANSFER_TIMEOUT_NANOS)
+        : timeoutNanos;
   }
 
   /**
@@ -173,6 +239,7 @@ final class CatchUp {
   private void abandonSource() {
     peers.remove(source);
     source = (source + 1) % recorders.size();
+    progressNanos = environment.readTimerNanos();
     fetching = false;
     requestMissingBatches();
   }
@@ -254,7 +321,7 @@ final class CatchUp {
       int stream = peerLengths.getStreamAt(i);
       long length = localLengths.applyAsLong(stream);
       if (length < peerLengths.getCountAt(i)
-          && storage.hasSpaceToCatchUp(stream)
+          && (urgent ? storage.hasSpaceToCatchUp(stream) : storage.hasSpaceFor(stream))
           && !isWriterDelivering(stream)) {
         firstSequences.put(stream, length);
       }

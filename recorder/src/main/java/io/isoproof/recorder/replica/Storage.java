@@ -37,8 +37,8 @@ public interface Storage {
   CompactionBacklog getCompactionBacklog();
 
   /**
-   * Returns whether to copy batches of {@code stream} from peers. This may use reserved space,
-   * because a restart and a seal both depend on it.
+   * Returns whether to copy batches of {@code stream} from peers for a restart or the seal, which
+   * may use reserved space.
    */
   boolean hasSpaceToCatchUp(int stream);
 
