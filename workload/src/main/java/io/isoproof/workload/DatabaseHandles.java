@@ -11,7 +11,10 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Opens and closes a plugin's {@link Database}, and calls its launcher, without hanging when the
@@ -20,6 +23,9 @@ import java.util.concurrent.TimeUnit;
 public final class DatabaseHandles {
   /** None of these calls waits for a node. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** A readiness check may wait for its node, and its callers start others meanwhile. */
+  private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(2);
 
   private DatabaseHandles() {}
 
@@ -52,6 +58,27 @@ public final class DatabaseHandles {
               .formatted(primaries.stream().map(Node::name).toList()));
     }
     database.setUp();
+  }
+
+  /** Calls {@link Database#isReady}, and interrupts the call if it hangs. */
+  public static boolean checkReadiness(Database database, Node node) throws Exception {
+    return checkReadiness(() -> database.isReady(node), READINESS_TIMEOUT);
+  }
+
+  static boolean checkReadiness(Callable<Boolean> call, Duration timeout) throws Exception {
+    FutureTask<Boolean> task = new FutureTask<>(call);
+    // The interrupt of a virtual thread also closes the socket on which it blocks.
+    Thread.startVirtualThread(task);
+    try {
+      return task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    } catch (TimeoutException e) {
+      throw new IOException(
+          "the plugin's isReady did not return within " + timeout.toSeconds() + " s", e);
+    } finally {
+      task.cancel(true);
+    }
   }
 
   /** Closes {@code database}, and abandons the call if it hangs. */

@@ -21,7 +21,7 @@ public record PluginCalls(PluginSettings settings) {
     Node node = assignment.getNode(nodeName);
     return callCluster(
         assignment.computeClusterIndex(node),
-        database -> database.isReady(assignment.toClusterNode(node)));
+        database -> DatabaseHandles.checkReadiness(database, assignment.toClusterNode(node)));
   }
 
   public boolean setUpCluster(int clusterIndex, boolean requiresOnePrimary) throws IOException {

@@ -103,9 +103,9 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   public CompletableFuture<Boolean> checkReadiness(Node node) {
     return SystemScheduler.startBlockingCall(
         () ->
-            databases
-                .get(assignment.computeClusterIndex(node))
-                .isReady(assignment.toClusterNode(node)));
+            DatabaseHandles.checkReadiness(
+                databases.get(assignment.computeClusterIndex(node)),
+                assignment.toClusterNode(node)));
   }
 
   @Override
