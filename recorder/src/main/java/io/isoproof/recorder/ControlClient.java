@@ -1,6 +1,7 @@
 package io.isoproof.recorder;
 
 import io.isoproof.recorder.network.NetworkControlClient;
+import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,13 @@ public interface ControlClient extends AutoCloseable {
    * merged with those learned from the recorders. Needs no epoch and no answer.
    */
   CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement);
+
+  /**
+   * Sends the new {@code location} of recorder {@code index} once to the others that are connected.
+   * This client adopts it only from a recorder's reply, so a proposal that reaches none has no
+   * effect. Returns the placement after a short wait; {@link #mergePlacement} has later replies.
+   */
+  CompletableFuture<RecorderPlacement> proposeLocation(int index, RecorderLocation location);
 
   /**
    * Tells the recorders, now and with each later {@link #getStatuses}, that the workload has ended.

@@ -23,7 +23,7 @@ public final class HangDetector {
       EnumSet.of(Role.RECORDER, Role.WORKER, Role.CHECKER);
 
   /** By default 2 minutes, because a shorter pause costs less than a restart. */
-  private static final int AGENT_TIMEOUT_MULTIPLE = 8;
+  static final int AGENT_TIMEOUT_MULTIPLE = 8;
 
   private record Activity(long cpuMillis, long clockMillis) {}
 
@@ -48,21 +48,31 @@ public final class HangDetector {
         activities.put(process.name(), new Activity(process.cpuMillis(), nowMillis));
       } else if (nowMillis - last.clockMillis() > timeout.toMillis()) {
         activities.remove(process.name());
-        String reason = "stopped after " + Quantities.formatDuration(timeout) + " without CPU use";
-        context.printMessage(process.name() + " is " + reason);
-        context
-            .log()
-            .appendRecord(
-                new ControlRecord.ProcessExited(
-                    context.getWallTimeMillis(),
-                    ExitMonitor.convertRole(process.role()),
-                    process.name(),
-                    agent.getName(),
-                    reason,
-                    true,
-                    false));
-        agent.postRequest(new AgentRequest.StopProcess(process.name(), Duration.ZERO));
+        stopHungProcess(
+            context,
+            agent,
+            process.role(),
+            process.name(),
+            "stopped after " + Quantities.formatDuration(timeout) + " without CPU use");
       }
     }
+  }
+
+  /** Logs the stop as an unplanned exit. The process's supervisor starts it again. */
+  static void stopHungProcess(
+      RunContext context, AgentSession agent, Role role, String name, String reason) {
+    context.printMessage(name + " is " + reason);
+    context
+        .log()
+        .appendRecord(
+            new ControlRecord.ProcessExited(
+                context.getWallTimeMillis(),
+                ExitMonitor.convertRole(role),
+                name,
+                agent.getName(),
+                reason,
+                true,
+                false));
+    agent.postRequest(new AgentRequest.StopProcess(name, Duration.ZERO));
   }
 }

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.placement.PlacementPlanner;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Quorums;
@@ -43,7 +44,14 @@ import org.jspecify.annotations.Nullable;
 final class RecorderReplacer {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * Until then, a move that was proposed may have happened without this coordinator's knowledge.
+   */
+  private static final long PROPOSAL_TIMEOUT_MILLIS = 6_000;
+
   private final RunContext context;
+  private final ControlClient client;
+  private final RecorderWatchdog watchdog;
   private final boolean hasPredecessor;
 
   /** When each recorder was placed, or was last seen not to be failing, by the running clock. */
@@ -57,8 +65,13 @@ final class RecorderReplacer {
 
   private boolean guestsSuspended;
 
-  RecorderReplacer(RunContext context, boolean hasPredecessor) {
+  /** When the next move may be proposed, by the running clock. */
+  private long nextProposalMillis = Long.MIN_VALUE;
+
+  RecorderReplacer(RunContext context, ControlClient client, boolean hasPredecessor) {
     this.context = context;
+    this.client = client;
+    watchdog = new RecorderWatchdog(context);
     this.hasPredecessor = hasPredecessor;
     workingMillis = new long[getLocations().size()];
     Arrays.fill(workingMillis, context.loop().getRunningMillis());
@@ -90,6 +103,7 @@ final class RecorderReplacer {
     guestsSuspended =
         isMajority(
             statuses, status -> RecorderSupervisor.isActive(status) && !isGuest(status.index()));
+    watchdog.processStatuses(statuses);
     long nowMillis = context.loop().getRunningMillis();
     boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
@@ -97,6 +111,7 @@ final class RecorderReplacer {
         workingMillis[status.index()] = nowMillis;
       } else if (nowMillis - workingMillis[status.index()]
               > context.getTimeouts().agent().toMillis()
+          && nowMillis >= nextProposalMillis
           && (firstStart || isReplacementUseful(status.index(), statuses))
           && replaceRecorder(status.index(), statuses, firstStart)) {
         return; // The statuses still count the disk that was given up.
@@ -120,9 +135,12 @@ final class RecorderReplacer {
             .isEmpty();
   }
 
-  /** A recorder that only a fault or a route keeps from answering stays where it is. */
+  /** A recorder that only a fault keeps from answering stays where it is. */
   private boolean isFailing(
       RecorderStatus status, List<RecorderStatus> statuses, boolean firstStart) {
+    if (watchdog.isUnresponsive(status.index())) {
+      return true;
+    }
     if (RecorderSupervisor.isReachable(status)) {
       return status.full()
           && isMajority(statuses, other -> RecorderSupervisor.isActive(other) && !other.lowSpace());
@@ -176,7 +194,7 @@ final class RecorderReplacer {
     return statuses.stream().filter(condition).count() >= Quorums.getMajoritySize(statuses.size());
   }
 
-  /** Returns whether the recorder has moved. */
+  /** Returns whether the recorder has moved, or may move. */
   private boolean replaceRecorder(int index, List<RecorderStatus> statuses, boolean firstStart) {
     Location failed = getLocations().get(index);
     boolean allowsGuest =
@@ -188,7 +206,13 @@ final class RecorderReplacer {
       AgentDescription agent = spare.get();
       String address = Addresses.format(agent.host(), agent.firstPort() + index);
       var location = new RecorderLocation(address, failed.placementEpoch() + 1, agent.name());
-      adoptPlacement(context.getPlacement().toRecorderPlacement().mergeLocation(index, location));
+      // Only at the first start may no other recorder answer.
+      if (statuses.stream()
+          .noneMatch(peer -> peer.index() != index && RecorderSupervisor.isReachable(peer))) {
+        adoptPlacement(context.getPlacement().toRecorderPlacement().mergeLocation(index, location));
+      } else {
+        proposeLocation(index, location);
+      }
       return true;
     }
     if (spare.isEmpty()
@@ -200,9 +224,23 @@ final class RecorderReplacer {
                   failed.name(),
                   isGuest(index)
                       ? "has no machine of its own"
-                      : "is lost with agent " + failed.agent()));
+                      : (watchdog.isUnresponsive(index)
+                              ? "does not serve on agent "
+                              : "is lost with agent ")
+                          + failed.agent()));
     }
     return false;
+  }
+
+  /**
+   * A move counts only once another recorder has it. One that only this coordinator knew could take
+   * effect much later, when a successor depends on the disk that it gives up.
+   */
+  private void proposeLocation(int index, RecorderLocation location) {
+    nextProposalMillis = context.loop().getRunningMillis() + PROPOSAL_TIMEOUT_MILLIS;
+    context
+        .loop()
+        .handleCompletion(client.proposeLocation(index, location), this::adoptPlacement, _ -> {});
   }
 
   /** Prefers a host without a recorder, then the most specialized agent, then the idlest. */
@@ -250,6 +288,7 @@ final class RecorderReplacer {
       // A successor also learns the placement from the agents and the recorders.
       context.printMessage("cannot save the recorders' placement: " + EventLoop.describeError(e));
     }
+    nextProposalMillis = Long.MIN_VALUE;
     context.fleet().setRecorderAddresses(context.getPlacement().listRecorderAddresses());
     for (int index = 0; index < workingMillis.length; index++) {
       Location location = getLocations().get(index);

@@ -60,7 +60,7 @@ public final class RecorderSupervisor {
     this.client = client;
     lastMajorityMillis = context.getClockMillis();
     this.exitMonitor = exitMonitor;
-    replacer = new RecorderReplacer(context, hasPredecessor);
+    replacer = new RecorderReplacer(context, client, hasPredecessor);
     List<Placement.Location> locations = context.getPlacement().recorders();
     lastActiveMillis = locations.stream().mapToLong(_ -> lastMajorityMillis).toArray();
     long maxBytes = context.getConfiguration().recording().maxBytes();

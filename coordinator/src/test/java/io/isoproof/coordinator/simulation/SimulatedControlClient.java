@@ -4,6 +4,7 @@ import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.WorkerStreams;
+import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
@@ -171,6 +172,15 @@ final class SimulatedControlClient implements ControlClient {
   @Override
   public CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement) {
     return CompletableFuture.completedFuture(recorders.exchangePlacement(coordinator, placement));
+  }
+
+  @Override
+  public CompletableFuture<RecorderPlacement> proposeLocation(
+      int index, RecorderLocation location) {
+    return recorders
+        .proposeLocation(coordinator, index, location)
+        .map(placement -> simulator.completeLater(100, placement))
+        .orElseGet(() -> simulator.failLater(100));
   }
 
   @Override

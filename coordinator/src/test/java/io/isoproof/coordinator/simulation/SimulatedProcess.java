@@ -17,6 +17,9 @@ abstract class SimulatedProcess {
   /** Whether it makes no progress, for a reason that no agent knows of. */
   boolean hung;
 
+  /** Whether it answers nothing, although its timers use CPU time. */
+  boolean blocked;
+
   /** Whether it exchanges no packets with any other process. */
   boolean isolated;
 
@@ -81,7 +84,7 @@ abstract class SimulatedProcess {
 
   /** Returns whether {@code other}, which may be null, answers this process. */
   boolean canReach(SimulatedProcess other) {
-    return other != null && other.isRunning() && hasRoute(other);
+    return other != null && other.isRunning() && !other.blocked && hasRoute(other);
   }
 
   final int getExitCode() {

@@ -12,6 +12,7 @@ import io.isoproof.run.log.ControlRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,9 +24,12 @@ import java.util.stream.Stream;
 final class SimulatedRecorders {
   /** A recorder process. */
   final class RecorderProcess extends SimulatedProcess {
-    private final RecorderPlacement placement;
+    /** Whether it starts a new incarnation at each tick, and so never becomes active. */
+    boolean writesFail;
+
+    private RecorderPlacement placement;
     private final RecorderLocation location;
-    private final long incarnation;
+    private long incarnation;
     private boolean complete;
     private boolean active;
     private boolean hasSeal;
@@ -44,6 +48,11 @@ final class SimulatedRecorders {
     /** A recorder becomes active with a majority of active peers, or with all of its peers. */
     @Override
     void processTick() {
+      if (writesFail) {
+        incarnation++;
+        active = false;
+        return;
+      }
       active =
           active
               || isMajority(countReachable(this, peer -> peer.active))
@@ -96,6 +105,19 @@ final class SimulatedRecorders {
         .filter(client::canReach)
         .map(recorder -> recorder.placement)
         .reduce(placement, RecorderPlacement::merge);
+  }
+
+  /** Returns the placement of the recorders that got the proposal, if there are any. */
+  Optional<RecorderPlacement> proposeLocation(
+      SimulatedProcess client, int index, RecorderLocation location) {
+    List<RecorderPlacement> replies = new ArrayList<>();
+    for (int peer = 0; peer < processes.length; peer++) {
+      if (peer != index && client.canReach(processes[peer])) {
+        processes[peer].placement = processes[peer].placement.mergeLocation(index, location);
+        replies.add(processes[peer].placement);
+      }
+    }
+    return replies.stream().reduce(RecorderPlacement::merge);
   }
 
   private int countReachable(SimulatedProcess client, Predicate<RecorderProcess> condition) {

@@ -13,7 +13,9 @@ import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.PlacementTracker;
 import io.isoproof.recorder.protocol.Quorums;
+import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,6 +31,8 @@ import java.util.function.Supplier;
 /** A {@link ControlSession} on an event loop of its own, with a timeout on each operation. */
 public final class NetworkControlClient implements ControlClient {
   private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration PROPOSAL_REPLY_DELAY = Duration.ofMillis(100);
 
   private final ProtocolLoop loop;
   private final ControlSession session;
@@ -89,6 +93,19 @@ public final class NetworkControlClient implements ControlClient {
   @Override
   public CompletableFuture<RecorderPlacement> mergePlacement(RecorderPlacement placement) {
     return startOperation(() -> CompletableFuture.completedFuture(loop.mergePlacement(placement)));
+  }
+
+  @Override
+  public CompletableFuture<RecorderPlacement> proposeLocation(
+      int index, RecorderLocation location) {
+    return startOperation(
+        () -> {
+          PlacementTracker tracker = loop.getPlacementTracker();
+          tracker.proposeLocation(index, location);
+          CompletableFuture<RecorderPlacement> placement = new CompletableFuture<>();
+          loop.schedule(PROPOSAL_REPLY_DELAY, () -> placement.complete(tracker.getPlacement()));
+          return placement;
+        });
   }
 
   @Override

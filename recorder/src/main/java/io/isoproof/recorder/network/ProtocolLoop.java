@@ -100,6 +100,11 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
     placementTracker.onTick(connectedRecorders);
   }
 
+  /** Only the event loop may use the tracker. */
+  PlacementTracker getPlacementTracker() {
+    return placementTracker;
+  }
+
   List<RecorderLink> getLinks() {
     return links;
   }

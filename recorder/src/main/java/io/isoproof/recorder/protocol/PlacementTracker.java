@@ -53,6 +53,17 @@ public final class PlacementTracker {
     announcing = true;
   }
 
+  /** Sends {@code location} to the recorders other than {@code index}, without adopting it. */
+  public void proposeLocation(int index, RecorderLocation location) {
+    for (int peer = 0; peer < recorders.size(); peer++) {
+      if (peer != index) {
+        recorders.get(peer).send(new PlacementGossip(placement.mergeLocation(index, location)));
+        // This message lacks the location, so a recorder that has adopted it replies.
+        recorders.get(peer).send(new PlacementGossip(placement));
+      }
+    }
+  }
+
   /**
    * Adopts the greater locations of {@code other}.
    *

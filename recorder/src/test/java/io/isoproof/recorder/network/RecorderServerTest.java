@@ -17,6 +17,8 @@ import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.WorkerStreams;
+import io.isoproof.recorder.protocol.RecorderLocation;
+import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -148,6 +150,23 @@ final class RecorderServerTest {
 
     assertThat(appendBatches(8, 100).awaitAcknowledged(TIMEOUT)).isTrue();
     assertThat(control.getStatuses(TIMEOUT).get().getFirst().batchCount()).isEqualTo(200);
+  }
+
+  @Test
+  void proposedLocationIsAdoptedOnlyFromARecorder() throws Exception {
+    RecorderPlacement initial = group.parsePlacement();
+    RecorderLocation location = new RecorderLocation(spareAddress, 1, "");
+    control.mergePlacement(initial).get();
+
+    assertThat(control.proposeLocation(0, location).get()).isEqualTo(initial);
+    startAllServers();
+    assertThat(control.mergePlacement(initial).get()).isEqualTo(initial);
+
+    control.proposeLocation(0, location).get();
+    assertThat(servers.get(0).awaitFailure()).isInstanceOf(RecorderReplacedException.class);
+    while (!control.mergePlacement(initial).get().getLocation(0).equals(location)) {
+      Thread.sleep(20);
+    }
   }
 
   @Test
