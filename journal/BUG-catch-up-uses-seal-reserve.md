@@ -6,6 +6,6 @@
 
 **Cause.** Catch-up could always use the reserved space, although only a restart and the seal depend on that.
 
-**Fix.** An active recorder of a run that is not being sealed fetches only what it would accept from a writer.
+**Fix.** An active recorder of a run that is not being sealed fetches only what it would accept from a writer. With only that, the tester's script still showed one failed write, after the workload. So the store also refuses a reply that does not fit on the file system, and catch-up pauses until it would.
 
-**Test.** `CatchUpTest.fullRecorderFetchesOnlyForARestartOrTheSeal`.
+**Test.** `CatchUpTest.fullRecorderFetchesOnlyForARestartOrTheSeal` and `RecorderStoreTest.pausesCatchUpUntilTheFileSystemHasRoomForAReply`.

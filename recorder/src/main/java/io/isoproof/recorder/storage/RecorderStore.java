@@ -4,6 +4,7 @@ import io.isoproof.history.ClockSample;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
+import io.isoproof.history.storage.LogFormat;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.history.storage.Seal;
 import io.isoproof.recorder.protocol.InvocationCounter;
@@ -161,13 +162,18 @@ public final class RecorderStore implements Storage, AutoCloseable {
   public void install(FetchReply reply, Runnable onInstalled) {
     byte[] segment = reply.segment();
     if (segment.length == 0) {
-      reply.batches().forEach(this::append);
+      // A log and the segment that it becomes exist together.
+      if (space.admitCopy(2 * countNewWorkerBytes(reply.batches()))) {
+        reply.batches().forEach(this::append);
+      }
       onInstalled.run();
       return;
     }
     StreamRanges ranges = StreamRanges.ofVerifiedSegment(segment);
     if (index.isExactContinuation(ranges)) {
-      storeSegment(segment, ranges);
+      if (space.admitCopy(segment.length)) {
+        storeSegment(segment, ranges);
+      }
       onInstalled.run();
       return;
     }
@@ -220,6 +226,14 @@ public final class RecorderStore implements Storage, AutoCloseable {
     if (getState().complete()) {
       membershipFile.writeLengths(getLengths());
     }
+  }
+
+  private long countNewWorkerBytes(List<Batch> batches) {
+    return batches.stream()
+        .filter(batch -> !StreamIds.isControl(batch.stream()))
+        .filter(batch -> batch.sequence() >= index.getLength(batch.stream()))
+        .mapToLong(LogFormat::getRecordLength)
+        .sum();
   }
 
   private void storeSegment(byte[] segment, StreamRanges ranges) {

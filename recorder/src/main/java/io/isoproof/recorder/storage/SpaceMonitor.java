@@ -15,6 +15,9 @@ final class SpaceMonitor {
   private final long lowSpaceBytes;
   private long freeBytes;
 
+  /** The free space that the last copy from a peer needed, if it did not fit, and otherwise 0. */
+  private long requiredCopyBytes;
+
   SpaceMonitor(Disk disk, long maxBytes) {
     this.disk = disk;
     this.maxBytes = maxBytes;
@@ -42,7 +45,17 @@ final class SpaceMonitor {
   }
 
   boolean hasSpaceToCatchUp() {
-    return freeBytes > lowSpaceBytes / 512;
+    return freeBytes > Math.max(lowSpaceBytes / 512, requiredCopyBytes);
+  }
+
+  /**
+   * Returns whether the file system has room for {@code byteCount} bytes from a peer, and then for
+   * the seal. If not, catch-up pauses until it has.
+   */
+  boolean admitCopy(long byteCount) {
+    long requiredBytes = byteCount + lowSpaceBytes / 512;
+    requiredCopyBytes = byteCount > 0 && disk.getFreeBytes() <= requiredBytes ? requiredBytes : 0;
+    return requiredCopyBytes == 0;
   }
 
   void createReserve() {

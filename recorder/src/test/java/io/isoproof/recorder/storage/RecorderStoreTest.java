@@ -15,6 +15,8 @@ import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.recorder.replica.DurableState;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -226,6 +229,34 @@ final class RecorderStoreTest {
   }
 
   @Test
+  void pausesCatchUpUntilTheFileSystemHasRoomForAReply() throws IOException {
+    AtomicLong freeBytes = new AtomicLong(30_000);
+    FileDisk files = new FileDisk(root.resolve("a"));
+    disks.put("a", files);
+    InvocationHandler limitSpace =
+        (_, method, arguments) ->
+            method.getName().equals("getFreeBytes")
+                ? (Object) freeBytes.get()
+                : method.invoke(files, arguments);
+    Disk disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, limitSpace);
+    RecorderStore store = openStore(disk);
+    FetchReply reply = new FetchReply(1, List.of(new Batch(0, 0, new byte[40_000])));
+
+    store.install(reply, () -> {});
+    assertThat(store.getLength(0)).isZero();
+    assertThat(store.hasSpaceToCatchUp(0)).isFalse();
+
+    freeBytes.set(100_000);
+    store.measureSpace();
+    assertThat(store.hasSpaceToCatchUp(0)).isTrue();
+    store.install(reply, () -> {});
+    assertThat(store.getLength(0)).isOne();
+  }
+
+  @Test
   void reportsAFullBacklogUntilCompactionCatchesUp() throws IOException {
     RecorderStore store = openStore("a");
     for (int sequence = 0;
@@ -257,8 +288,12 @@ final class RecorderStoreTest {
     if (!disks.containsKey(name)) {
       disks.put(name, new FileDisk(root.resolve(name)));
     }
+    return openStore(disks.get(name));
+  }
+
+  private RecorderStore openStore(Disk disk) {
     StoreOptions options = new StoreOptions("test", new Membership(2, 3), MAX_BYTES, LOG_BYTES, 1);
-    stores.add(new RecorderStore(disks.get(name), options, executor));
+    stores.add(new RecorderStore(disk, options, executor));
     return stores.getLast();
   }
 
