@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,6 +28,7 @@ public record ProcessEntry(
     long startTicks) {
   private static final File PROC = new File("/proc");
   private static final long MILLIS_PER_TICK = 10;
+  private static final Pattern LOCK_LIMITS = Pattern.compile("Max file locks +(\\S+) +(\\S+)");
   private static final Pattern WAIT_FUNCTION = Pattern.compile("do_wait$|sigsuspend|sigtimedwait");
 
   /** Returns every live process. */
@@ -190,5 +192,11 @@ public record ProcessEntry(
   /** Returns whether the process was started with {@code assignment} in its environment. */
   boolean hasEnvironmentEntry(String assignment) {
     return readText(new File(PROC, pid + "/environ")).orElse("").contains(assignment + "\0");
+  }
+
+  /** Returns the soft and the hard RLIMIT_LOCKS with a space between, or "" after the exit. */
+  String readFileLockLimits() {
+    Matcher limits = LOCK_LIMITS.matcher(readText(new File(PROC, pid + "/limits")).orElse(""));
+    return limits.find() ? limits.group(1) + " " + limits.group(2) : "";
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.agent.os;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -13,20 +14,46 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
  * A process with all its descendants. The boot ID and the start time tell it from a later process
  * with the same ID, so a stored value is safe to use after any restart.
  *
- * @param marker the value of {@link #MARKER_VARIABLE} in the root's environment, which identifies
- *     orphans: daemons, and the rest of the session once the root has exited
+ * @param marker the argument of {@link #createMarkerPrefix}, which identifies orphans: daemons, and
+ *     the rest of the session once the root has exited
+ * @param leadTicks how long before the root the first process with {@code marker} started
  */
-public record ProcessTree(long pid, long startTicks, String bootId, String marker) {
+public record ProcessTree(long pid, long startTicks, String bootId, String marker, long leadTicks) {
   public static final String MARKER_VARIABLE = "ISOPROOF_PROCESS";
   public static final String CURRENT_BOOT_ID = readBootId();
 
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final boolean CAN_SET_LOCK_LIMIT =
+      ProcessEntry.readCurrent().readFileLockLimits().endsWith(" unlimited");
+
+  public ProcessTree(long pid, long startTicks, String bootId, String marker) {
+    this(pid, startTicks, bootId, marker, 0);
+  }
+
+  /**
+   * Returns the command prefix that gives a process and its descendants {@code marker}. A process
+   * title overwrites the environment, so the marker is also in the soft RLIMIT_LOCKS, which
+   * processes inherit and Linux does not enforce.
+   */
+  public static List<String> createMarkerPrefix(String marker) {
+    return Commands.concatenate(
+        List.of("env", MARKER_VARIABLE + "=" + marker),
+        CAN_SET_LOCK_LIMIT
+            ? List.of("prlimit", "--locks=" + computeLockLimit(marker) + ":")
+            : List.of());
+  }
+
+  private static long computeLockLimit(String marker) {
+    return UUID.nameUUIDFromBytes(marker.getBytes(UTF_8)).getLeastSignificantBits() >>> 1;
+  }
 
   /** Returns the tree of the running process {@code pid}. */
   public static ProcessTree identify(long pid, String marker) throws IOException {
@@ -36,6 +63,13 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
             .orElseThrow(
                 () -> new IOException("There is no process with ID " + pid + " to supervise"));
     return new ProcessTree(pid, root.startTicks(), CURRENT_BOOT_ID, marker);
+  }
+
+  /** Returns the tree of {@code servicePid}, with the daemons that this tree has started. */
+  public ProcessTree identifyService(long servicePid) throws IOException {
+    long serviceTicks = identify(servicePid, marker).startTicks;
+    return new ProcessTree(
+        servicePid, serviceTicks, CURRENT_BOOT_ID, marker, Math.max(0, serviceTicks - startTicks));
   }
 
   private static String readBootId() {
@@ -59,10 +93,13 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
   /** Returns this tree's processes, including daemons that have left its session. */
   public List<ProcessEntry> findMembers() {
     List<ProcessEntry> candidates =
-        ProcessEntry.readAll().stream().filter(entry -> entry.startTicks() >= startTicks).toList();
+        ProcessEntry.readAll().stream()
+            .filter(entry -> entry.startTicks() >= startTicks - leadTicks)
+            .toList();
     Set<Long> knownParents = new HashSet<>(Set.of(ProcessHandle.current().pid()));
     candidates.forEach(entry -> knownParents.add(entry.pid()));
-    // An orphan's new parent is older than the root, so few environments have to be read.
+    knownParents.remove(1L); // In a container, this process may be the one that adopts orphans.
+    // An orphan's new parent is older than the tree, so few markers have to be read.
     return findMembers(
         candidates, entry -> !knownParents.contains(entry.parentPid()) && hasMarker(entry));
   }
@@ -96,7 +133,8 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
   }
 
   private boolean hasMarker(ProcessEntry entry) {
-    return entry.hasEnvironmentEntry(MARKER_VARIABLE + "=" + marker);
+    return entry.hasEnvironmentEntry(MARKER_VARIABLE + "=" + marker)
+        || entry.readFileLockLimits().startsWith(computeLockLimit(marker) + " ");
   }
 
   /** Stops every thread of every member, and returns the number of processes. */

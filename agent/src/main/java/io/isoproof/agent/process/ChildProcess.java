@@ -60,10 +60,12 @@ final class ChildProcess {
         new ProcessBuilder().directory(plan.workingDirectory().toFile()).redirectError(log);
     builder.environment().putAll(command.environment());
     if (exitCodeDirectory == null) {
-      builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
       process =
           builder
-              .command(prependScript(START_BARRIER, command))
+              .command(
+                  Commands.concatenate(
+                      ProcessTree.createMarkerPrefix(marker),
+                      prependScript(START_BARRIER, command)))
               .redirectOutput(firstInput == null ? log : Redirect.PIPE)
               .start();
       tree = ProcessTree.identify(process.pid(), marker);
@@ -74,7 +76,7 @@ final class ChildProcess {
       ExitWatcher.wrapCommand(
           builder,
           Commands.concatenate(
-              List.of("env", ProcessTree.MARKER_VARIABLE + "=" + marker),
+              ProcessTree.createMarkerPrefix(marker),
               prependScript(NODE_PROLOGUE + START_BARRIER, command)),
           codeFile);
       process = builder.start();

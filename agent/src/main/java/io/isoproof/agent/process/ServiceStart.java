@@ -25,17 +25,18 @@ record ServiceStart(String name, NodeCommand.Service command, Path workingDirect
   ProcessTree startService(Path logFile, Consumer<ProcessTree> onCreated) throws IOException {
     String marker = UUID.randomUUID().toString();
     List<String> prefix =
-        Commands.concatenate(
-            BARRIER_PREFIX, List.of("env", ProcessTree.MARKER_VARIABLE + "=" + marker));
+        Commands.concatenate(BARRIER_PREFIX, ProcessTree.createMarkerPrefix(marker));
     Process process =
         Commands.startWithLog(
             Commands.concatenate(prefix, command.startCommand()), workingDirectory, logFile);
+    ProcessTree startProcess;
     try (OutputStream input = process.getOutputStream()) {
-      onCreated.accept(ProcessTree.identify(process.pid(), marker));
+      startProcess = ProcessTree.identify(process.pid(), marker);
+      onCreated.accept(startProcess);
       input.write('\n');
     }
     Commands.awaitCommand(process, logFile, Commands.DATABASE_COMMAND_TIMEOUT);
-    return findService();
+    return startProcess.identifyService(awaitServicePid());
   }
 
   /** Completes the start that an earlier agent incarnation began with {@code startProcess}. */
@@ -43,11 +44,7 @@ record ServiceStart(String name, NodeCommand.Service command, Path workingDirect
     if (!Polling.waitUntil(Commands.DATABASE_COMMAND_TIMEOUT, () -> !startProcess.isRootAlive())) {
       throw new IOException("The start command of " + name + " does not return");
     }
-    return findService();
-  }
-
-  private ProcessTree findService() throws IOException {
-    return ProcessTree.identify(awaitServicePid(), UUID.randomUUID().toString());
+    return startProcess.identifyService(awaitServicePid());
   }
 
   /** A daemon may write its PID file only after the start command has returned. */
