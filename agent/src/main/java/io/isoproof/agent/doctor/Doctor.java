@@ -69,7 +69,7 @@ public record Doctor(
 
   private static String checkPrograms() throws IOException {
     Commands.requireProgram("bash", "bash");
-    for (String name : List.of("setsid", "setpriv", "unshare", "nsenter")) {
+    for (String name : List.of("setsid", "setpriv", "prlimit", "unshare", "nsenter")) {
       Commands.requireProgram(name, "util-linux");
     }
     return "bash and util-linux are installed";

@@ -18,6 +18,11 @@ public interface FaultActuator {
   Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
       throws IOException;
 
+  /** Returns whether it is certain that the rules of an applied network fault no longer exist. */
+  default boolean hasLostRules(long faultId) {
+    return false;
+  }
+
   /**
    * Removes whatever exists of a fault, and returns the evidence. Idempotent, and safe for a fault
    * that was never applied.

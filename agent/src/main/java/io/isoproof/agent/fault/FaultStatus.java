@@ -23,6 +23,8 @@ public record FaultStatus(
   public enum State {
     /** The effect is confirmed. */
     APPLIED,
+    /** The effect was confirmed, and another program has removed it. The fault awaits its heal. */
+    INTERRUPTED,
     /** The effect could not be produced or confirmed, and nothing of the fault remains. */
     NO_EFFECT,
     /** The fault is confirmed to be absent, and can never be applied again. */

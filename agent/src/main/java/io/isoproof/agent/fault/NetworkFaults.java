@@ -16,6 +16,11 @@ public interface NetworkFaults {
   String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
       throws IOException;
 
+  /** Returns whether it is certain that the rules of an applied fault no longer exist. */
+  default boolean hasLostRules(long faultId) {
+return false;
+}
+
   /** Removes a fault's rules, if any exist, and returns the evidence. */
   String undoFault(long faultId) throws IOException;
 

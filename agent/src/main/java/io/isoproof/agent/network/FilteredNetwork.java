@@ -68,8 +68,8 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public List<String> prepareWorker(String name) throws IOException {
-    return topology.prepareWorker(name);
+  public List<String> prepareWorker(String name, int index) throws IOException {
+    return topology.prepareWorker(name, index);
   }
 
   @Override
@@ -248,6 +248,11 @@ final class FilteredNetwork implements Network {
           "no packet was dropped within " + CONFIRMATION_TIMEOUT.toSeconds() + " s");
     }
     return "the rules' counters show dropped packets";
+  }
+
+  @Override
+  public boolean hasLostRules(long faultId) {
+    return filter.hasLostRules(faultId);
   }
 
   @Override

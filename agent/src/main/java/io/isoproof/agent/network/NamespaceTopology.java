@@ -111,7 +111,7 @@ final class NamespaceTopology implements Topology {
   }
 
   @Override
-  public synchronized List<String> prepareWorker(String name) {
+  public synchronized List<String> prepareWorker(String name, int index) {
     int number = workerAddresses.size() + 1;
     String address =
         workerAddresses.computeIfAbsent(name, _ -> "127.1." + number / 256 + "." + number % 256);

@@ -60,8 +60,12 @@ public interface Network extends NetworkFaults {
   /** Returns the command prefix under which the packets of {@code node} can be identified. */
   List<String> prepareNode(Node node) throws IOException;
 
-  /** Returns the command prefix under which the packets of a worker process can be identified. */
-  List<String> prepareWorker(String name) throws IOException;
+  /**
+   * Returns the command prefix under which the packets of a worker process can be identified.
+   *
+   * @param index differs between the run's worker processes, also on other agents
+   */
+  List<String> prepareWorker(String name, int index) throws IOException;
 
   /** Sets how to find the processes of {@code node}. */
   default void registerNode(Node node, NodeProcess process) {}

@@ -28,6 +28,9 @@ public final class NftablesFilter implements PacketFilter {
   /** False once the kernel has refused to rewrite packets, as it does in a user namespace. */
   private volatile boolean rewritesDatagrams = true;
 
+  /** Each fault installs the marking rules again, because a firewall's reload deletes them. */
+  private volatile List<String> markingScript = List.of();
+
   NftablesFilter(String runId, String agentName) {
     table = formatTableName(runId, agentName);
   }
@@ -61,7 +64,7 @@ public final class NftablesFilter implements PacketFilter {
   }
 
   /** Replaces the rules that run on each outgoing packet before those of any fault. */
-  void replaceMarkingRules(List<String> rules) throws IOException {
+  synchronized void replaceMarkingRules(List<String> rules) throws IOException {
     String chain = table + " senders";
     List<String> script = new ArrayList<>();
     script.add("add table " + table);
@@ -69,6 +72,7 @@ public final class NftablesFilter implements PacketFilter {
     script.add("flush chain " + chain);
     rules.forEach(rule -> script.add("add rule " + chain + " " + rule));
     runScript(script);
+    markingScript = script;
   }
 
   @Override
@@ -98,6 +102,7 @@ public final class NftablesFilter implements PacketFilter {
                 + " < "
                 + Math.max(1, (long) (probability * RANDOM_RANGE));
     List<String> script = declareFault(faultId);
+    script.addAll(markingScript);
     // nft rejects large millisecond counts, so the timeout is split into units.
     String timeout = " timeout " + leaseMillis / 1000 + "s" + leaseMillis % 1000 + "ms";
     script.add("add element %s %s { ipv4%s, ipv6%s }".formatted(table, leaseSet, timeout, timeout));
@@ -159,6 +164,16 @@ public final class NftablesFilter implements PacketFilter {
 
   private static String formatHook(Hook hook) {
     return hook.name().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public boolean hasLostRules(long faultId) {
+    try {
+      return !runScript(List.of("list chain " + table + " " + formatDiscardChain(faultId)))
+          .lines().map(String::strip).toList().contains("drop");
+    } catch (IOException e) {
+      return String.valueOf(e.getMessage()).contains("Error: No such file or directory");
+    }
   }
 
   @Override

@@ -9,6 +9,11 @@ interface PacketFilter {
   void installRules(long faultId, List<DropRule> rules, double probability, long leaseMillis)
       throws IOException;
 
+  /** Returns whether it is certain that the installed rules of a fault no longer exist. */
+  default boolean hasLostRules(long faultId) {
+    return false;
+  }
+
   long countDroppedPackets(long faultId) throws IOException;
 
   /** Removes the rules of a fault, if any, and confirms that none is left. */

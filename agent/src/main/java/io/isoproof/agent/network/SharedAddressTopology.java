@@ -78,10 +78,8 @@ final class SharedAddressTopology implements Topology {
   }
 
   @Override
-  public synchronized List<String> prepareWorker(String name) throws IOException {
-    Map<String, Long> groupIds = identities.getGroupIds();
-    long unusedGroupId = firstGroupId + run.cluster().nodes().size() + groupIds.size();
-    return identities.assignIdentity(name, groupIds.getOrDefault(name, unusedGroupId), false);
+  public synchronized List<String> prepareWorker(String name, int index) throws IOException {
+    return identities.assignIdentity(name, firstGroupId + run.cluster().nodes().size() + index, false);
   }
 
   @Override
@@ -166,7 +164,7 @@ final class SharedAddressTopology implements Topology {
   public List<DropRule> createLinkRules(Link link) throws IOException {
     List<DropRule> rules = new ArrayList<>();
     if (canInitiate(link)) {
-      String condition = formatConnectionMatch(link.from(), "dport");
+      for (String condition : listConnectionMatches(link.from(), "dport")) {
       rules.add(
           new DropRule(
               Hook.OUTPUT,
@@ -174,35 +172,39 @@ final class SharedAddressTopology implements Topology {
               run.resolveNodeHost(link.to()),
               condition,
               formatPorts(link.to())));
+}
     }
     if (canInitiate(link.reverse())) {
       // A packet to a node's port is the sender's to drop. Between the ports of two nodes, both
       // machines count as initiators, and would each apply a loss probability.
-      String condition =
+      String portMatch =
           "th dport != "
               + (link.to().equals(Link.CLIENTS) ? formatAllPorts() : formatPorts(link.to()))
-              + " "
-              + formatConnectionMatch(link.to(), "sport");
+              + " ";
+for (String condition : listConnectionMatches(link.to(), "sport")) {
       rules.add(
           new DropRule(
               Hook.INPUT,
               run.resolveNodeHost(link.from()),
               null,
-              condition,
+              portMatch + condition,
               formatPorts(link.from())));
+}
     }
     return rules;
   }
 
-  private String formatConnectionMatch(String initiator, String portField) throws IOException {
+  private List<String> listConnectionMatches(String initiator, String portField) throws IOException {
     if (initiator.equals(Link.CLIENTS)) {
       long markLimit = FIRST_NODE_MARK + run.cluster().nodes().size();
-      return "ct mark != " + FIRST_NODE_MARK + "-" + markLimit + formatPortMatch(portField);
+      // If tracking starts with the fault, an older connection's FIN has no entry, and so no mark.
+      return List.of("ct mark != " + FIRST_NODE_MARK + "-" + markLimit + formatPortMatch(portField),
+          "ct state invalid" + formatPortMatch(portField));
     }
     requireOwnIdentity(initiator);
-    return "ct mark "
+    return List.of("ct mark "
         + (FIRST_NODE_MARK + run.getNode(initiator).index())
-        + formatPortMatch(portField);
+        + formatPortMatch(portField));
   }
 
   private String formatAllPorts() {

@@ -16,7 +16,7 @@ import java.util.Map;
 interface Topology {
   List<String> prepareNode(Node node) throws IOException;
 
-  List<String> prepareWorker(String name) throws IOException;
+  List<String> prepareWorker(String name, int index) throws IOException;
 
   /** See {@link Network#refreshSenders}. */
   default void refreshSenders(Map<String, NodeProcess> processesByNode) throws IOException {}

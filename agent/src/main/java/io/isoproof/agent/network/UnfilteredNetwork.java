@@ -16,7 +16,7 @@ final class UnfilteredNetwork implements Network {
   }
 
   @Override
-  public List<String> prepareWorker(String name) {
+  public List<String> prepareWorker(String name, int index) {
     return List.of();
   }
 

@@ -126,7 +126,7 @@ final class LaunchPlanner {
     return planJvm(
         Role.WORKER,
         JvmRole.WORKER,
-        network.prepareWorker(request.name()),
+        network.prepareWorker(request.name(), request.parameters().firstWorkerIndex()),
         List.of("worker"),
         worker);
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a run on one machine.
  *
  * @param processes every process that was started in the run, and the agent itself
- * @param activeFaults the faults that are applied or stuck
+ * @param activeFaults the faults that are applied, interrupted or stuck
  * @param machineCpuTimes null if the agent does not measure them
  * @param logMatches all that were found in the run
  */

@@ -91,7 +91,7 @@ public final class AgentService {
   }
 
   /**
-   * Returns the tasks to run about ten times a second: lease expiry, process supervision, logs and
+   * Returns the tasks to run about ten times a second: lease expiry, process supervision, rules, logs and
    * reports. On threads of their own, one that waits for a process does not delay the others.
    */
   public List<Runnable> listPeriodicTasks() {
@@ -101,6 +101,7 @@ public final class AgentService {
           findActiveRun().ifPresent(run -> run.superviseRun(settings.abandonTimeout()));
           endedRuns.retryWrite();
         },
+        () -> findActiveRun().ifPresent(ActiveRun::checkRules),
         () -> findActiveRun().ifPresent(ActiveRun::followLogs),
         () -> findActiveRun().ifPresent(ActiveRun::sendDueReport));
   }

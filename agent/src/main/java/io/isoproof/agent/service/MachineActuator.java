@@ -41,6 +41,15 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   }
 
   @Override
+  public boolean hasLostRules(long faultId) {
+    boolean lost = network.hasLostRules(faultId);
+    if (lost) {
+      LOGGER.warn("Another program has removed the rules of fault {}", faultId);
+    }
+    return lost;
+  }
+
+  @Override
   public String undoFault(long faultId, Fault fault) throws IOException {
     return runStep(
         "Undoing " + fault.getClass().getSimpleName() + " " + faultId,

@@ -46,8 +46,8 @@ public interface FaultEffects {
 
   boolean isMachineLost(String agent);
 
-  /** Returns whether {@code agent} has reconnected after {@code sinceMillis}, without the fault. */
-  boolean hasEndedFault(String agent, int faultId, long sinceMillis);
+  /** Returns what has ended a fault that {@code agent} confirmed at {@code sinceMillis}. */
+  Optional<String> findEarlyEnd(String agent, int faultId, long sinceMillis);
 
   /** Returns how long the plugin lets the targets of {@code fault} take to stop. */
   Duration getStopTimeout(FaultSpecification fault);

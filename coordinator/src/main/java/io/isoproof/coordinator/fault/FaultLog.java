@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.fault;
 
+import java.util.Map;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.fleet.RunningClock;
@@ -155,6 +157,15 @@ public final class FaultLog {
     List.copyOf(plannedFaults.keySet()).forEach(this::abandonIntent);
     List.copyOf(inheritedIntents.keySet()).forEach(this::abandonIntent);
     openFaults.forEach(OpenFault::startHealing);
+  }
+
+  /**
+   * Ends each cut of the clients that a worker process has escaped.
+   *
+   * @param locator returns the reachable agent of each worker process that a fault concerns
+   */
+  public void detectUncutWorkers(Function<FaultSpecification, Map<String, String>> locator) {
+    openFaults.forEach(fault -> fault.detectUncutWorkers(() -> locator.apply(fault.getRecord().specification())));
   }
 
   /** Acts on expired timers. Call it several times a second. */

@@ -22,10 +22,11 @@ import java.util.stream.Stream;
 /**
  * Splits a fault with resolved targets into the part that each agent applies.
  *
+ * @param clientAgents the agents whose machines a cut of the clients concerns
  * @param agentByProcess the agent of each process whose agent is reachable
  */
 public record FaultTranslator(
-    List<String> nodeNames, List<String> workerNames, Map<String, String> agentByProcess) {
+    List<String> nodeNames, Set<String> clientAgents, Map<String, String> agentByProcess) {
 
   /** Returns each agent's part, by agent name. Not for the roles agent and coordinator. */
   public SortedMap<String, Fault> translateFault(FaultSpecification fault) {
@@ -74,11 +75,6 @@ public record FaultTranslator(
   }
 
   private void addClientLinks(FaultSpecification fault, Map<String, List<Link>> linksByAgent) {
-    Set<String> clientAgents =
-        workerNames.stream()
-            .filter(agentByProcess::containsKey)
-            .map(agentByProcess::get)
-            .collect(Collectors.toSet());
     groupTargets(fault)
         .forEach(
             (nodeAgent, nodes) -> {

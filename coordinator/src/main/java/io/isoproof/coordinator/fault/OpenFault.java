@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.fault;
 
+import java.util.function.Supplier;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
@@ -170,24 +171,47 @@ final class OpenFault {
     }
   }
 
-  /** A restarted agent undoes its faults. What remains of a network fault is then incomplete. */
+  /** What remains of a network fault is incomplete once it has ended on one agent. */
   private void detectEarlyEnds() {
     if (record.specification().role() == TargetRole.AGENT) {
       return; // The restart is its effect.
     }
-    List<String> agents =
-        effectMillisByAgent.entrySet().stream()
-            .filter(entry -> effects.hasEndedFault(entry.getKey(), record.id(), entry.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
-    if (agents.isEmpty()) {
+    Map<String, String> causesByAgent = new TreeMap<>();
+    effectMillisByAgent.forEach(
+        (agent, effectMillis) ->
+            effects
+                .findEarlyEnd(agent, record.id(), effectMillis)
+                .ifPresent(cause -> causesByAgent.put(agent, cause)));
+    recordEarlyEnds(causesByAgent);
+  }
+
+  /** Ends a cut of the clients if a worker process is on an agent without its rules. */
+  void detectUncutWorkers(Supplier<Map<String, String>> agentByWorker) {
+    if (record.state() == FaultState.APPLIED
+        && effects.getClockMillis() < healStartMillis
+        && record.specification().affectsNodeLinks()
+        && record.specification().cutsWorkers()) {
+      Map<String, String> causesByAgent = new TreeMap<>();
+      agentByWorker.get().forEach(
+          (worker, agent) -> {
+            if (!record.agents().contains(agent)) {
+              causesByAgent.put(agent, "it ran " + worker + " without the rules");
+            }
+          });
+      recordEarlyEnds(causesByAgent);
+    }
+  }
+
+  private void recordEarlyEnds(Map<String, String> causesByAgent) {
+    if (causesByAgent.isEmpty()) {
       return;
     }
-    for (String agent : agents) {
-      effectMillisByAgent.remove(agent);
-      applyProblems.merge(
-          agent, "ended it early, when it restarted", (first, next) -> first + "; " + next);
-    }
+    causesByAgent.forEach(
+        (agent, cause) -> {
+          effectMillisByAgent.remove(agent);
+          applyProblems.merge(
+              agent, "ended it early, when " + cause, (first, next) -> first + "; " + next);
+        });
     if (record.state() == FaultState.APPLIED) {
       logRecord(record.withDetail(describeApplyProblems()));
     }

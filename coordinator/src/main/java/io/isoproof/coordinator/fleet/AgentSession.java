@@ -72,6 +72,7 @@ public final class AgentSession {
   private long openRequestMillis = Long.MIN_VALUE;
 
   private List<FaultStatus> faultsAtOpening = List.of();
+  private List<FaultStatus> reportedFaults = List.of();
   private boolean refusesRun;
   private boolean followsOtherCoordinator;
   private List<String> confirmedRecorderAddresses = List.of();
@@ -197,6 +198,14 @@ public final class AgentSession {
         && faultsAtOpening.stream().noneMatch(fault -> fault.faultId() == faultId);
   }
 
+  /** Returns what has removed the fault's effect, according to the last report. */
+  public Optional<String> findInterruption(long faultId) {
+    return reportedFaults.stream()
+        .filter(fault -> fault.faultId() == faultId && fault.state() == FaultStatus.State.INTERRUPTED)
+        .map(FaultStatus::detail)
+        .findFirst();
+  }
+
   private void placeRecorders(List<String> addresses) {
     if (!addresses.equals(confirmedRecorderAddresses) && openThrottle.tryAcquire()) {
       loop.handleCompletion(
@@ -316,6 +325,7 @@ public final class AgentSession {
   }
 
   private void updateStatus(AgentStatus status) {
+    reportedFaults = status.activeFaults();
     recordContact();
     startMillisByProcess
         .values()

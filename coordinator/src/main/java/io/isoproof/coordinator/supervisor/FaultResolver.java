@@ -1,5 +1,10 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.Capability;
+import io.isoproof.agent.protocol.Role;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fault.FaultLog;
@@ -190,9 +195,36 @@ record FaultResolver(
     }
     return new FaultTranslator(
             listCandidates(TargetRole.DATABASE, fault),
-            listCandidates(TargetRole.WORKER, fault),
+            listClientAgents(fault, agentFilter),
             locateProcesses(fault, agentFilter))
         .translateFault(fault);
+  }
+
+  /** Includes the agents to which a worker process can move during {@code fault}. */
+  private Set<String> listClientAgents(FaultSpecification fault, Predicate<String> agentFilter) {
+    if (fault.shape() != PartitionShape.CLIENTS) {
+      return Set.of();
+    }
+    Set<String> agents = new TreeSet<>(locateWorkers(fault, agentFilter).values());
+    context.fleet().listReadyAgents().stream()
+        .map(AgentSession::getDescription)
+        .filter(agent -> agent.roles().contains(Role.WORKER))
+        .filter(agent -> !agent.missingCapabilities().containsKey(Capability.PARTITION))
+        .map(AgentDescription::name)
+        .filter(context.fleet()::isAgentResponsive)
+        .forEach(agents::add);
+    return agents;
+  }
+
+  /** Returns the agent of each worker process that {@code fault} concerns, if that is reachable. */
+  Map<String, String> locateWorkers(FaultSpecification fault) {
+    return locateWorkers(fault, context.fleet()::isAgentResponsive);
+  }
+
+  private Map<String, String> locateWorkers(FaultSpecification fault, Predicate<String> agentFilter) {
+    Map<String, String> agentByWorker = new TreeMap<>(locateProcesses(fault, agentFilter));
+    agentByWorker.keySet().retainAll(Set.copyOf(listCandidates(TargetRole.WORKER, fault)));
+    return agentByWorker;
   }
 
   private Map<String, String> locateProcesses(

@@ -151,12 +151,11 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
-  public boolean hasEndedFault(String agent, int faultId, long sinceMillis) {
+  public Optional<String> findEarlyEnd(String agent, int faultId, long sinceMillis) {
     return context
         .fleet()
         .findReadyAgent(agent)
-        .filter(session -> session.hasReopenedWithoutFault(faultId, sinceMillis))
-        .isPresent();
+        .flatMap(session -> session.hasReopenedWithoutFault(faultId, sinceMillis) ? Optional.of("it restarted") : session.findInterruption(faultId));
   }
 
   @Override

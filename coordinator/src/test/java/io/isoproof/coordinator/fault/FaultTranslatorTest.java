@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.fault;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
@@ -22,7 +23,7 @@ class FaultTranslatorTest {
   private final FaultTranslator translator =
       new FaultTranslator(
           NODES,
-          List.of("w1"),
+          Set.of("d"),
           Map.of("n1", "a", "n2", "a", "n3", "b", "n4", "c", "n5", "c", "w1", "d"));
 
   private static FaultSpecification createFault(

@@ -38,8 +38,8 @@ interface NodelessFaultEffects extends FaultEffects {
   }
 
   @Override
-  default boolean hasEndedFault(String agent, int faultId, long sinceMillis) {
-    return false;
+  default Optional<String> findEarlyEnd(String agent, int faultId, long sinceMillis) {
+    return Optional.empty();
   }
 
   @Override

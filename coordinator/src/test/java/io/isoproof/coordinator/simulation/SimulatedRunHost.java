@@ -220,6 +220,11 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   }
 
   @Override
+  public boolean hasLostRules(long faultId) {
+    return !rulesByFaultId.containsKey(faultId);
+  }
+
+  @Override
   public String undoFault(long faultId) throws IOException {
     if (machine.undoFails && rulesByFaultId.containsKey(faultId)) {
       throw new IOException("the firewall refuses changes");

@@ -199,11 +199,16 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
   /** Starts recorder r1, and worker process w1 with one idle worker. */
   void startRecorderAndWorker() throws IOException {
     call(createRecorderRequest());
+    startWorker(0, 1);
+  }
+
+  /** Starts the process at {@code index} of {@code processCount}, each with one idle worker. */
+  void startWorker(int index, int processCount) throws IOException {
     call(
         new AgentRequest.StartWorker(
-            "w1",
+            "w" + (index + 1),
             new WorkerParameters(
-                0, 0, 1, 0, 1, 1, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
+                index, 0, 1, index, 1, processCount, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
   }
 
   List<WorkerStatus> listWorkerStatuses() {

@@ -1,5 +1,12 @@
 package io.isoproof.systemtests.agent;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.isoproof.agent.network.NftablesFilter;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.Commands;
+import java.net.SocketTimeoutException;
+import java.net.ServerSocket;
+import java.net.Socket;
 import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
@@ -198,6 +205,65 @@ class NetworkFaultTest {
                 new byte[1], 1, new InetSocketAddress(receiver.host(), receiver.port())));
         waitUntil("n2 hears n1", () -> agent.queryNode("n2", "count-udp") == 1);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void reloadOfTheFirewallInterruptsAPartitionAndSparesTheNext(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 2)) {
+      Fault partition = new Fault.Partition(List.of(N1_TO_N2));
+      agent.applyFault(1, partition);
+
+      // The test has a network namespace of its own.
+      String table = NftablesFilter.formatTableName(AgentFixture.RUN_ID, "n1");
+      Commands.runCommand(List.of(Commands.requireProgram("nft", "nftables"), "delete table " + table));
+
+      waitUntil(
+          "the agent reports the interruption",
+          () -> agent.call(new AgentRequest.GetStatus()).activeFaults().getFirst().state() == FaultStatus.State.INTERRUPTED);
+      agent.healFault(1);
+      assertThat(agent.applyFault(2, partition).detail()).startsWith("n1 cannot reach n2");
+    }
+  }
+
+  /** The test's sockets stand for a client and for n1, so that the agent has no node. */
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void clientsPartitionDropsTheLastSegmentOfAnOlderConnection(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of());
+        var listener = new ServerSocket()) {
+      agent.openRun(AgentFixture.RUN_ID, 1, Map.of());
+      Node node = agent.getNode("n1");
+      listener.bind(new InetSocketAddress(node.host(), node.port()));
+      try (var client = new Socket(node.host(), node.port());
+          Socket server = listener.accept()) {
+        agent.applyFault(1, new Fault.Partition(List.of(CLIENTS_TO_N1, CLIENTS_TO_N1.reverse())));
+
+        client.shutdownOutput();
+
+        server.setSoTimeout(500);
+        assertThatThrownBy(() -> server.getInputStream().read())
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void groupIdOfAWorkerProcessDoesNotDependOnItsAgent(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of("first-group-id", 1_900_000_000))) {
+      agent.startRun(AgentFixture.RUN_ID, 1, Map.of());
+      agent.call(agent.createRecorderRequest());
+
+      agent.startWorker(3, 4);
+
+      ProcessEntry worker = agent.listTree("w4").getFirst();
+      waitUntil("w4 has its group", () -> worker.readGroupId().orElseThrow() >= 1_900_000_000);
+      assertThat(worker.readGroupId()).contains(1_900_000_004L);
     }
   }
 }
