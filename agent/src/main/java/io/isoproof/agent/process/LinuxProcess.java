@@ -64,6 +64,8 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
+  /** A service's start command, while that runs. */
+  private volatile @Nullable ProcessTree runningStart;
   private volatile List<String> stopCommand = List.of();
 
   /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */
@@ -160,6 +162,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
       stopCommand = command.stopCommand();
       incarnationStore.accept(createServiceIncarnation(tree, plan));
     } finally {
+      runningStart = null;
       Files.deleteIfExists(resolveStartFile());
     }
     planner.refreshSenders();
@@ -173,7 +176,17 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     return recordFile.resolveSibling(name + START_FILE_SUFFIX);
   }
 
+  @Override
+  public void abortStart() throws IOException {
+    ProcessTree startProcess = runningStart;
+    if (startProcess != null && startProcess.isRootAlive()) {
+      LOGGER.warn("Killing the start command of {}", name);
+      startProcess.kill();
+    }
+  }
+
   private void storeStartProcess(ProcessTree startProcess) {
+    runningStart = startProcess;
     try {
       DurableFiles.writeJson(resolveStartFile(), startProcess);
     } catch (IOException e) {

@@ -10,7 +10,7 @@ import java.util.OptionalInt;
 
 /**
  * The side effects on one named process. Each applies to its latest incarnation, with all of its
- * descendants. Calls that change the process are serialized, except {@link #writeMessage}.
+ * descendants. Calls that change the process are serialized, except {@link #writeMessage} and {@link #abortStart}.
  */
 public interface ProcessControl {
   /**
@@ -38,6 +38,9 @@ public interface ProcessControl {
    */
   void launchProcess(StartProcess request, boolean firstStart, Runnable onCreated)
       throws IOException;
+
+  /** Makes a {@link #launchProcess} that waits for a start command fail. Never waits for it. */
+  default void abortStart() throws IOException {}
 
   boolean isAlive();
 

@@ -97,6 +97,18 @@ final class ProcessSupervisor {
             });
   }
 
+  /** Kills the start commands that are running. Failures are logged. */
+  void abortStarts() {
+    processes.forEach(
+        (name, process) -> {
+          try {
+            process.getControl().abortStart();
+          } catch (IOException e) {
+            LOGGER.error("Cannot abort the start of {}: {}", name, e.getMessage());
+          }
+        });
+  }
+
   /** Records exits and restarts recorders. Returns whether any process needed that. */
   boolean superviseProcesses() {
     listProcesses().forEach(SupervisedProcess::retryRecordWrite);
