@@ -22,7 +22,9 @@ public final class RequestFailedException extends IOException {
     /** The data that the request needs is gone for good. */
     DATA_LOST,
     /** The peer could not log the request, and so has not executed it. */
-    NOT_LOGGED
+    NOT_LOGGED,
+    /** A foreign process listens on the port that the request needs. */
+    PORT_IN_USE
   }
 
   private final Reason reason;

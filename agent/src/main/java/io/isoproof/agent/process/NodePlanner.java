@@ -1,5 +1,6 @@
 package io.isoproof.agent.process;
 
+import io.isoproof.transport.RequestFailedException;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogFollower;
@@ -90,7 +91,7 @@ final class NodePlanner {
 
   private static void requireFreePort(Node node) throws IOException {
     if (isPortInUse(node)) {
-      throw new IOException(
+      throw new RequestFailedException(RequestFailedException.Reason.PORT_IN_USE,
           "a process that this run did not start listens on %s. Stop it, or choose another port"
               .formatted(node.formatAddress()));
     }

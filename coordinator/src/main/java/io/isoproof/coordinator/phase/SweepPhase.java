@@ -45,7 +45,7 @@ final class SweepPhase {
     }
   }
 
-  /** Returns whether a sweep failed for a lack of recorders, workers or a checker. */
+  /** Returns whether a sweep failed for a lack of recorders, workers, a checker or a node's port. */
   boolean runSweeps(VerdictTimer timer) {
     if (phases.getPhase() == RunPhase.SEALING
         && !sweeps.stream().allMatch(sweep -> sweep.hasReached(State.DONE))) {

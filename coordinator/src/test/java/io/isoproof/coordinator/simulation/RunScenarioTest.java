@@ -258,6 +258,20 @@ class RunScenarioTest {
   }
 
   @Test
+  void healRepeatsASweepThatForeignListenersPrevented() {
+    startRun(DatabaseDefect.NONE);
+    List<String> names = List.of("node-1", "node-2", "node-3");
+    names.forEach(name -> failMachine(29, name, FailureKind.CRASH, 2_000));
+    run.scheduleInPhase(RunPhase.RUNNING, 28_000, () -> names.forEach(name -> fleet.getMachine(name).nodePortInUse = true));
+    awaitOutcome(RunOutcome.Kind.UNKNOWN);
+
+    names.forEach(name -> fleet.getMachine(name).nodePortInUse = false);
+
+    assertThat(run.healRun()).isTrue();
+    awaitOutcome(RunOutcome.Kind.VALID);
+  }
+
+  @Test
   void sweepWaitsNeitherForAHealNorForAWorkerOnADeadMachine() {
     startRun(DatabaseDefect.NONE, createCrash(20, 30, "n3"));
     failMachine(29, "node-3", FailureKind.CRASH, PERMANENT);

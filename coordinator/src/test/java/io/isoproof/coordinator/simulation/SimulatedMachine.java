@@ -51,6 +51,9 @@ final class SimulatedMachine {
   /** Whether it fails to start workers and checkers. */
   boolean refusesWork;
 
+  /** Whether a foreign process listens on the port of its node. */
+  boolean nodePortInUse;
+
   /** How long each of its new worker processes uses CPU time before it does any work. */
   int workerStartupMillis;
 

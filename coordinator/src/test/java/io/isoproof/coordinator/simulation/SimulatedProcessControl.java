@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.transport.RequestFailedException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
@@ -69,6 +70,9 @@ final class SimulatedProcessControl implements ProcessControl {
         && (request instanceof AgentRequest.StartWorker
             || request instanceof AgentRequest.StartChecker)) {
       throw new IOException("Cannot allocate memory");
+    }
+    if (machine.nodePortInUse && request instanceof AgentRequest.StartNode) {
+      throw new RequestFailedException(RequestFailedException.Reason.PORT_IN_USE, "the port is in use");
     }
     assertThat(isAlive()).as("%s is alive when it is started again", process).isFalse();
     SimulatedAgent parent = machine.getAgent();

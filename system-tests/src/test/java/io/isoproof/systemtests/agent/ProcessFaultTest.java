@@ -160,4 +160,26 @@ class ProcessFaultTest {
       assertThat(agent.resolveRunFile("nodes/n1/initializations")).content().matches("[1-9]\\d*\n");
     }
   }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void endOfTheRunKillsAStartCommandThatHangs(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(AgentFixture.RUN_ID, 1, Map.of("style", "service"));
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      Path hold = Files.createFile(agent.resolveRunFile("hold"));
+      try {
+        agent.sendWithoutWaiting(new AgentRequest.HealFault(1));
+        agent.awaitNode("n1");
+        ProcessEntry server = ProcessEntry.find(agent.queryNode("n1", "pid")).orElseThrow();
+
+        agent.call(new AgentRequest.EndRun(false, false));
+
+        assertThat(server.isAlive()).isFalse();
+      } finally {
+        Files.delete(hold);
+      }
+    }
+  }
 }
