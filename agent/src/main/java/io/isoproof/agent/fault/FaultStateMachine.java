@@ -246,7 +246,30 @@ public final class FaultStateMachine {
     }
   }
 
-  /** Returns the faults that are applied or stuck. */
+  /** Returns whether a network fault has newly lost its rules. Call it periodically. */
+  public boolean detectLostRules() {
+    boolean detected = false;
+    for (OpenFault open : listOpenFaults()) {
+      FaultStatus status = open.status;
+      if (open.fault instanceof Fault.NetworkFault
+          && status != null
+          && status.state() == State.APPLIED) {
+        synchronized (open) { // A heal also removes the rules.
+          if (status.equals(open.status)
+              && findResolution(open.faultId) == null
+              && actuator.hasLostRules(open.faultId)) {
+            open.status =
+                new FaultStatus(
+                    open.faultId, State.INTERRUPTED, "another program removed its rules");
+            detected = true;
+          }
+        }
+      }
+    }
+    return detected;
+  }
+
+  /** Returns the faults that are applied, interrupted or stuck. */
   public List<FaultStatus> getActiveFaults() {
     return listOpenFaults().stream().map(open -> open.status).filter(Objects::nonNull).toList();
   }

@@ -189,6 +189,11 @@ public final class NodeSupervisor {
             && !context.fleet().isAgentResponsive(node.agentName));
   }
 
+  /** Returns whether a foreign process has the port of a node of the cluster, which cannot start. */
+  public boolean hasPortInUse(int clusterIndex) {
+    return nodesByName.values().stream().anyMatch(node -> node.clusterIndex == clusterIndex && node.portInUse);
+  }
+
   /** Describes the node and why {@link #pollReadiness} is false. */
   public String describeFailure(String name) {
     ManagedNode node = nodesByName.get(name);
@@ -222,6 +227,8 @@ public final class NodeSupervisor {
 
     /** Why the agent last refused to start the node or to mark it ready. */
     private @Nullable String refusal;
+
+    private boolean portInUse;
 
     ManagedNode(Placement.Location location) {
       name = location.name();
@@ -312,6 +319,7 @@ public final class NodeSupervisor {
         startingPid = pid;
         checkStartMillis = context.getClockMillis();
         refusal = null;
+        portInUse = false;
       }
       if (marking
           || context.getClockMillis() < checkStartMillis
@@ -338,9 +346,10 @@ public final class NodeSupervisor {
 
     private void handleRefusal(Throwable error) {
       String reason = EventLoop.describeError(error);
+      portInUse = RequestFailedException.hasReason(error, RequestFailedException.Reason.PORT_IN_USE);
       if (RequestFailedException.hasReason(error, RequestFailedException.Reason.DATA_LOST)) {
         observer.logDataLoss(name);
-      } else if (RequestFailedException.hasReason(error, RequestFailedException.Reason.FAILED)
+      } else if ((portInUse || RequestFailedException.hasReason(error, RequestFailedException.Reason.FAILED))
           && !reason.equals(refusal)) {
         refusal = reason;
         context.printMessage("%s cannot start on %s: %s".formatted(name, agentName, reason));

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.run.schedule.PartitionShape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -200,5 +201,47 @@ class PartialFaultScenarioTest {
 
     awaitFirstFault(RunOutcome.Kind.VALID);
     assertThat(affectedMachines).containsExactly("node-1");
+  }
+
+  @Test
+  void partitionWhoseRulesAreFlushedOnOneMachineIsUndoneOnTheOthers() {
+    startPartitionOfFirstNode();
+    scheduleAt(13_000, () -> run.getHost(fleet.getMachine("node-3")).discardRules());
+    List<String> affectedMachines = sampleAffectedMachines(15_500);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
+        .isEqualTo("node-3: ended it early, when another program removed its rules");
+    assertThat(affectedMachines).isEmpty();
+  }
+
+  /** Worker-1 has the only worker process, and is lost during the partition. */
+  private void startClientsPartitionWithAMovingWorker() {
+    var partition =
+        new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED, List.of("n1"), PartitionShape.CLIENTS, 0, 0, 0);
+    var schedule =
+        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(new ScheduledFault(10_000, 60_000, partition, false)));
+    run = new SimulatedRun(fleet, SimulatedRun.createConfiguration(1, 200, 1, schedule, 1), DatabaseDefect.NONE);
+    new FailureInjector(run)
+        .scheduleMachineFailure(12_000, "worker-1", FailureKind.CRASH, FailureInjector.PERMANENT);
+  }
+
+  @Test
+  void clientsPartitionCutsTheMachineToWhichAWorkerMoves() {
+    startClientsPartitionWithAMovingWorker();
+    List<String> affectedMachines = sampleAffectedMachines(65_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).effective()).isTrue();
+    assertThat(affectedMachines).containsExactly("node-1", "worker-2");
+  }
+
+  @Test
+  void clientsPartitionEndsWhenAWorkerMovesToAMachineWithoutItsRules() {
+    startClientsPartitionWithAMovingWorker();
+    hangAgent("worker-2", 1_000, 11_000);
+    List<String> affectedMachines = sampleAffectedMachines(65_000);
+
+    awaitFirstFault(RunOutcome.Kind.VALID);
+    assertThat(run.readLog().getLoggedFaults().getFirst().agents()).doesNotContain("worker-2");
+    assertThat(affectedMachines).isEmpty();
   }
 }
