@@ -18,8 +18,8 @@ public interface NetworkFaults {
 
   /** Returns whether it is certain that the rules of an applied fault no longer exist. */
   default boolean hasLostRules(long faultId) {
-return false;
-}
+    return false;
+  }
 
   /** Removes a fault's rules, if any exist, and returns the evidence. */
   String undoFault(long faultId) throws IOException;

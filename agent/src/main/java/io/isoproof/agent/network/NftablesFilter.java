@@ -170,7 +170,10 @@ public final class NftablesFilter implements PacketFilter {
   public boolean hasLostRules(long faultId) {
     try {
       return !runScript(List.of("list chain " + table + " " + formatDiscardChain(faultId)))
-          .lines().map(String::strip).toList().contains("drop");
+          .lines()
+          .map(String::strip)
+          .toList()
+          .contains("drop");
     } catch (IOException e) {
       return String.valueOf(e.getMessage()).contains("Error: No such file or directory");
     }

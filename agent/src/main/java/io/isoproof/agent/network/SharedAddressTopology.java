@@ -79,7 +79,8 @@ final class SharedAddressTopology implements Topology {
 
   @Override
   public synchronized List<String> prepareWorker(String name, int index) throws IOException {
-    return identities.assignIdentity(name, firstGroupId + run.cluster().nodes().size() + index, false);
+    return identities.assignIdentity(
+        name, firstGroupId + run.cluster().nodes().size() + index, false);
   }
 
   @Override
@@ -165,14 +166,14 @@ final class SharedAddressTopology implements Topology {
     List<DropRule> rules = new ArrayList<>();
     if (canInitiate(link)) {
       for (String condition : listConnectionMatches(link.from(), "dport")) {
-      rules.add(
-          new DropRule(
-              Hook.OUTPUT,
-              null,
-              run.resolveNodeHost(link.to()),
-              condition,
-              formatPorts(link.to())));
-}
+        rules.add(
+            new DropRule(
+                Hook.OUTPUT,
+                null,
+                run.resolveNodeHost(link.to()),
+                condition,
+                formatPorts(link.to())));
+      }
     }
     if (canInitiate(link.reverse())) {
       // A packet to a node's port is the sender's to drop. Between the ports of two nodes, both
@@ -181,30 +182,33 @@ final class SharedAddressTopology implements Topology {
           "th dport != "
               + (link.to().equals(Link.CLIENTS) ? formatAllPorts() : formatPorts(link.to()))
               + " ";
-for (String condition : listConnectionMatches(link.to(), "sport")) {
-      rules.add(
-          new DropRule(
-              Hook.INPUT,
-              run.resolveNodeHost(link.from()),
-              null,
-              portMatch + condition,
-              formatPorts(link.from())));
-}
+      for (String condition : listConnectionMatches(link.to(), "sport")) {
+        rules.add(
+            new DropRule(
+                Hook.INPUT,
+                run.resolveNodeHost(link.from()),
+                null,
+                portMatch + condition,
+                formatPorts(link.from())));
+      }
     }
     return rules;
   }
 
-  private List<String> listConnectionMatches(String initiator, String portField) throws IOException {
+  private List<String> listConnectionMatches(String initiator, String portField)
+      throws IOException {
     if (initiator.equals(Link.CLIENTS)) {
       long markLimit = FIRST_NODE_MARK + run.cluster().nodes().size();
       // If tracking starts with the fault, an older connection's FIN has no entry, and so no mark.
-      return List.of("ct mark != " + FIRST_NODE_MARK + "-" + markLimit + formatPortMatch(portField),
+      return List.of(
+          "ct mark != " + FIRST_NODE_MARK + "-" + markLimit + formatPortMatch(portField),
           "ct state invalid" + formatPortMatch(portField));
     }
     requireOwnIdentity(initiator);
-    return List.of("ct mark "
-        + (FIRST_NODE_MARK + run.getNode(initiator).index())
-        + formatPortMatch(portField));
+    return List.of(
+        "ct mark "
+            + (FIRST_NODE_MARK + run.getNode(initiator).index())
+            + formatPortMatch(portField));
   }
 
   private String formatAllPorts() {

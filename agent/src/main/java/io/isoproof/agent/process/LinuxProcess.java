@@ -64,8 +64,10 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   private volatile @Nullable ChildProcess child;
   private volatile @Nullable Incarnation latestIncarnation;
+
   /** A service's start command, while that runs. */
   private volatile @Nullable ProcessTree runningStart;
+
   private volatile List<String> stopCommand = List.of();
 
   /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */

@@ -1,6 +1,5 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.transport.RequestFailedException;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogFollower;
@@ -13,6 +12,7 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.transport.RequestFailedException;
 import io.isoproof.workload.DatabaseHandles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -91,7 +91,8 @@ final class NodePlanner {
 
   private static void requireFreePort(Node node) throws IOException {
     if (isPortInUse(node)) {
-      throw new RequestFailedException(RequestFailedException.Reason.PORT_IN_USE,
+      throw new RequestFailedException(
+          RequestFailedException.Reason.PORT_IN_USE,
           "a process that this run did not start listens on %s. Stop it, or choose another port"
               .formatted(node.formatAddress()));
     }

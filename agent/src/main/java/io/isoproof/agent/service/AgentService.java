@@ -91,8 +91,9 @@ public final class AgentService {
   }
 
   /**
-   * Returns the tasks to run about ten times a second: lease expiry, process supervision, rules, logs and
-   * reports. On threads of their own, one that waits for a process does not delay the others.
+   * Returns the tasks to run about ten times a second: lease expiry, process supervision, rules,
+   * logs and reports. On threads of their own, one that waits for a process does not delay the
+   * others.
    */
   public List<Runnable> listPeriodicTasks() {
     return List.of(

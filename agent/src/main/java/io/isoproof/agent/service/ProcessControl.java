@@ -10,7 +10,8 @@ import java.util.OptionalInt;
 
 /**
  * The side effects on one named process. Each applies to its latest incarnation, with all of its
- * descendants. Calls that change the process are serialized, except {@link #writeMessage} and {@link #abortStart}.
+ * descendants. Calls that change the process are serialized, except {@link #writeMessage} and
+ * {@link #abortStart}.
  */
 public interface ProcessControl {
   /**

@@ -1,7 +1,5 @@
 package io.isoproof.coordinator.fault;
 
-import java.util.Map;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.fleet.RunningClock;
@@ -13,12 +11,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -165,7 +165,8 @@ public final class FaultLog {
    * @param locator returns the reachable agent of each worker process that a fault concerns
    */
   public void detectUncutWorkers(Function<FaultSpecification, Map<String, String>> locator) {
-    openFaults.forEach(fault -> fault.detectUncutWorkers(() -> locator.apply(fault.getRecord().specification())));
+    openFaults.forEach(
+        fault -> fault.detectUncutWorkers(() -> locator.apply(fault.getRecord().specification())));
   }
 
   /** Acts on expired timers. Call it several times a second. */

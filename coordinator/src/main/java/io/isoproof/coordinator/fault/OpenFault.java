@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.fault;
 
-import java.util.function.Supplier;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
@@ -16,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,12 +192,14 @@ final class OpenFault {
         && record.specification().affectsNodeLinks()
         && record.specification().cutsWorkers()) {
       Map<String, String> causesByAgent = new TreeMap<>();
-      agentByWorker.get().forEach(
-          (worker, agent) -> {
-            if (!record.agents().contains(agent)) {
-              causesByAgent.put(agent, "it ran " + worker + " without the rules");
-            }
-          });
+      agentByWorker
+          .get()
+          .forEach(
+              (worker, agent) -> {
+                if (!record.agents().contains(agent)) {
+                  causesByAgent.put(agent, "it ran " + worker + " without the rules");
+                }
+              });
       recordEarlyEnds(causesByAgent);
     }
   }

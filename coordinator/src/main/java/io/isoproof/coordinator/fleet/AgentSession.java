@@ -201,7 +201,8 @@ public final class AgentSession {
   /** Returns what has removed the fault's effect, according to the last report. */
   public Optional<String> findInterruption(long faultId) {
     return reportedFaults.stream()
-        .filter(fault -> fault.faultId() == faultId && fault.state() == FaultStatus.State.INTERRUPTED)
+        .filter(
+            fault -> fault.faultId() == faultId && fault.state() == FaultStatus.State.INTERRUPTED)
         .map(FaultStatus::detail)
         .findFirst();
   }

@@ -45,7 +45,9 @@ final class SweepPhase {
     }
   }
 
-  /** Returns whether a sweep failed for a lack of recorders, workers, a checker or a node's port. */
+  /**
+   * Returns whether a sweep failed for a lack of recorders, workers, a checker or a node's port.
+   */
   boolean runSweeps(VerdictTimer timer) {
     if (phases.getPhase() == RunPhase.SEALING
         && !sweeps.stream().allMatch(sweep -> sweep.hasReached(State.DONE))) {

@@ -1,12 +1,10 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.Capability;
-import io.isoproof.agent.protocol.Role;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fault.FaultTranslator;
 import io.isoproof.coordinator.fault.MinoritySelector;
@@ -26,6 +24,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -221,7 +221,8 @@ record FaultResolver(
     return locateWorkers(fault, context.fleet()::isAgentResponsive);
   }
 
-  private Map<String, String> locateWorkers(FaultSpecification fault, Predicate<String> agentFilter) {
+  private Map<String, String> locateWorkers(
+      FaultSpecification fault, Predicate<String> agentFilter) {
     Map<String, String> agentByWorker = new TreeMap<>(locateProcesses(fault, agentFilter));
     agentByWorker.keySet().retainAll(Set.copyOf(listCandidates(TargetRole.WORKER, fault)));
     return agentByWorker;

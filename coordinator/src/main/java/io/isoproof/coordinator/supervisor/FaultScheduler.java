@@ -106,10 +106,14 @@ public final class FaultScheduler {
       handledIndexes.set(skip.faultId() - 1);
       skippedKinds.recordSkip(schedule.get(skip.faultId() - 1).specification());
     }
-    context.loop().addPeriodicTask(Duration.ZERO, () -> {
-faultLog.detectUncutWorkers(resolver::locateWorkers);
-faultLog.processTimers();
-});
+    context
+        .loop()
+        .addPeriodicTask(
+            Duration.ZERO,
+            () -> {
+              faultLog.detectUncutWorkers(resolver::locateWorkers);
+              faultLog.processTimers();
+            });
   }
 
   private static boolean isResumable(FaultRecord fault, RunLog predecessorLog) {

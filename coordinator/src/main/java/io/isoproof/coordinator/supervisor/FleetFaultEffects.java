@@ -155,7 +155,11 @@ final class FleetFaultEffects implements FaultEffects {
     return context
         .fleet()
         .findReadyAgent(agent)
-        .flatMap(session -> session.hasReopenedWithoutFault(faultId, sinceMillis) ? Optional.of("it restarted") : session.findInterruption(faultId));
+        .flatMap(
+            session ->
+                session.hasReopenedWithoutFault(faultId, sinceMillis)
+                    ? Optional.of("it restarted")
+                    : session.findInterruption(faultId));
   }
 
   @Override

@@ -189,9 +189,12 @@ public final class NodeSupervisor {
             && !context.fleet().isAgentResponsive(node.agentName));
   }
 
-  /** Returns whether a foreign process has the port of a node of the cluster, which cannot start. */
+  /**
+   * Returns whether a foreign process has the port of a node of the cluster, which cannot start.
+   */
   public boolean hasPortInUse(int clusterIndex) {
-    return nodesByName.values().stream().anyMatch(node -> node.clusterIndex == clusterIndex && node.portInUse);
+    return nodesByName.values().stream()
+        .anyMatch(node -> node.clusterIndex == clusterIndex && node.portInUse);
   }
 
   /** Describes the node and why {@link #pollReadiness} is false. */
@@ -346,10 +349,12 @@ public final class NodeSupervisor {
 
     private void handleRefusal(Throwable error) {
       String reason = EventLoop.describeError(error);
-      portInUse = RequestFailedException.hasReason(error, RequestFailedException.Reason.PORT_IN_USE);
+      portInUse =
+          RequestFailedException.hasReason(error, RequestFailedException.Reason.PORT_IN_USE);
       if (RequestFailedException.hasReason(error, RequestFailedException.Reason.DATA_LOST)) {
         observer.logDataLoss(name);
-      } else if ((portInUse || RequestFailedException.hasReason(error, RequestFailedException.Reason.FAILED))
+      } else if ((portInUse
+              || RequestFailedException.hasReason(error, RequestFailedException.Reason.FAILED))
           && !reason.equals(refusal)) {
         refusal = reason;
         context.printMessage("%s cannot start on %s: %s".formatted(name, agentName, reason));

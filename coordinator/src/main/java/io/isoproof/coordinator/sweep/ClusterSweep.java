@@ -661,8 +661,8 @@ public final class ClusterSweep {
               && !supervisors.recorders().isAtSizeLimit()
               && (!supervisors.recorders().acceptsWorkers()
                   || tasks.lacksProcess()
- || supervisors.nodes().hasPortInUse(clusterIndex)
- || supervisors.checker().findReadyAgent().isEmpty());
+                  || supervisors.nodes().hasPortInUse(clusterIndex)
+                  || supervisors.checker().findReadyAgent().isEmpty());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.run.schedule.PartitionShape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -10,6 +9,7 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -217,10 +217,24 @@ class PartialFaultScenarioTest {
   /** Worker-1 has the only worker process, and is lost during the partition. */
   private void startClientsPartitionWithAMovingWorker() {
     var partition =
-        new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED, List.of("n1"), PartitionShape.CLIENTS, 0, 0, 0);
+        new FaultSpecification(
+            FaultKind.PARTITION,
+            TargetRole.DATABASE,
+            TargetSelector.NAMED,
+            List.of("n1"),
+            PartitionShape.CLIENTS,
+            0,
+            0,
+            0);
     var schedule =
-        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(new ScheduledFault(10_000, 60_000, partition, false)));
-    run = new SimulatedRun(fleet, SimulatedRun.createConfiguration(1, 200, 1, schedule, 1), DatabaseDefect.NONE);
+        new ScheduleOptions(
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            List.of(new ScheduledFault(10_000, 60_000, partition, false)));
+    run =
+        new SimulatedRun(
+            fleet, SimulatedRun.createConfiguration(1, 200, 1, schedule, 1), DatabaseDefect.NONE);
     new FailureInjector(run)
         .scheduleMachineFailure(12_000, "worker-1", FailureKind.CRASH, FailureInjector.PERMANENT);
   }

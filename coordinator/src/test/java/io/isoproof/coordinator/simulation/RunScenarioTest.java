@@ -262,7 +262,10 @@ class RunScenarioTest {
     startRun(DatabaseDefect.NONE);
     List<String> names = List.of("node-1", "node-2", "node-3");
     names.forEach(name -> failMachine(29, name, FailureKind.CRASH, 2_000));
-    run.scheduleInPhase(RunPhase.RUNNING, 28_000, () -> names.forEach(name -> fleet.getMachine(name).nodePortInUse = true));
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        28_000,
+        () -> names.forEach(name -> fleet.getMachine(name).nodePortInUse = true));
     awaitOutcome(RunOutcome.Kind.UNKNOWN);
 
     names.forEach(name -> fleet.getMachine(name).nodePortInUse = false);

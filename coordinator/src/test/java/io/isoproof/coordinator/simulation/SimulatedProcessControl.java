@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.transport.RequestFailedException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
@@ -10,6 +9,7 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.transport.Json;
+import io.isoproof.transport.RequestFailedException;
 import io.isoproof.workload.WorkerRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,7 +72,8 @@ final class SimulatedProcessControl implements ProcessControl {
       throw new IOException("Cannot allocate memory");
     }
     if (machine.nodePortInUse && request instanceof AgentRequest.StartNode) {
-      throw new RequestFailedException(RequestFailedException.Reason.PORT_IN_USE, "the port is in use");
+      throw new RequestFailedException(
+          RequestFailedException.Reason.PORT_IN_USE, "the port is in use");
     }
     assertThat(isAlive()).as("%s is alive when it is started again", process).isFalse();
     SimulatedAgent parent = machine.getAgent();

@@ -208,7 +208,16 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
         new AgentRequest.StartWorker(
             "w" + (index + 1),
             new WorkerParameters(
-                index, 0, 1, index, 1, processCount, 100, 1, WorkloadOptions.createStandard(1), ClockFault.NONE)));
+                index,
+                0,
+                1,
+                index,
+                1,
+                processCount,
+                100,
+                1,
+                WorkloadOptions.createStandard(1),
+                ClockFault.NONE)));
   }
 
   List<WorkerStatus> listWorkerStatuses() {

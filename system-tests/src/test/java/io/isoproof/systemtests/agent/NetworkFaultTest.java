@@ -1,20 +1,17 @@
 package io.isoproof.systemtests.agent;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.isoproof.agent.network.NftablesFilter;
-import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.os.Commands;
-import java.net.SocketTimeoutException;
-import java.net.ServerSocket;
-import java.net.Socket;
 import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.network.NftablesFilter;
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.api.Node;
@@ -23,6 +20,9 @@ import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -218,11 +218,14 @@ class NetworkFaultTest {
 
       // The test has a network namespace of its own.
       String table = NftablesFilter.formatTableName(AgentFixture.RUN_ID, "n1");
-      Commands.runCommand(List.of(Commands.requireProgram("nft", "nftables"), "delete table " + table));
+      Commands.runCommand(
+          List.of(Commands.requireProgram("nft", "nftables"), "delete table " + table));
 
       waitUntil(
           "the agent reports the interruption",
-          () -> agent.call(new AgentRequest.GetStatus()).activeFaults().getFirst().state() == FaultStatus.State.INTERRUPTED);
+          () ->
+              agent.call(new AgentRequest.GetStatus()).activeFaults().getFirst().state()
+                  == FaultStatus.State.INTERRUPTED);
       agent.healFault(1);
       assertThat(agent.applyFault(2, partition).detail()).startsWith("n1 cannot reach n2");
     }
@@ -255,7 +258,8 @@ class NetworkFaultTest {
   @EnumSource(names = "FLEET")
   void groupIdOfAWorkerProcessDoesNotDependOnItsAgent(
       Environment environment, @TempDir Path directory) throws Exception {
-    try (var agent = new AgentFixture(environment, directory, Map.of("first-group-id", 1_900_000_000))) {
+    try (var agent =
+        new AgentFixture(environment, directory, Map.of("first-group-id", 1_900_000_000))) {
       agent.startRun(AgentFixture.RUN_ID, 1, Map.of());
       agent.call(agent.createRecorderRequest());
 

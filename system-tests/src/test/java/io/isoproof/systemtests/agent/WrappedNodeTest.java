@@ -148,7 +148,10 @@ class WrappedNodeTest {
   void faultsOnAWrapperWhoseServerIsUnrelatedHaveNoEffect(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent =
-        startWithWrapper(environment, directory, "setsid --fork env -i prlimit --locks=unlimited SERVER; exec sleep 600")) {
+        startWithWrapper(
+            environment,
+            directory,
+            "setsid --fork env -i prlimit --locks=unlimited SERVER; exec sleep 600")) {
       agent.startRun(RUN_ID, 1, Map.of());
       ProcessTree server = ProcessTree.identify(findServer(agent).pid(), "none");
       try {
