@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ final class ActiveRun {
   record Attachment(CoordinatorLink link, long epoch, boolean resumesEndedRun) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveRun.class);
+  private static final Duration RULE_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ABORT_INTERVAL = Duration.ofMillis(500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -55,6 +58,7 @@ final class ActiveRun {
   private final FaultStateMachine faults;
   private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
   private volatile long lastContactMillis;
+  private volatile long nextRuleCheckMillis = Long.MIN_VALUE;
   private volatile @Nullable List<FaultStatus> finalFaults;
 
   /** Whether the last coordinator that attached resumes the run. Guarded by this object. */
@@ -252,6 +256,16 @@ final class ActiveRun {
     }
   }
 
+  /** Reports the network faults whose rules a reload of the machine's firewall has removed. */
+  void checkRules() {
+    if (host.getClockMillis() >= nextRuleCheckMillis) {
+      nextRuleCheckMillis = host.getClockMillis() + RULE_CHECK_INTERVAL.toMillis();
+      if (faults.detectLostRules()) {
+        reportSender.requestReport();
+      }
+    }
+  }
+
   void expireLeases() {
     faults.expireLeases(heal -> host.executeTask(() -> runUnlessEnded(heal)));
   }
@@ -350,7 +364,7 @@ final class ActiveRun {
   /** Ends the run once, and returns the statuses of the faults that were active. */
   private <E extends Exception> List<FaultStatus> endRun(
       EndDecision<E> decision, boolean deleteNodeData) throws E {
-    lifetimeLock.writeLock().lock();
+    lockForEnd(decision);
     try {
       List<FaultStatus> statuses = finalFaults;
       if (statuses == null) {
@@ -375,6 +389,26 @@ final class ActiveRun {
     } finally {
       lifetimeLock.writeLock().unlock();
     }
+  }
+
+  /** Takes the write lock. A start command may hold the read lock for minutes, so it is killed. */
+  private <E extends Exception> void lockForEnd(EndDecision<E> decision) throws E {
+    Duration timeout = STOP_TIMEOUT;
+    try {
+      while (!lifetimeLock.writeLock().tryLock(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+        if (stopsNodes(decision)) {
+          supervisor.abortStarts();
+        }
+        timeout = ABORT_INTERVAL; // A queued heal starts the node again.
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      lifetimeLock.writeLock().lock();
+    }
+  }
+
+  private synchronized <E extends Exception> boolean stopsNodes(EndDecision<E> decision) throws E {
+    return !ending && decision.decideEnd().filter(end -> !end.leaveNodesRunning()).isPresent();
   }
 
   private List<FaultStatus> healAndStop(boolean stopNodes, boolean deleteNodeData) {
