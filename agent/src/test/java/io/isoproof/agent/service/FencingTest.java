@@ -211,7 +211,7 @@ class FencingTest {
     host.runs.get("first").beforeLogRead =
         () -> {
           endThread.start();
-          while (endThread.getState() != Thread.State.WAITING) {
+          while (endThread.getState() != Thread.State.TIMED_WAITING) {
             Thread.onSpinWait();
           }
           openRun("first", 3, false);
