@@ -26,7 +26,7 @@ final class CoverageWindows {
 
   private CoverageWindows() {}
 
-  /** Returns consecutive windows over the judged time. */
+  /** Returns consecutive windows up to the end of the judged time. */
   static Windows listWindows(ClusterWorkload workload) {
     long durationMillis = workload.duration().computeJudgedMillis();
     List<Interval> faultFree = collectFaultTimes(workload).listGaps(durationMillis);
@@ -45,6 +45,8 @@ final class CoverageWindows {
     boolean allowsOneWindow =
         durationMillis < 2 * WorkloadTimeline.MIN_OBSERVED_MILLIS
             || workload.log().hasReleasedRules();
+    // A first half below the minimum may end before the workers have warmed up, so it is no window.
+    int firstIndex = count < 2 && !allowsOneWindow ? 1 : 0;
     count = Math.max(allowsOneWindow ? 1 : 2, count - count % 2);
 
     // Each fault is excused in the same proportion.
@@ -68,7 +70,7 @@ final class CoverageWindows {
       }
     }
     windows.add(new Interval(startMillis, durationMillis));
-    return new Windows(windows, windowMillis);
+    return new Windows(windows.subList(firstIndex, windows.size()), windowMillis);
   }
 
   /**

@@ -120,8 +120,10 @@ class CheckOutcomeTest {
   void shortRunThatCommitsOnlyAtItsStartIsNoPass(String duration) {
     LoggedRun run = new LoggedRun("faults=none", "duration=" + duration);
     verifyPass(run);
+    run.appendsCommit = second -> second >= (duration.equals("4s") ? 2 : 4);
+    verifyPass(run);
     run.appendsCommit = second -> second < 1;
-    verifyOutcome(run, 2, "in only 1 of the plan's 2 windows");
+    verifyOutcome(run, 2, "in only 0 of the plan's 1 window");
   }
 
   @Test
@@ -633,7 +635,7 @@ class CheckOutcomeTest {
     LoggedRun brief = new LoggedRun("faults=none", "duration=7s");
     brief.appendsCommit = second -> second < 1;
     verifyOutcome(skipping, 2, "A run needs a quarter");
-    verifyOutcome(brief, 2, "2 windows");
+    verifyOutcome(brief, 2, "in only 0 of");
 
     for (LoggedRun run : List.of(skipping, brief)) {
       run.hasRulesVersion = false;
