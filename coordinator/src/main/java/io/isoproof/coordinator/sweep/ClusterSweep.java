@@ -291,7 +291,7 @@ public final class ClusterSweep {
 
   private void pollHeals() {
     if ((supervisors.faults().isClusterSettled(clusterIndex)
-            || getStateMillis() > timeouts.computeHealTimeout().toMillis())
+            || getStateMillis() > supervisors.faults().computeHealTimeout().toMillis())
         && (tasks.listAvailableProcesses().stream().allMatch(WorkerSlot::isIdle)
             || getStateMillis() > abortMillis + STOP_TIMEOUT_MILLIS)) {
       plan.requestDigests();

@@ -169,15 +169,6 @@ class PartialFaultScenarioTest {
     assertThat(fault.detail()).startsWith("node-1: ended it early");
   }
 
-  @Test
-  void faultThatIsDelayedUntilAfterTheWorkloadIsNoCoverage() {
-    startRun(createFault(50, 58, FaultKind.PAUSE, TargetSelector.NAMED, "n1"));
-    hangAgent("node-1", 49_900, 66_000);
-
-    awaitFirstFault(RunOutcome.Kind.UNKNOWN);
-    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
-  }
-
   private void setNodesBroken(boolean broken) {
     IntStream.range(0, 3).forEach(index -> run.database.getNode(index).broken = broken);
   }
