@@ -12,6 +12,9 @@ final class ParameterValues {
 
   private static final int MAX_VALUE_COUNT = 16;
 
+  /** A shorter part of a word is ordinary text, whose redaction would make a log unreadable. */
+  private static final int MIN_PREFIX_LENGTH = 4;
+
   /** A double-quoted string, a single-quoted string, an escaped character or a plain one. */
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -51,7 +54,11 @@ final class ParameterValues {
       if (followsQuote && plain != null && isOnlySeparators(plain)) {
         break;
       }
-      if (isOnlySeparators(text.substring(index, index + 1)) && values.size() < MAX_VALUE_COUNT) {
+      boolean endsWord =
+          index + 1 == text.length() || Character.isWhitespace(text.charAt(index + 1));
+      if (isOnlySeparators(text.substring(index, index + 1))
+          && values.size() < MAX_VALUE_COUNT
+          && (endsWord || value.length() >= MIN_PREFIX_LENGTH)) {
         values.add(value.toString());
       }
       followsQuote = token.group(1) != null || token.group(2) != null;

@@ -2,6 +2,7 @@ package io.isoproof.api.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,5 +78,15 @@ class EmbeddedSecretTest {
           """)
   void findsTheValueThatTheProgramReceives(String text, String expectedValue) {
     assertThat(EmbeddedSecret.findSecrets(text)).map(EmbeddedSecret::value).contains(expectedValue);
+  }
+
+  @Test
+  void shortPrefixIsASecretOnlyAtTheEndOfAWord() {
+    assertThat(EmbeddedSecret.findSecrets("DB_PASSWORD=e,Xk29fjQw exec server"))
+        .map(EmbeddedSecret::value)
+        .containsExactly("e,Xk29fjQw");
+    assertThat(EmbeddedSecret.findSecrets("DB_PASSWORD=abc; exec server"))
+        .map(EmbeddedSecret::value)
+        .contains("abc");
   }
 }
