@@ -75,8 +75,8 @@ final class LogFileSet implements Closeable {
     }
     closeIdleFiles();
     for (Map.Entry<Cursor, Boolean> detached : detachedCursors.entrySet()) {
-      if (detached.getValue() && !containsCursor(detached.getKey())) {
-        linesLost |= !openCompressedCopy(paths, detached.getKey());
+      if (!containsCursor(detached.getKey()) && !openCompressedCopy(paths, detached.getKey())) {
+        linesLost |= detached.getValue();
       }
     }
     List<Cursor> knownCursors = new ArrayList<>(listCursors());

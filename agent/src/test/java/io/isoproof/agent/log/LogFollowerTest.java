@@ -190,17 +190,41 @@ class LogFollowerTest implements LogSource {
     appendText(LOG, "started\n");
     follower.pollLogs();
     appendText(LOG, line + "\n");
-    try (var copy =
-        new GZIPOutputStream(Files.newOutputStream(directory.resolve(ROTATED_LOG + ".gz")))) {
-      Files.copy(directory.resolve(LOG), copy);
-    }
-    Files.writeString(directory.resolve(LOG), "");
+    compressAndTruncateLog();
 
     if (line.equals("PANIC")) {
       verifyMatch("server.log.1.gz: PANIC");
     } else {
       verifyPass(2);
     }
+  }
+
+  private void compressAndTruncateLog() throws IOException {
+    try (var copy =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve(ROTATED_LOG + ".gz")))) {
+      Files.copy(directory.resolve(LOG), copy);
+    }
+    Files.writeString(directory.resolve(LOG), "");
+  }
+
+  @Test
+  void firstLineAfterARestartIsReadFromACompressedCopy() throws IOException {
+    startRun();
+    appendText(LOG, "started\n");
+    follower.prepareStart("n1", false);
+    appendText(LOG, "PANIC\n");
+    compressAndTruncateLog();
+    verifyMatch("PANIC");
+  }
+
+  @Test
+  @ExpectedToFail("An empty log that is written and truncated between two polls looks unchanged")
+  void firstLineOfAnEmptyLogIsReadFromACompressedCopy() throws IOException {
+    appendText(LOG, "");
+    startRun();
+    appendText(LOG, "PANIC\n");
+    compressAndTruncateLog();
+    verifyMatch("PANIC");
   }
 
   @Test
