@@ -6,6 +6,6 @@
 
 **Cause.** Only a started server's output is followed, and `server-arguments` could send the log elsewhere. That also blinded `log-patterns`, on MariaDB and MongoDB too.
 
-**Fix.** Such an argument is refused. Following the other file was rejected, because a log can also go to syslog, and PostgreSQL's file names are patterns.
+**Fix.** Such an argument is refused. So is `log_min_messages=fatal`, with which an independent reviewer hid the same crash. Following the other file was rejected, because a log can also go to syslog, and PostgreSQL's file names are patterns.
 
 **Test.** `DatabaseExampleTest.argumentThatHidesTheLogIsRefused`.

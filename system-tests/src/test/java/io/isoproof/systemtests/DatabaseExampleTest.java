@@ -96,6 +96,7 @@ class DatabaseExampleTest {
   @ParameterizedTest
   @CsvSource({
     "postgresql, postgresql-18, -c logging_collector=on",
+    "postgresql, postgresql-18, -c log_min_messages=fatal",
     "mariadb, mariadb-10.11, --log-error=server.log",
     "mongodb, mongodb-8.0, --logpath server.log"
   })

@@ -17,7 +17,8 @@ import java.util.regex.Pattern;
 /** Starts the primary and its streaming replicas. */
 record PostgreSqlLauncher(Cluster cluster, Installation installation) implements NodeLauncher {
   private static final Pattern LOG_REDIRECTION =
-      Pattern.compile("(?i)logging[_-]collector=(?!of|f|n|0)|log[_-]destination=(?!\\S*stderr)");
+      Pattern.compile(
+          "(?i)log[_-]min[_-]messages=(fatal|panic)|logging[_-]collector=(?!of|f|n|0)|log[_-]destination=(?!\\S*stderr)");
 
   /** Requests a fast shutdown. After SIGTERM, the server would wait for its clients to leave. */
   private static final String STOP_SIGNAL = "INT";
