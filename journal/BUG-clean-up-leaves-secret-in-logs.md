@@ -6,6 +6,8 @@
 
 **Cause.** A run that is reopened from disk has no secrets. Listing its log files then failed, and they stayed as they were.
 
-**Fix.** `heal` gives a local run its secrets again. Where they are unknown, the unredacted logs are deleted.
+**Fix.** `heal` gives a local run its secrets again. Where they are unknown, the unredacted logs are deleted. An independent reviewer then showed that one edited local option dropped all of them, and with them the passwords in the commands. Now only the changed option is dropped.
 
-**Test.** `SecretsTest.cleanUpLeavesNoSecretInTheLogs`.
+**Still open.** `heal` knows only the present value of a secret. If that was changed, or the command that held it was edited or lost, the former value stays in the logs. Detecting this needs a stored digest of the secret, which would help to guess it.
+
+**Test.** `SecretsTest.cleanUpLeavesNoSecretInTheLogs` and `cleanUpRedactsACommandsPasswordAfterAnotherOptionHasChanged`. `cleanUpLeavesNoFormerValueOfASecretInTheLogs` is expected to fail.

@@ -103,8 +103,15 @@ final class HealCommand implements Callable<Integer> {
     TestFileParser parser = new TestFileParser();
     overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
     try {
-      return parser.restoreLocalOptions(
-          manifest.configuration().database().plugin(), manifest.localSettings());
+      String plugin = manifest.configuration().database().plugin();
+      // The unchanged options still name the logs, and the secrets to redact in them.
+      return required
+          ? parser.restoreLocalOptions(plugin, manifest.localSettings())
+          : parser.restoreLocalOptions(
+              plugin,
+              manifest.localSettings(),
+              message ->
+                  System.err.println("isoproof: warning: an option is not used: " + message));
     } catch (ConfigurationException e) {
       if (required) {
         throw new ConfigurationException(

@@ -11,7 +11,7 @@ import javax.crypto.spec.PBEKeySpec;
 
 /**
  * Shows whether an option has changed, without storing it. A command may contain a password, so a
- * digest is salted, slow to compute, and too short to single out one guess among many.
+ * digest is salted, slow to compute and short: one wrong guess in 16 million matches it.
  */
 final class OptionDigests {
   private static final int ITERATION_COUNT = 10_000;

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -166,6 +167,17 @@ public final class TestFileParser {
 
   /** Returns the options of scope LOCAL of a stored run, from its test file and the overrides. */
   public Map<String, String> restoreLocalOptions(String pluginName, LocalSettings stored) {
+    return restoreLocalOptions(
+        pluginName,
+        stored,
+        message -> {
+          throw new ConfigurationException(message);
+        });
+  }
+
+  /** Leaves out each option that has changed, after passing a message to {@code changeHandler}. */
+  public Map<String, String> restoreLocalOptions(
+      String pluginName, LocalSettings stored, Consumer<String> changeHandler) {
     LocalSettings.OptionSource source = stored.optionSource();
     if (source == null) {
       return stored.pluginOptions();
@@ -192,19 +204,25 @@ public final class TestFileParser {
             .parseLocalOptions();
     stored.ignoredOptionNames().forEach(options::remove);
     if (source.digests() != null) {
-      requireUnchangedOptions(source.digests(), file, options);
+      removeChangedOptions(source.digests(), file, options, changeHandler);
     }
     return options;
   }
 
   /** An edited command may stop or start a server that is not the run's. */
-  private void requireUnchangedOptions(
-      Map<String, String> runDigests, @Nullable Path file, Map<String, String> options) {
+  private void removeChangedOptions(
+      Map<String, String> runDigests,
+      @Nullable Path file,
+      Map<String, String> options,
+      Consumer<String> changeHandler) {
     Map<String, String> digests = OptionDigests.computeDigests(options, String.valueOf(file));
     for (String name :
-        Stream.concat(runDigests.keySet().stream(), digests.keySet().stream()).toList()) {
+        Stream.concat(runDigests.keySet().stream(), digests.keySet().stream())
+            .distinct()
+            .toList()) {
       if (!isOptionOverridden(name) && !Objects.equals(runDigests.get(name), digests.get(name))) {
-        throw new ConfigurationException(
+        options.remove(name);
+        changeHandler.accept(
             "'%1$s' in %2$s has changed since the run started. Restore it, or add --set database.options.%1$s=VALUE."
                 .formatted(name, file));
       }

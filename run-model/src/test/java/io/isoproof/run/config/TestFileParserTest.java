@@ -186,6 +186,8 @@ class TestFileParserTest {
       assertThatThrownBy(() -> new TestFileParser().restoreLocalOptions(plugin, stored))
           .hasMessageContainingAll("'program' in", "has changed since the run started");
     }
+    parseText("database: {options: {program: stop-b}}");
+    assertThat(new TestFileParser().restoreLocalOptions(plugin, stored, _ -> {})).isEmpty();
     parser.addOverride("--set", "database.options.program", "stop-c");
     assertThat(parser.restoreLocalOptions(plugin, stored)).containsValue("stop-c");
   }

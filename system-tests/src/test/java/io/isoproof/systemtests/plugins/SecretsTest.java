@@ -18,10 +18,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a client that crashes, hangs and prints its password, against a node that prints it too. */
 @Requires(Prerequisite.REDIS)
@@ -49,7 +51,53 @@ class SecretsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void cleanUpLeavesNoSecretInTheLogs(boolean isSecretReadable) throws Exception {
-    Path secretFile = Files.writeString(directory.resolve("password.txt"), marker);
+    List<Path> logs =
+        cleanUpKilledRun(
+            _ -> {
+              if (!isSecretReadable) {
+                Files.delete(directory.resolve("password.txt"));
+              }
+            });
+
+    for (Path log : logs) {
+      if (isSecretReadable) {
+        assertThat(log).content().isEqualTo("password: [redacted] [redacted]\n");
+      } else {
+        assertThat(log).doesNotExist();
+      }
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void cleanUpRedactsACommandsPasswordAfterAnotherOptionHasChanged() throws Exception {
+    List<Path> logs =
+        cleanUpKilledRun(
+            testFile ->
+                Files.writeString(
+                    testFile, Files.readString(testFile).replace("unreliable_", "edited_")));
+
+    assertThat(logs)
+        .allSatisfy(log -> assertThat(log).hasContent("password: [redacted] [redacted]"));
+  }
+
+  @ExtendedTest
+  @Test
+  @ExpectedToFail(
+      value = "Only the secret's present value is known",
+      withExceptions = AssertionError.class)
+  void cleanUpLeavesNoFormerValueOfASecretInTheLogs() throws Exception {
+    List<Path> logs =
+        cleanUpKilledRun(_ -> Files.writeString(directory.resolve("password.txt"), "rotated"));
+
+    assertThat(logs)
+        .filteredOn(Files::exists)
+        .allSatisfy(log -> assertThat(log).content().doesNotContain(marker));
+  }
+
+  /** Passes the test file to {@code change} before the clean-up, and returns the node's logs. */
+  private List<Path> cleanUpKilledRun(ThrowingConsumer<Path> change) throws Exception {
+    Files.writeString(directory.resolve("password.txt"), marker);
     Path testFile =
         RedisRuns.writeTestFile(
             directory,
@@ -61,7 +109,8 @@ class SecretsTest {
           password: {file: password.txt}
           log-files: configuration.log
           start-command: |
-            echo "password: $ISOPROOF_PASSWORD" | tee configuration.log
+            DB_PASSWORD=0nly-me
+            echo "password: $ISOPROOF_PASSWORD" $DB_PASSWORD | tee configuration.log
             exec sleep 600
         """);
     Path runDirectory = directory.resolve("run");
@@ -74,21 +123,13 @@ class SecretsTest {
       IsoproofProcess.waitUntil(
           "the node has logged", () -> logs.stream().allMatch(log -> log.toFile().length() > 0));
       run.killHarness();
-      if (!isSecretReadable) {
-        Files.delete(secretFile);
-      }
+      change.accept(testFile);
 
       var heal = IsoproofProcess.runCommand(directory, "heal", "--clean-up-only", runDirectory);
 
       assertThat(heal.exitCode()).as("%s", heal).isZero();
-      for (Path log : logs) {
-        if (isSecretReadable) {
-          assertThat(log).content().contains("password: [redacted]").doesNotContain(marker);
-        } else {
-          assertThat(log).doesNotExist();
-        }
-      }
     }
+    return logs;
   }
 
   private void assertSecretConfined(String source, Map<String, String> environment)
