@@ -19,11 +19,11 @@ class MultipleClustersTest {
         """
     duration: 5m
     database: {nodes: 1, clusters: 3, cluster-options: {c2: {bug: stale-read, staleness-ms: 1000}}}
-    workload: {workers: 24, rate: 1500, live-keys: 16}
+    workload: {workers: 600, processes: 3, rate: 300, live-keys: 100}
     faults: none
     """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
-      run.awaitTransactions(15_000);
+      run.awaitTransactions(4_000);
       run.stopAfterCoverage();
       assertThat(run.awaitExit(1).standardOutput()).contains("In cluster c2:");
       JsonNode results = run.readResults();

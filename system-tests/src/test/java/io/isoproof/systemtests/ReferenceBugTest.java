@@ -30,8 +30,7 @@ class ReferenceBugTest {
     "lost-update, lost-update",
     "read-skew, G-single-item",
     "long-fork, G-nonadjacent-item",
-    "dirty-read, G1a",
-    "stale-read, G-single-item-realtime"
+    "dirty-read, G1a"
   })
   void provesTheAnomalyOfAnIsolationBug(String bug, String expectedAnomaly) throws Exception {
     String testFile =
@@ -48,6 +47,26 @@ class ReferenceBugTest {
         run.stopAfterTransactions(10_000);
       }
       assertAnomalyProven(run, expectedAnomaly);
+    }
+  }
+
+  /** A worker's transactions are further apart than the staleness, so the cycles need real time. */
+  @Test
+  void provesAStaleRead() throws Exception {
+    String testFile =
+        Boolean.getBoolean("defaultRuns")
+            ? DEFAULT_TEST
+            : """
+            duration: 5m
+            database: {plugin: reference, nodes: 1, options: {staleness-ms: 1000}}
+            workload: {workers: 400, processes: 1, rate: 200, live-keys: 200}
+            faults: none
+            """;
+    try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=stale-read")) {
+      if (!Boolean.getBoolean("defaultRuns")) {
+        run.stopAfterTransactions(2_000);
+      }
+      assertAnomalyProven(run, "G-single-item-realtime");
     }
   }
 

@@ -327,7 +327,7 @@ class CheckOutcomeTest {
   }
 
   @Test
-  void everyPlannedKindMustTakeEffectUnlessItLeftThePlan() {
+  void everyPlannedKindMustTakeEffectEvenIfItWasSkipped() {
     LoggedRun run = new LoggedRun();
     run.takesEffect = fault -> fault.specification().kind() != FaultKind.PARTITION;
     verifyOutcome(run, 2, "No planned partition fault took effect");

@@ -188,7 +188,10 @@ class StandaloneVerifierTest {
     assertThat(verifyProofs()).contains("lost-write");
   }
 
-  /** Real-time order needs a staleness above the transactions' latency plus the skew bound. */
+  /**
+   * Real-time order needs a staleness above the transactions' latency plus the skew bound. A
+   * worker's transactions are further apart than that, so few cycles have process order instead.
+   */
   @Test
   void agreesOnTheProofsOfARunWithStaleReads() throws Exception {
     try (TestRun run =
@@ -196,9 +199,9 @@ class StandaloneVerifierTest {
             "--bug=stale-read",
             "--set=database.options.staleness-ms=1000",
             "--set=database.nodes=1",
-            "--set=workload.rate=1000",
+            "--set=workload={workers: 400, processes: 1, rate: 200, live-keys: 200}",
             "--set=faults=none")) {
-      run.stopAfterTransactions(5_000);
+      run.stopAfterTransactions(2_000);
       run.awaitExit(1);
     }
     assertThat(verifyProofs()).contains("G-single-item-realtime");

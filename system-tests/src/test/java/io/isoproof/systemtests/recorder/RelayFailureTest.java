@@ -53,7 +53,10 @@ final class RelayFailureTest implements StreamWriter.Listener {
     }
   }
 
-  /** The staleness exceeds the clock-skew bound of 25 processes on a busy machine. */
+  /**
+   * The staleness exceeds the clock-skew bound of 25 processes on a busy machine. A worker's
+   * transactions are further apart than that, so few cycles have process order instead.
+   */
   @Test
   @ExtendedTest
   void runLosesNothingAndProvesStaleReadsWhileRelaysCrashAndHang() throws Exception {
@@ -63,8 +66,8 @@ final class RelayFailureTest implements StreamWriter.Listener {
         database:
           plugin: reference
           nodes: 1
-          options: {bug: stale-read, staleness-ms: 1000, bug-probability: 0.01}
-        workload: {workers: 50, processes: 25, rate: 1000}
+          options: {bug: stale-read, staleness-ms: 1000, bug-probability: 0.05}
+        workload: {workers: 1000, processes: 25, live-keys: 500, rate: 500}
         faults:
           schedule:
             - {at: 5s, duration: 2s, kind: crash, role: worker, target: w1}
@@ -78,7 +81,7 @@ final class RelayFailureTest implements StreamWriter.Listener {
                   status.elapsedMillis() > 10_000
                       && status.faults().isEmpty()
                       && status.sample() != null);
-      run.stopAfterTransactions(healed.sample().recordedTotal() + 10_000);
+      run.stopAfterTransactions(healed.sample().recordedTotal() + 5_000);
       assertThat(run.awaitExit(1).standardOutput()).contains("G-single-item-realtime");
       String export =
           IsoproofProcess.runCommand(
