@@ -9,3 +9,5 @@
 **Fix.** The code's file is allocated at the start and overwritten in place. A code that is still missing makes the stop unobserved, and `node-exits` is not checked. The first version also did that for a node whose exit watcher had been killed, which made every `heal` after a kill of the whole harness `unknown`. Such a node now stops like a service, without an exit code.
 
 **Test.** `NodeJournalTest.exitCodeIsKeptOnAFullDisk` and `stopWhoseExitCodeCannotBeWrittenIsNotClean`, and `NodeExitCheckTest`.
+
+**Open.** The failed stop of a node whose exit watcher was killed counts as clean, so the run can exit with 0. `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled` is expected to fail.

@@ -11,3 +11,5 @@
 That was not enough: the case still exited with 2. The two machines also had all workers and checkers. The successor could not sweep, and its new checker announced nothing before the final check, so the history was left unsealed for `heal`. The run log now has `AnomalyAnnounced`, and a successor that reads it seals. An anomaly that no live checker had announced still leaves such a run `unknown`, until `heal` finishes it.
 
 **Test.** `RootCoordinatorTest.thirdMachineResumesACellThatHasLostBothCoordinators`, `AnnouncedAnomalyScenarioTest`, `CellRunTest.cellThatLosesBothCoordinatorMachinesDeliversItsProofs`.
+
+**Open.** `UnreportedProofScenarioTest.anomalyThatOnlyTheFinalCheckFindsIsInvalidWithoutWorkerMachines` shows the anomaly that was not announced, and is expected to fail. The run needs no cells for it.

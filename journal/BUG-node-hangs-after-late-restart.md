@@ -9,3 +9,5 @@
 **Fix.** `NodeSupervisor` knows since when a restarted node and a majority of its cluster have been running. The sweep's timeout for silence begins then, and blames the node. A node that is still not ready `timeouts.recovery` into the final stop fails `node-exits`. Repeating the sweep instead would have missed a restart just before the final stop.
 
 **Test.** `SweepEvidenceScenarioTest.nodeThatIsRestartedAfterItsSweepMustBecomeReady` and `nodeThatIsRestartedDuringItsSweepHasTheRecoveryTimeoutFromThenOn`.
+
+**Open.** `--leave-db-running` skips the final stop, so such a node still passes: `SweepEvidenceScenarioTest.nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning` is expected to fail. With `node-exits: false`, the test file has turned off the check that judges it.

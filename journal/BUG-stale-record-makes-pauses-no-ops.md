@@ -9,3 +9,5 @@
 **Fix.** The agent reserves 16 KiB for each record's next write, and repeats a write that still fails. At its start it releases processes from faults that its undo log has as ended. One gap remains: if a copy-on-write file system is full from a node's restart until its agent dies, the new server is in no record. The node is then reported as stopped.
 
 **Test.** `AgentServiceTest.pauseHasAnEffectAfterAHealWhoseRecordWasNotWritten` and `AgentRecoveryTest.nodeThatIsRestartedOnAFullDiskIsAdopted`.
+
+**Open.** `AgentServiceTest.nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun` shows that gap on an in-memory host, and is expected to fail. It was not reproduced on a real file system.

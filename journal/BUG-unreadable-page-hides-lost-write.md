@@ -9,3 +9,5 @@
 **Fix.** If no node answers for a page, all of them stay active for another `timeouts.recovery`, and each answer renews that time. Without such a limit, a database that died during the sweep would cost a timeout for each of thousands of pages. Losses behind more unreadable pages than fit in that time still give 2.
 
 **Test.** `UnreadableKeyScenarioTest.pagesThatNoNodeReadsHideNoLossOnALaterPage`.
+
+**Open.** `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` shows those losses, and is expected to fail. `manyUnreadableKeysOnOnePageHideNoLoss` is its control.

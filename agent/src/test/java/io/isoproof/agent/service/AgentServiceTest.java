@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgentServiceTest {
   /** A coordinator that never answers a report. */
@@ -341,5 +342,21 @@ class AgentServiceTest {
     assertThat(openRun("first", 3).reports.getFirst().checkerOutput()).hasToString("[1]");
     output.accept("2");
     assertThat(openRun("first", 4).reports.getFirst().checkerOutput()).hasToString("[1, 2]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a launch whose record cannot be written is not adopted",
+      withExceptions = AssertionError.class)
+  void nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun() throws IOException {
+    applyFault("crash");
+    node.diskFull = true;
+    service.handleRequest(link, new AgentRequest.HealFault(1));
+
+    startAgent();
+    advanceClock(Duration.ofMinutes(11));
+
+    assertThat(node.alive).isFalse();
+    assertThat(node.orphanCount).as("the servers that no agent supervises").isZero();
   }
 }

@@ -166,6 +166,7 @@ final class InMemoryHost implements AgentHost {
     public ProcessControl openProcess(String name, Consumer<String> lineConsumer) {
       Control process = processes.computeIfAbsent(name, _ -> new Control());
       process.output = lineConsumer;
+      process.orphanUnrecordedLaunch();
       return process;
     }
 
@@ -246,7 +247,17 @@ final class InMemoryHost implements AgentHost {
     boolean diskFull;
     int launchCount;
     Consumer<String> output;
+    int orphanCount;
     private ProcessRecord storedRecord;
+    private int storedLaunchCount;
+
+    /** A restarted agent finds a process only by the process ID in its stored record. */
+    private void orphanUnrecordedLaunch() {
+      if (alive && launchCount > storedLaunchCount) {
+        orphanCount++;
+        alive = false;
+      }
+    }
 
     @Override
     public void writeRecord(ProcessRecord record) throws IOException {
@@ -254,6 +265,7 @@ final class InMemoryHost implements AgentHost {
         throw new IOException("No space left on device");
       }
       storedRecord = record;
+      storedLaunchCount = launchCount;
     }
 
     @Override

@@ -22,7 +22,7 @@ import java.util.function.Function;
 
 /** An agent process, which runs the real {@link AgentService}. */
 final class SimulatedAgent extends SimulatedProcess implements AgentHost {
-  private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(10);
 
   private final Map<SimulatedMachine, SimulatedConnection> connectionsByMachine = new HashMap<>();
   private AgentService service;

@@ -2,9 +2,12 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.config.HealthSection;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
@@ -16,12 +19,14 @@ import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
+import io.isoproof.transport.Json;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing but a node's own later read clears what the sweep has seen there. */
 class SweepEvidenceScenarioTest extends SweepScenario {
@@ -254,5 +259,29 @@ class SweepEvidenceScenarioTest extends SweepScenario {
     assertThat(outcome.kind()).isEqualTo(Kind.UNKNOWN);
     assertThat(outcome.result().reason()).contains("has lost an append, but no proof shows it");
     assertThat(CheckOutcome.summarizeDurability(run.readLog())).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the final stop waits for a restarted node",
+      withExceptions = AssertionError.class)
+  void nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning() {
+    fleet.addMachines("shared-", 3, Role.NODE);
+    ObjectNode configuration =
+        Json.MAPPER.valueToTree(
+            SimulatedRun.createConfiguration(1, 30, 2, ScheduleOptions.NONE, 2));
+    configuration.withObjectProperty("database").put("leaveRunning", true);
+    run =
+        new SimulatedRun(
+            fleet,
+            Json.MAPPER.convertValue(configuration, TestConfiguration.class),
+            DatabaseDefect.HANGS_AFTER_RESTART);
+    injector = new FailureInjector(run);
+    run.databases.getFirst().lagMillis = 20_000;
+    runWhen(
+        () -> run.observer.hasFinishedSweep(1),
+        () -> failNodeMachine("c2n3", FailureKind.CRASH, 1_000));
+
+    awaitOutcome(Kind.UNHEALTHY);
   }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sweeps of a cluster whose nodes fail the reads of single keys, in the simulator. */
 class UnreadableKeyScenarioTest {
@@ -23,6 +24,8 @@ class UnreadableKeyScenarioTest {
       new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
 
   private int pageKeyCount = SimulatedWorker.MAX_KEY_COUNT;
+  private int durationSeconds = 30;
+  private int queryMillis;
 
   @AfterEach
   void closeFleet() {
@@ -37,11 +40,13 @@ class UnreadableKeyScenarioTest {
     SimulatedRun run =
         new SimulatedRun(
             fleet,
-            SimulatedRun.createConfiguration(1, 30, 1, ScheduleOptions.NONE, 1),
+            SimulatedRun.createConfiguration(1, durationSeconds, 1, ScheduleOptions.NONE, 1),
             List.of(defect));
     run.recentKeyCount = recentKeyCount;
     run.pageKeyCount = pageKeyCount;
-    run.database.defectDelayMillis = 15_000; // The first keys have retired by then.
+    run.queryMillis = queryMillis;
+    run.database.defectDelayMillis =
+        1_000L * (durationSeconds - 15); // The first keys have retired by then.
     run.database.failsRead = failsRead;
     run.awaitEnd();
     assertThat(run.findOutcome().map(RunOutcome::kind))
@@ -80,6 +85,26 @@ class UnreadableKeyScenarioTest {
 
     assertThat(runSweep(defect, 1_000, (_, key) -> key < 9, expectedKind).failure())
         .contains("has no node that answers");
+  }
+
+  private void expectLossAfterManyUnreadableKeys() {
+    durationSeconds = 240;
+    queryMillis = 1_000;
+    runSweep(DatabaseDefect.LOST_WRITE, 1_000, (_, key) -> key < 100, Kind.INVALID);
+  }
+
+  @Test
+  void manyUnreadableKeysOnOnePageHideNoLoss() {
+    expectLossAfterManyUnreadableKeys();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rereads end after timeouts.recovery without an answer",
+      withExceptions = AssertionError.class)
+  void unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss() {
+    pageKeyCount = 1;
+    expectLossAfterManyUnreadableKeys();
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgreSqlPluginTest {
   @ParameterizedTest
@@ -47,5 +48,18 @@ class PostgreSqlPluginTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new PostgreSqlPlugin().openDatabase(cluster))
         .withMessageContaining("isolation: repeatable-read");
+  }
+
+  /** The errors are those of PgBouncer 1.18 with {@code auth_type} md5 and scram-sha-256. */
+  @Test
+  @ExpectedToFail(
+      value = "only SQLSTATE class 28 and 3D000 count",
+      withExceptions = AssertionError.class)
+  void wrongPasswordThroughPgBouncerIsALoginRejection() {
+    var dialect = new PostgreSqlDialect(new Cluster("run", List.of(), Map.of()));
+
+    assertThat(
+            List.of("FATAL: password authentication failed", "FATAL: SASL authentication failed"))
+        .allMatch(message -> dialect.isLoginRejection(new SQLException(message, "08P01")));
   }
 }

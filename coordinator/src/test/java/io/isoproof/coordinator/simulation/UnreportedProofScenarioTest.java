@@ -1,0 +1,67 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Simulated runs whose history has an anomaly, and whose sweep or final check cannot finish. */
+class UnreportedProofScenarioTest extends SweepScenario {
+  private void startRunWithSlowFinalCheck(DatabaseDefect defect) {
+    startRun(defect);
+    int checkMillis = Math.toIntExact(2 * run.configuration.timeouts().check().toMillis());
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = checkMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the final check writes proofs",
+      withExceptions = AssertionError.class)
+  void announcedAnomalyIsInvalidAfterTheCheckTimeout() {
+    startRunWithSlowFinalCheck(DatabaseDefect.ANOMALY);
+
+    awaitOutcome(Kind.INVALID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an outcome without a result names no complete recorder",
+      withExceptions = AssertionError.class)
+  void sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout() {
+    startRunWithSlowFinalCheck(DatabaseDefect.NONE);
+    run.awaitEnd();
+
+    assertThat(run.findOutcome().orElseThrow().lacksSealedHistory())
+        .as(simulator::formatTrace)
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run that cannot sweep is sealed only for an announced anomaly",
+      withExceptions = AssertionError.class)
+  void anomalyThatOnlyTheFinalCheckFindsIsInvalidWithoutWorkerMachines() {
+    startRun(DatabaseDefect.ANOMALY);
+    run.database.defectDelayMillis = 22_000;
+    run.scheduleInPhase(RunPhase.RUNNING, 21_000, () -> setCheckersCutOff(true));
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () -> List.of("worker-1", "worker-2").forEach(name -> fleet.getMachine(name).cutPower()));
+    // The coordinator would give up on checkers that have been cut off for a minute.
+    run.scheduleInPhase(
+        RunPhase.HEALING,
+        30_000,
+        () -> fleet.listProcesses(SimulatedChecker.class).forEach(SimulatedProcess::killProcess));
+    run.scheduleInPhase(RunPhase.SEALING, 0, () -> setCheckersCutOff(false));
+
+    awaitOutcome(Kind.INVALID);
+  }
+
+  private void setCheckersCutOff(boolean cutOff) {
+    fleet.machines.forEach(machine -> machine.checkerCutOff = cutOff);
+  }
+}
