@@ -8,18 +8,23 @@ import java.util.regex.Pattern;
 /** Reads a parameter's value from a shell command, a connection string, JSON or YAML. */
 final class ParameterValues {
   /** These end an unquoted value in some syntaxes, and are part of it in others. */
-  private static final String SEPARATORS = ";,|<>)]}`\"'";
+  private static final String SEPARATORS = "&;,|<>)]}`\"'";
 
   private static final int MAX_VALUE_COUNT = 16;
 
   /** A shorter part of a word is ordinary text, whose redaction would make a log unreadable. */
   private static final int MIN_PREFIX_LENGTH = 4;
 
-  /** A double-quoted string, a single-quoted string, an escaped character or a plain one. */
+  /**
+   * A double-quoted string, a single-quoted string, an escaped character or a plain one. An {@code
+   * &} ends the value before a parameter or a space.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "\"((?:[^\"\\\\]|\\\\.|\"\")*+)\"|'((?:[^'\\\\]|\\\\.|'')*+)'|\\\\(\\W)|([^\\s&])",
+          "\"((?:[^\"\\\\]|\\\\.|\"\")*+)\"|'((?:[^'\\\\]|\\\\.|'')*+)'|\\\\(\\W)|([^\\s&]|&(?![\\s&]|$|[\\w.-]+=))",
           Pattern.DOTALL);
+
+  private static final Pattern FIELD_VALUE = Pattern.compile("[^;\"'\\n]++");
 
   private ParameterValues() {}
 
@@ -40,6 +45,11 @@ final class ParameterValues {
         && text.lastIndexOf(previous, valueIndex) == nameIndex - 1
         && rest.indexOf(previous) > 0) {
       values.add(rest.substring(0, rest.indexOf(previous)));
+    }
+    // ;NAME=VALUE; as in ODBC, where the value may have spaces too.
+    Matcher field = FIELD_VALUE.matcher(rest);
+    if (text.substring(0, nameIndex).stripTrailing().endsWith(";") && field.lookingAt()) {
+      values.add(field.group());
     }
     return values.stream().filter(value -> !isOnlySeparators(value)).toList();
   }

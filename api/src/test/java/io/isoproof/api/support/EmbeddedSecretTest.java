@@ -65,6 +65,9 @@ class EmbeddedSecretTest {
           (DB_PASSWORD=0nly-me)|tee => 0nly-me
           password=0nly;me&user=tester => 0nly;me
           password=first;token=0nly-me => 0nly-me
+          URL='host=db password=0n&ly-me sslmode=require' => 0n&ly-me
+          URL='Server=db;Password=0n&ly-me;Pooling=true' => 0n&ly-me
+          URL='Server=db;Password=0n ly-me;Pooling=true' => 0n ly-me
           {password: 0nly-me, user: tester} => 0nly-me
           --password "0nly me & you" --quiet => 0nly me & you
           --password 'it'\\''s me' => it's me
