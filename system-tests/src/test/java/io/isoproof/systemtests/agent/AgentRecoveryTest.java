@@ -83,9 +83,9 @@ class AgentRecoveryTest {
 
   private static void verifyRecovery(AgentFixture agent, long faultId, Fault fault)
       throws Exception {
+    Path undoLog = agent.resolveRunFile("agents/n1/undo.jsonl"); // The first intent creates it.
     boolean logged =
-        Files.readString(agent.resolveRunFile("agents/n1/undo.jsonl"))
-            .contains("\"faultId\":" + faultId + ",");
+        Files.exists(undoLog) && Files.readString(undoLog).contains("\"faultId\":" + faultId + ",");
     if (!logged) {
       agent.awaitNode("n1"); // A fault without a durable intent has no effect.
     }
