@@ -7,9 +7,14 @@ import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultStateMachineTest {
   private static final Fault FAULT = new Fault.Pause(List.of("n1"));
@@ -90,6 +95,31 @@ class FaultStateMachineTest {
     restartAgent();
     assertThat(fake.activeFaultIds).isEmpty();
     assertThat(machine.getActiveFaults()).isEmpty();
+  }
+
+  /** The agent connects to its coordinator only after this call. */
+  @Test
+  @ExpectedToFail(withExceptions = TimeoutException.class)
+  void restartDoesNotWaitForASlowHeal() throws Exception {
+    applyFault(1, 7);
+    CompletableFuture<Boolean> healEnd = new CompletableFuture<>();
+    FaultStateMachine.ConcurrentMapper slowMapper =
+        new FaultStateMachine.ConcurrentMapper() {
+          @Override
+          public <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {
+            healEnd.join();
+            return mapInOrder(inputs, function);
+          }
+        };
+    FutureTask<FaultStateMachine> recovery =
+        new FutureTask<>(() -> FaultStateMachine.recover(fake, fake, () -> 0, slowMapper));
+    Thread.startVirtualThread(recovery);
+
+    try {
+      assertThat(recovery.get(2, TimeUnit.SECONDS).getEpoch()).isOne();
+    } finally {
+      healEnd.complete(true);
+    }
   }
 
   @Test
