@@ -1,49 +1,61 @@
-# Open defects of the outcome
+# Open defects
 
-No case is known in which a broken database or an empty test exits with 0, or a correct database with 1. Remove a row when a test shows its fix.
+These are the README's [known issues](../README.md#known-issues). Each test is expected to fail, so a fix must remove its annotation and its rows. The `BUG-*.md` file that names a test has the cause.
 
-## Simulator seeds that fail
+## A broken database can pass
 
-These are from the fresh seeds 600,000 to 701,999 on `91143a8`, of which two shards of 17,000 were read before they ended. None is diagnosed.
-
-| Seeds | Violation |
+| Defect | Test |
 |---|---|
-| 619357, 629239 | **Exit code 3**, where the oracle expects 0 (or 2, for the first) |
-| 629186, 639589 | Nothing explains a stuck part of a fault |
-| 607489 | Nothing justifies a node's exemption as stuck |
-| 675608 | A prompt cluster's sweep takes 12.4 s |
+| Under the snapshot isolation models and `consistent-view`, a Jepsen file or a run without a sweep can pass although every order of its unread blind appends violates the model. | `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass` |
+| With `--leave-db-running`, a node can pass although it never becomes ready after a reboot that follows its sweep. | `SweepEvidenceScenarioTest.nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning` |
+| After a node's `isoproof exit-watcher` was killed, as with the whole harness, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled` |
+| `log-patterns` misses what a start command writes over a log, if the log had the same bytes before the run. | `LogFollowerTest.fileThatIsOverwrittenWithItsOwnContentIsReadAgain` |
+| `log-patterns` misses the first lines of an empty log that is truncated and compressed before the next poll. | `LogFollowerTest.firstLineOfAnEmptyLogIsReadFromACompressedCopy` |
 
-The fresh seeds from 500,000 had no violation about stuck faults on `fda7f77`, so `fbbdca1` and `09b7956` are suspects. Each fresh 100,000 so far has had about six violations, most of them defects of the product.
+## A secret or a process can remain
 
-For seed 567901, counting only the hosts of the last two passes against a silent node was tried first. About one schedule in 400 then failed, because a node that refuses all reads stayed not checked. A host now counts once it has failed in two passes.
+| Defect | Test |
+|---|---|
+| If a password has changed since the run, or the command that held it was edited, `heal` leaves the former one in the node logs. | `SecretsTest.cleanUpLeavesNoFormerValueOfASecretInTheLogs` |
+| If a copy-on-write disk is full from a node's restart until its agent dies, that server outlives the run. | `AgentServiceTest.nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun` |
 
-## Exit code 2 where more effort could decide
+## A run can exit with 2 although it could be decided
 
-Each of these runs lacks evidence, and says so. All but the first were found by reading, and are not reproduced.
+| Defect | Test |
+|---|---|
+| An agent that crashes during a node's slow stop or a service's slow start stays away until that ends. Its other faults can outlast their leases meanwhile. | `FaultStateMachineTest.restartDoesNotWaitForASlowHeal` |
+| If the final check outlasts `timeouts.check`, an announced anomaly has no proof until you run `isoproof check`. | `UnreportedProofScenarioTest.announcedAnomalyIsInvalidAfterTheCheckTimeout` |
+| If that happens under `heal`, it also calls a sealed history unsealed. | `UnreportedProofScenarioTest.sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout` |
+| A run that loses every worker machine before an anomaly is announced needs `isoproof heal`. | `UnreportedProofScenarioTest.anomalyThatOnlyTheFinalCheckFindsIsInvalidWithoutWorkerMachines` |
+| A lost write is not proven behind more unreadable keys than the sweep can try in `timeouts.recovery`. | `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` |
+| If a partition delays a restarted worker's first status, the worker stops that much early, and its commits count that much late. | `WorkerClockScenarioTest.restartedWorkerGetsTheStartTimeOfTheWorkload` |
 
-| Situation | Possible instead | Mechanism to change |
-|---|---|---|
-| A node's agent is absent through the final stop, and returns while the logs are still awaited (simulator seed 216891) | 0 | The timeline and `LogMonitor` should share one deadline |
-| Every node fails a whole page of at least 2,000 keys, or two consecutive keys hang, and later keys lost writes | 1 | [A node that fails that much is given up](unreadable-keys.md) |
-| A standby that is still partitioned when it finishes reports `unknown`, whatever the active coordinator found | The run's exit code | It cannot know the outcome |
-| A stuck node heals after the last sweep, and its plugin only routes its reads elsewhere | 0 | The plugin should declare the node unreadable |
-| The sweep left a node not checked, and its machine is lost afterwards | 0 | Exempting that status could hide an unconfirmed missing append |
+## Commands
+
+| Defect | Test |
+|---|---|
+| `check` and `export` exit with 254 if one copy of a segment is deleted while they read it. A second attempt succeeds. | `RunHistoryTest.readsTheSameRowsFromOtherCopiesAfterTheSegmentIsDeleted` |
+| A wrong password through PgBouncer gives 2 after `timeouts.startup`, instead of 254. | `PostgreSqlPluginTest.wrongPasswordThroughPgBouncerIsALoginRejection` |
+
+## Suspected, and without a test
+
+- Two coordinators may still replace a majority of the recorders, if every recorder that got a move is cut off within about 200 ms, or if the move is made at the first start while no other recorder answers.
+- Two active roots of a run with cells are not fenced. One such run agreed on its verdict.
+- Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
+- One run announced a real-time anomaly, and its results had proofs only of the types of process order. The verdict was the same.
+- Rules that are flushed in a fault's last half second are not reported. A hung initialization command, and the daemons of a start command that fails, are not killed.
+- `databaseTransactionId` is stored without redaction, and `Pwd=` is not recognized as a secret at the start of an option or after a space.
+- A correct store may exceed a transaction's limit of 3 million elements with `appends-per-key: 10000`.
+- `heal` of an unfinished local run of the second release once reported lost machines.
+- `isolate` on `primaries` is without effect, with a misleading reason, if every node is a primary.
+- A stuck node that heals after the last sweep, and a node that is not checked and then lost, give 2 where 0 may be possible.
 
 ## Weak checks
 
-- The simulator [catches 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer).
-- Its oracle excuses inexact times under a hung agent or coordinator. Its random schedules draw no unreadable keys, and are too short to reach the limit on skipped faults. Scenarios cover both.
-- A skipped fault leaves the plan within `timeouts.heal` + 2 x `timeouts.recovery` of the previous one. So a run of up to 7 minutes can pass with one effective fault. The summary counts the skips.
+An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
-## Other
-
-- A machine that is found lost after the results are written is named only in the progress log.
-- An indeterminate confirming append of another worker process can delay a proof.
-- An `OpenRun` without an epoch, from a standby that was cut off, appears to divert an agent's reports from the active coordinator.
-- Simulator seed 577008 exceeds the oracle's 10 s for a prompt sweep, because pages of 3 keys need 12 queries. Its outcome is right.
-- `CatchUp` can keep asking a source whose log stays uncompacted for segments, instead of trying another peer. It resumes when that backlog drains.
-- The root has no deadline for a cell of one agent whose coordinator and supervisor are both stopped.
-- `heal` says "its data is not this run's" also of a replica that stalled before it applied the marker.
-- `heal` of a run on the machine's network does not reserve its ports again.
-- `WriteProbes.confirmKeys` returns `UNREAD` when it is cancelled. That is safe only because `TaskQueue` discards such results.
-- `NOT_LOGGED` with `inheritedFaultIds` [stays on purpose](late-losses-and-hung-starts.md).
+- The simulator's oracle excuses a skipped fault near any failure of the coordinator, a full disk or a fixed fault of an agent. It does not compare the committing windows after a pause of the plan's clock, and lets a hung or returning agent delay a step for as long as that lasts. It grants every cluster 400 ms for each short page of any cluster.
+- The simulator has three nodes in a cluster. Its random schedules draw no unreadable keys, and are too short to reach the limit on skipped faults. Scenarios cover both. It [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before the oracle was tightened.
+- The tests of lost writes count only the crashes that follow an observed commit, so they can see more than their one or two. None uses the default faults. The planted isolation bugs run on 16 keys, and the examples' races are not run for their shipped durations.
+- `ClockAuditTest` waits for fast transactions, so it can time out on an overloaded machine.
+- No test covers the calls that apply `keep-runs` after a run, or that keep a recorder from using another run's directory. Their logic is tested.
