@@ -115,6 +115,13 @@ class MongoDbTest {
     boolean isFirstPrimary =
         cluster.getDatabase().findPrimaries().contains(cluster.getNode(firstMemberIndex));
     int secondaryIndex = firstMemberIndex + (isFirstPrimary ? 1 : 0);
+    // A read blocks while the secondary has no committed snapshot with the collection.
+    IsoproofProcess.waitUntil(
+        "the secondary has a snapshot",
+        () -> {
+          cluster.commitTransaction(0, new Append(keyCount, 7));
+          return cluster.readPinnedList(secondaryIndex, keyCount).length > 0;
+        });
     String failPoint = "{configureFailPoint: 'disableSnapshotting', mode: '%s'}";
     cluster.runMongoDbCommand(secondaryIndex, "admin", failPoint.formatted("alwaysOn"));
     for (long key = 0; key < keyCount; key++) {
