@@ -100,6 +100,10 @@ public record ProcessEntry(
     return hasMaskBit("SigCgt:", signal.getNumber() - 1);
   }
 
+  public boolean ignoresSignal(Signal signal) {
+    return hasMaskBit("SigIgn:", signal.getNumber() - 1);
+  }
+
   /**
    * Returns the code that a shell would report for this process, if it has exited and its parent
    * has not yet reaped it.

@@ -32,7 +32,7 @@ public enum Signal {
     this.number = number;
   }
 
-  int getNumber() {
+  public int getNumber() {
     return number;
   }
 

@@ -18,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,12 +46,25 @@ record CleanStop(
   /** How long a process that outlives the server and the root may take to exit without a signal. */
   private static final Duration REMAINING_EXIT_TIMEOUT = Duration.ofSeconds(1);
 
+  /**
+   * What a stop has learned about the servers under a wrapper.
+   *
+   * @param exitCodes each empty if it is unknown and the root has not exited on its own
+   * @param hasWrapper whether the root's exit code is a wrapper's
+   * @param isRootCodeIgnored whether the root had to be signalled after clean exits of all servers,
+   *     so that its exit code results from that signal
+   */
+  private record ServerExits(
+      List<OptionalInt> exitCodes, boolean hasWrapper, boolean isRootCodeIgnored) {
+    static final ServerExits NONE = new ServerExits(List.of(), false, false);
+  }
+
   /** See {@link ProcessControl#stopProcess}. */
   StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
     ProcessTree tree = incarnation.tree();
     List<ProcessEntry> members = tree.findMembers();
     if (members.isEmpty()) {
-      return createResult(true, true, List.of());
+      return createResult(true, true, ServerExits.NONE);
     }
     ExitWatcher watcher = incarnation.exitWatcher();
     boolean isWatched = watcher != null && watcher.process().isRootAlive();
@@ -62,13 +76,13 @@ record CleanStop(
     boolean isServerUnknown = servers.isEmpty() && role == Role.NODE && stopCommand.isEmpty();
     List<ProcessEntry> targets = isServerUnknown ? members : servers;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    List<OptionalInt> serverExitCodes = List.of();
+    ServerExits serverExits = ServerExits.NONE;
     if (child != null && role == Role.WORKER) {
       child.closeInput();
       onExitRequested.run();
     } else if (stopCommand.isEmpty()) {
       onExitRequested.run();
-      serverExitCodes =
+      serverExits =
           signalServersThenRoot(
               targets, WrappedServers.selectServers(targets, members), root, deadlineNanos);
     } else {
@@ -84,7 +98,7 @@ record CleanStop(
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
     return exited
-        ? createResult(isWatched, rootExited, serverExitCodes)
+        ? createResult(isWatched, rootExited, serverExits)
         : new StopResult(true, OptionalInt.empty());
   }
 
@@ -115,18 +129,23 @@ record CleanStop(
    *
    * @param isWatched false for a node that has outlived its exit watcher, as when the whole harness
    *     was killed. Like a service, it has no exit code.
-   * @param serverExitCodes those of the servers under a wrapper, each empty if it is unknown
    */
-  private StopResult createResult(
-      boolean isWatched, boolean rootExited, List<OptionalInt> serverExitCodes) throws IOException {
+  private StopResult createResult(boolean isWatched, boolean rootExited, ServerExits serverExits)
+      throws IOException {
     ExitWatcher watcher = incarnation.exitWatcher();
     if (watcher == null) {
       return new StopResult(false, OptionalInt.empty());
     }
     OptionalInt rootExitCode = rootExited ? watcher.awaitExitCode() : OptionalInt.empty();
+    // A wrapper in Python passes on its server's death by signal N as -N.
+    int negatedSignalCode = 256 - incarnation.stopSignal().getNumber();
+    IntStream rootExitCodes =
+        rootExitCode.stream()
+            .filter(_ -> !serverExits.isRootCodeIgnored())
+            .filter(code -> !serverExits.hasWrapper() || code != negatedSignalCode);
+    List<OptionalInt> serverExitCodes = serverExits.exitCodes();
     OptionalInt abnormalExitCode =
-        Stream.concat(Stream.of(rootExitCode), serverExitCodes.stream())
-            .flatMapToInt(OptionalInt::stream)
+        IntStream.concat(rootExitCodes, serverExitCodes.stream().flatMapToInt(OptionalInt::stream))
             .filter(code -> !isCleanExit(code))
             .findFirst();
     // A wrapper that handles the signal and exits with 0 answers for its server.
@@ -150,13 +169,9 @@ record CleanStop(
 
   /**
    * A wrapper that gets the signal first exits without its server, or kills it. So the root gets it
-   * only after the servers have exited, or after half of the time if it has a handler that may stop
-   * them.
-   *
-   * @return the exit codes of {@code wrapped}, without the unknown ones if the root exited without
-   *     the signal
+   * only after the servers have exited, or if its handler may be needed to stop them.
    */
-  private List<OptionalInt> signalServersThenRoot(
+  private ServerExits signalServersThenRoot(
       List<ProcessEntry> servers,
       WrappedServers wrapped,
       List<ProcessEntry> root,
@@ -165,21 +180,24 @@ record CleanStop(
     ProcessTree tree = incarnation.tree();
     Signal signal = incarnation.stopSignal();
     boolean rootIsServer = servers.stream().anyMatch(server -> server.pid() == tree.pid());
-    long halfwayNanos = deadlineNanos - (deadlineNanos - System.nanoTime()) / 2;
+    boolean hasWrapperHandler =
+        !rootIsServer && root.stream().anyMatch(entry -> entry.catchesSignal(signal));
+    long fallbackNanos =
+        hasWrapperHandler ? computeFallbackNanos(servers, deadlineNanos) : deadlineNanos;
     wrapped.suspendParents();
-    boolean exited =
-        signalServers(
-            servers,
-            rootIsServer || root.stream().anyMatch(entry -> entry.catchesSignal(signal))
-                ? halfwayNanos
-                : deadlineNanos);
+    boolean exited = signalServers(servers, fallbackNanos);
     List<OptionalInt> exitCodes = wrapped.readExitCodes();
-    if (exited && !exitCodes.stream().allMatch(code -> isCleanExit(code.orElse(-1)))) {
+    boolean areCodesClean = exitCodes.stream().allMatch(code -> isCleanExit(code.orElse(-1)));
+    boolean hasCleanServerExit = areCodesClean && !exitCodes.isEmpty();
+    // A handler that runs after its server's exit may fail, for example in kill(1).
+    boolean awaitsWrapper = exited && (!areCodesClean || (hasCleanServerExit && hasWrapperHandler));
+    if (awaitsWrapper) {
       tree.resume();
-      long remainingNanos = deadlineNanos - System.nanoTime();
+      long timeoutNanos = (deadlineNanos - System.nanoTime()) / (hasCleanServerExit ? 2 : 1);
       if (awaitExits(
-          root, System.nanoTime() + Math.min(WRAPPER_EXIT_TIMEOUT.toNanos(), remainingNanos))) {
-        return exitCodes.stream().filter(OptionalInt::isPresent).toList();
+          root, System.nanoTime() + Math.min(WRAPPER_EXIT_TIMEOUT.toNanos(), timeoutNanos))) {
+        return new ServerExits(
+            exitCodes.stream().filter(OptionalInt::isPresent).toList(), true, false);
       }
     }
     if (!rootIsServer) {
@@ -188,7 +206,21 @@ record CleanStop(
     if (!wrapped.parents().isEmpty()) {
       tree.resume();
     }
-    return exitCodes;
+    if (awaitsWrapper && hasWrapperHandler) {
+      // A shell defers its trap while a server that it has restarted runs in the foreground.
+      ProcessTree.sendSignal(signal, serverFinder.get());
+    }
+    return new ServerExits(exitCodes, !exitCodes.isEmpty(), awaitsWrapper && hasCleanServerExit);
+  }
+
+  /**
+   * Returns when a wrapper's handler gets to stop {@code servers}. The wrapper may then exit, which
+   * loses their exit codes. So servers that may be in their shutdown get 90% of the timeout.
+   */
+  private long computeFallbackNanos(List<ProcessEntry> servers, long deadlineNanos) {
+    boolean isSignalIgnored =
+        servers.stream().anyMatch(server -> server.ignoresSignal(incarnation.stopSignal()));
+    return deadlineNanos - (deadlineNanos - System.nanoTime()) / (isSignalIgnored ? 2 : 10);
   }
 
   /** Returns whether all have exited. A server's children are signalled only if they outlive it. */
