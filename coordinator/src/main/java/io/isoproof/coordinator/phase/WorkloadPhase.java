@@ -21,6 +21,9 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
    * only if a worker process measured it, because no workload ran otherwise.
    */
   void startClock(RunLog predecessorLog) {
+    if (predecessorLog.getLastPhase() == RunPhase.RUNNING) {
+      awaitWorkers();
+    }
     List<MetricsSample> samples = predecessorLog.getSamples();
     supervisors
         .sampler()
@@ -30,6 +33,20 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
                 : Math.max(
                     supervisors.workers().awaitWorkloadMillis(),
                     samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
+  }
+
+  /**
+   * Without a worker's clock, the plan resumes at the predecessor's last sample. The history can
+   * have activity for later times, which would make a fault without any load count as coverage.
+   */
+  private void awaitWorkers() {
+    context
+        .loop()
+        .runUntil(
+            () ->
+                supervisors.workers().canResumeWorkload()
+                    || EarlyEnd.findCause(context, supervisors).isPresent(),
+            context.getTimeouts().startup());
   }
 
   /** Returns why the workload ended before its duration, if it did. */

@@ -61,6 +61,9 @@ public final class WorkerSlot {
   /** The process's monotonic clock minus the coordinator's, by the least delayed status. */
   private long clockOffsetMillis;
 
+  /** From when a status is not as delayed as the process's first one may have been. */
+  private long firstBacklogEndMillis;
+
   /** When the process last committed, or had a known reason not to. */
   private long commitMillis;
 
@@ -180,7 +183,11 @@ public final class WorkerSlot {
             clusterShare));
   }
 
-  void updateStatus(WorkerStatus newStatus) {
+  /** Applies {@code newStatus}, which may be old if it arrives before {@code backlogEndMillis}. */
+  void updateStatus(WorkerStatus newStatus, long backlogEndMillis) {
+    if (status == null) {
+      firstBacklogEndMillis = backlogEndMillis;
+    }
     statusMillis = context.getClockMillis();
     silenceStartMillis = statusMillis;
     startTimeoutCount = 0;
@@ -281,8 +288,15 @@ public final class WorkerSlot {
     scheduleMillis = context.getClockMillis();
   }
 
-  /** Starts the workload, including the transactions that earlier incarnations did not run. */
+  /**
+   * Starts the workload, including the transactions that earlier incarnations did not run. Does
+   * nothing while every status may have been delayed, because the process would keep an origin that
+   * is too early by that delay.
+   */
   void sendStart(long workloadStartMillis) {
+    if (statusMillis < firstBacklogEndMillis) {
+      return;
+    }
     long nowMillis = context.getClockMillis();
     sendRequest(
         new WorkerRequest.Start(

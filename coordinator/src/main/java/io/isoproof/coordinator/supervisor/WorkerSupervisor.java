@@ -46,6 +46,7 @@ public final class WorkerSupervisor {
   private final List<WorkerSlot> processes = new ArrayList<>();
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
   private final WorkerAgents agents;
+  private final ReportBacklogs backlogs;
   private Mode mode;
   private long workloadStartMillis;
   private long invocationTotal;
@@ -62,6 +63,7 @@ public final class WorkerSupervisor {
     this.exitMonitor = exitMonitor;
     this.metrics = metrics;
     agents = new WorkerAgents(context);
+    backlogs = new ReportBacklogs(context);
     mode = context.log().canWorkersRecord() ? Mode.WAITING : Mode.CLOSED;
     for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
       processes.add(new WorkerSlot(context, processes.size(), name));
@@ -130,6 +132,16 @@ public final class WorkerSupervisor {
             Duration.ofMillis(
                 WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis()));
     return context.getClockMillis() - Math.min(reportedStartMillis, context.getClockMillis());
+  }
+
+  /**
+   * Returns whether a process knows the workload's time, or each cluster has one that can run it.
+   */
+  public boolean canResumeWorkload() {
+    return mode == Mode.CLOSED
+        || processes.stream().anyMatch(WorkerSlot::knowsWorkloadTime)
+        || streamClusters()
+            .allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::isResponsive));
   }
 
   /** Starts or continues a workload that has already run for {@code elapsedMillis}. */
@@ -308,6 +320,7 @@ public final class WorkerSupervisor {
   }
 
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
+    long backlogEndMillis = backlogs.recordReport(agent.getName());
     for (WorkerStatus status : report.workerStatuses()) {
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
       if (status.workloadMillis() > 0) {
@@ -320,7 +333,7 @@ public final class WorkerSupervisor {
         continue;
       }
       if (process.findAgentName().filter(agent.getName()::equals).isPresent()) {
-        process.updateStatus(status);
+        process.updateStatus(status, backlogEndMillis);
         enforceMode(process, status.phase());
       } else {
         // The process was replaced while its agent was unreachable or cut off.

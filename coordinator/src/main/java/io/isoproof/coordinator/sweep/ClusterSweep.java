@@ -439,7 +439,18 @@ public final class ClusterSweep {
     } else if (state == State.CONVERGE && !awaitsNode && missingKey == null) {
       finishPage();
     } else if (state == State.CONVERGE && !awaitsNode && startMillis >= rereadDeadlineMillis) {
-      // The append can repair a replica, so it waits for those that lag, and is logged first.
+      startConfirmation();
+    }
+  }
+
+  /**
+   * The append can repair a replica, so it waits for those that lag and for a read of those that
+   * are no longer exempt, and is logged first.
+   */
+  private void startConfirmation() {
+    if (!exemptions.listReturnedNodes().isEmpty() && restartCount++ < MAX_RESTART_COUNT) {
+      restartSweep();
+    } else {
       enterState(State.CONFIRM);
       revealedKey = missingKey;
       logEvidence();

@@ -1,0 +1,185 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Simulated runs in which the workers' clock and the coordinator's plan could disagree. */
+class PlanClockScenarioTest {
+  private static final int DELAY_MILLIS = 7_000;
+
+  private enum DelayCause {
+    COORDINATOR_PARTITION,
+    AGENT_HANG
+  }
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedFleet fleet =
+      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, true);
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workerWhoseFirstStatusIsDelayedGetsTheOriginOfTheWorkload(DelayCause cause) {
+    SimulatedRun run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 40, 1, ScheduleOptions.NONE),
+            DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        5_000,
+        () -> {
+          fleet.listProcesses(SimulatedWorker.class).forEach(SimulatedProcess::killProcess);
+          runAfterWorkerStart(worker -> delayStatuses(worker.machine, cause));
+        });
+
+    run.awaitEnd();
+
+    assertThat(run.clockPauseMillis).as(simulator::formatTrace).isLessThan(500);
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(RunOutcome.Kind.VALID);
+  }
+
+  @Test
+  void successorAppliesNoFaultWhileTheWorkerHangs() {
+    assertFaultIsAppliedUnderLoad(worker -> worker.hung = true);
+  }
+
+  @Test
+  void successorAppliesNoFaultWhileALostWorkerIsReplaced() {
+    assertFaultIsAppliedUnderLoad(
+        worker -> {
+          fleet.machines.forEach(machine -> machine.workerStartupMillis = 10_000);
+          worker.machine.cutPower();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first worker has recorded activity for the plan's time of the fault",
+      withExceptions = AssertionError.class)
+  void faultIsNoCoverageIfTheWorkerFailsAgainInTheRepeatedPartOfThePlan() {
+    SimulatedRun run =
+        runTakeover(
+            worker -> {
+              worker.hung = true;
+              hangNextWorker();
+            });
+
+    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fault's time is that of its confirmation, which is after the workload",
+      withExceptions = AssertionError.class)
+  void faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation() {
+    SimulatedRun run = startRunWithOneFault(8);
+    hangCoordinatorAfterEffect(run);
+
+    run.awaitEnd();
+
+    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.VALID);
+  }
+
+  private void hangCoordinatorAfterEffect(SimulatedRun run) {
+    if (run.effectMillisByFaultId.isEmpty()) {
+      simulator.scheduleAction(1, () -> hangCoordinatorAfterEffect(run));
+    } else {
+      new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.HANG, 4_500);
+    }
+  }
+
+  private void hangNextWorker() {
+    fleet.listProcesses(SimulatedWorker.class).stream()
+        .filter(worker -> !worker.hung && worker.isRunningWorkload())
+        .findFirst()
+        .ifPresentOrElse(
+            worker -> worker.hung = true, () -> simulator.scheduleAction(10, this::hangNextWorker));
+  }
+
+  private SimulatedRun startRunWithOneFault(int durationSeconds) {
+    FaultSpecification pause =
+        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+            .withTargets(TargetSelector.NAMED, List.of("n1"));
+    ScheduleOptions faults =
+        new ScheduleOptions(
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            List.of(new ScheduledFault(7_000, 1_000, pause)));
+    return new SimulatedRun(
+        fleet,
+        SimulatedRun.createConfiguration(1, durationSeconds, 1, faults),
+        DatabaseDefect.NONE);
+  }
+
+  /** The only fault is due between the coordinator's failure and that of the only worker. */
+  private SimulatedRun runTakeover(Consumer<SimulatedWorker> workerFailure) {
+    SimulatedRun run = startRunWithOneFault(60);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 3_000, () -> fleet.getMachine("coordinator-1").cutPower());
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        14_000,
+        () -> fleet.listProcesses(SimulatedWorker.class).forEach(workerFailure));
+    run.awaitEnd();
+    return run;
+  }
+
+  private void assertFaultIsAppliedUnderLoad(Consumer<SimulatedWorker> workerFailure) {
+    SimulatedRun run = runTakeover(workerFailure);
+
+    long effectMillis = run.effectMillisByFaultId.get(1L);
+    assertThat(
+            run.observer
+                .getSamples(run.database)
+                .load()
+                .containsAll(effectMillis - 1_000, effectMillis + 1_000))
+        .as(simulator::formatTrace)
+        .isTrue();
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(RunOutcome.Kind.VALID);
+  }
+
+  private void runAfterWorkerStart(Consumer<SimulatedWorker> action) {
+    fleet.listProcesses(SimulatedWorker.class).stream()
+        .findFirst()
+        .ifPresentOrElse(
+            action, () -> simulator.scheduleAction(1, () -> runAfterWorkerStart(action)));
+  }
+
+  private void delayStatuses(SimulatedMachine machine, DelayCause cause) {
+    Consumer<Boolean> toggle =
+        switch (cause) {
+          case COORDINATOR_PARTITION -> on -> fleet.getMachine("coordinator-1").isolated = on;
+          case AGENT_HANG -> on -> machine.getAgent().hung = on;
+        };
+    toggle.accept(true);
+    simulator.scheduleAction(DELAY_MILLIS, () -> toggle.accept(false));
+  }
+}
