@@ -8,7 +8,6 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition of the coordinator delays the first status of a restarted worker process. */
 class WorkerClockScenarioTest {
@@ -16,9 +15,6 @@ class WorkerClockScenarioTest {
   private static final int PARTITION_MILLIS = 4_000;
 
   @Test
-  @ExpectedToFail(
-      value = "the clock offset includes the delay of the first status",
-      withExceptions = AssertionError.class)
   void restartedWorkerGetsTheStartTimeOfTheWorkload() {
     assertThat(
             IntStream.iterate(0, millis -> millis <= 2_000, millis -> millis + 100)
