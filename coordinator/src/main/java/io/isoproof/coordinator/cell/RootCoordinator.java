@@ -18,8 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RootCoordinator {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(2);
   private static final int PROBED_AGENT_COUNT = 3;
 
   private final EventLoop loop;
@@ -139,17 +136,10 @@ public final class RootCoordinator {
    * resume it.
    */
   private void dissolveCells() {
-    List<CompletableFuture<Void>> replies =
-        cells.stream()
-            .filter(CellFollower::hasFinalResult)
-            .map(CellFollower::getCell)
-            .flatMap(
-                cell ->
-                    cell.agents().stream()
-                        .flatMap(name -> fleet.findConnectedAgent(name).stream())
-                        .map(agent -> agent.sendRequest(new AgentRequest.LeaveCell(cell.runId()))))
-            .toList();
-    loop.runUntil(() -> replies.stream().allMatch(Future::isDone), LEAVE_TIMEOUT);
+    new CellRelease(loop, fleet, new RunFiles(host.getRunDirectory()))
+        .dissolveCells(
+            cells.stream().filter(CellFollower::hasFinalResult).map(CellFollower::getCell).toList())
+        .forEach(host::printMessage);
   }
 
   public RunStatus createStatus(@Nullable RunOutcome outcome) {

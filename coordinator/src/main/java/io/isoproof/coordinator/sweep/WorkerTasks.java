@@ -33,6 +33,11 @@ final class WorkerTasks {
   private final List<Task> tasks = new ArrayList<>();
   private final Set<WorkerSlot> busyProcesses = new HashSet<>();
 
+  /** The assignments of the last removed task that gave no result. */
+  private final List<Assignment> cancelledAssignments = new ArrayList<>();
+
+  private long cancellationMillis;
+
   private record Task(
       long id,
       WorkerRequest request,
@@ -95,6 +100,23 @@ final class WorkerTasks {
 
   void cancelTasks() {
     List.copyOf(tasks).forEach(this::removeTask);
+  }
+
+  /**
+   * Returns whether an available process may still run the last removed task, whose current
+   * transaction no request can end. Returns false from {@code timeoutMillis} after the removal.
+   */
+  boolean mayRunCancelledTask(long timeoutMillis) {
+    long nowMillis = context.getClockMillis();
+    // The status of an available process is at most this old, so it may predate a later assignment.
+    long statusAgeMillis = WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
+    return nowMillis - cancellationMillis < timeoutMillis
+        && cancelledAssignments.stream()
+            .filter(assignment -> assignment.process().isAvailable())
+            .anyMatch(
+                assignment ->
+                    !assignment.process().isIdle()
+                        || nowMillis - assignment.startMillis() < statusAgeMillis);
   }
 
   /** Passes each result to its listener, and keeps the other tasks running. */
@@ -164,11 +186,14 @@ final class WorkerTasks {
 
   private void removeTask(Task task) {
     tasks.remove(task);
+    cancelledAssignments.clear();
+    cancellationMillis = context.getClockMillis();
     for (Assignment assignment : task.assignments()) {
       busyProcesses.remove(assignment.process());
       // A needless Stop could arrive after the next task, and cancel it until it is resent.
       if (assignment.process().findResult(task.id()).isEmpty()) {
         assignment.process().sendRequest(new WorkerRequest.Stop());
+        cancelledAssignments.add(assignment);
       }
     }
   }

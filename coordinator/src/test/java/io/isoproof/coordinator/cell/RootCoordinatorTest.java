@@ -7,6 +7,8 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.Cluster;
 import io.isoproof.coordinator.fleet.AgentConnection;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -125,6 +127,8 @@ class RootCoordinatorTest {
     /** How long each coordinator runs until it is killed. */
     long lifetimeMillis = Integer.MAX_VALUE;
 
+    String activeRunId;
+    final List<String> endedRunIds = new ArrayList<>();
     int startCount;
     List<String> addedAddresses = List.of();
     RunManifest cellManifest;
@@ -145,7 +149,12 @@ class RootCoordinatorTest {
       }
       Object reply = null;
       switch (request) {
-        case AgentRequest.EndCellRun _ -> reply = List.of();
+        case AgentRequest.EndCellRun _ -> {
+          endedRunIds.add(activeRunId);
+          activeRunId = null;
+          reply = List.of();
+        }
+        case AgentRequest.Describe _ -> reply = createDescription("any", activeRunId);
         case AgentRequest.GetCoordinatorState _ -> reply = createState();
         case AgentRequest.StartCoordinator start -> startCoordinator(start);
         case AgentRequest.AddCoordinators added -> addedAddresses = added.addresses();
@@ -260,26 +269,32 @@ class RootCoordinatorTest {
     public void close() {}
   }
 
+  private static AgentDescription createDescription(String name, String activeRunId) {
+    return new AgentDescription(
+        name,
+        "1",
+        name,
+        7_100,
+        false,
+        List.of(Role.values()),
+        1,
+        1L << 32,
+        1L << 34,
+        null,
+        Map.of(),
+        "/data",
+        activeRunId == null
+            ? null
+            : new RunAssignment(
+                "fake", new Cluster(activeRunId, List.of(), Map.of()), List.of(), false),
+        0,
+        AgentDescription.Availability.AVAILABLE);
+  }
+
   @BeforeEach
   void connectAgents() {
     for (String name : List.of("a", "b", "c", "d", "e", "f")) {
-      AgentDescription description =
-          new AgentDescription(
-              name,
-              "1",
-              name,
-              7_100,
-              false,
-              List.of(Role.values()),
-              1,
-              1L << 32,
-              1L << 34,
-              null,
-              Map.of(),
-              "/data",
-              null,
-              0,
-              AgentDescription.Availability.AVAILABLE);
+      AgentDescription description = createDescription(name, null);
       descriptions.add(description);
       agents.put(name, new FakeAgent());
       fleet.receiveRequest(agents.get(name), new CoordinatorRequest.Register(description));
@@ -446,6 +461,33 @@ class RootCoordinatorTest {
     assertThat(third.addedAddresses).contains(third.cellManifest.listenAddress());
     assertThat(third.cellManifest.listOtherCoordinators())
         .isEqualTo(manifest.listCells().getFirst().listCoordinatorAddresses());
+  }
+
+  @Test
+  void rootEndsAFinishedCellThatAReplacementHasReopened() throws IOException {
+    formCells();
+    String runId = manifest.listCells().getFirst().runId();
+    FakeAgent third = listAgents(0).getLast();
+    for (FakeAgent agent : listAgents(0).subList(0, 2)) {
+      agent.outageStartMillis = CELL_DURATION_MILLIS - 1_000;
+    }
+    loop.addPeriodicTask(
+        Duration.ofMillis(100),
+        () -> {
+          if (third.startCount > 0 && getCoordinator(0, 0).outageEndMillis == Long.MAX_VALUE) {
+            for (FakeAgent agent : listAgents(0)) {
+              agent.outageEndMillis = loop.getClockMillis();
+              agent.activeRunId = runId;
+            }
+          }
+        });
+    listAgents(1).getLast().activeRunId = "other";
+
+    assertThat(finishRun()).containsExactly(Kind.VALID, Kind.VALID);
+
+    assertThat(third.hasFinished()).isFalse();
+    assertThat(listAgents(0)).map(agent -> agent.endedRunIds).containsOnly(List.of(runId));
+    assertThat(listAgents(1)).flatMap(agent -> agent.endedRunIds).isEmpty();
   }
 
   @Test

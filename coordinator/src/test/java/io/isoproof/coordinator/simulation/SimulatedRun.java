@@ -113,6 +113,9 @@ final class SimulatedRun {
   /** How long one worker process takes to read all keys of a cluster. */
   int sweepReadMillis;
 
+  /** How long the next probe's transaction takes. Neither a stop nor another task ends it. */
+  int nextProbeMillis;
+
   /** How long a checker takes to answer a query. */
   int queryMillis;
 

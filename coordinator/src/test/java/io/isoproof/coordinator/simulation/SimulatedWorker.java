@@ -62,6 +62,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private long recordingMillis;
   private long nextStatusMillis;
   private long taskEndMillis;
+  private Long slowProbeEndMillis;
   private final long startupEndMillis;
 
   SimulatedWorker(
@@ -165,6 +166,17 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private void continueTask() {
+    if (run.nextProbeMillis > 0 && task instanceof WorkerRequest.AppendAndRead) {
+      slowProbeEndMillis = simulator.getNowMillis() + run.nextProbeMillis;
+      run.nextProbeMillis = 0;
+    }
+    if (slowProbeEndMillis != null) {
+      if (simulator.getNowMillis() < slowProbeEndMillis) {
+        return;
+      }
+      slowProbeEndMillis = null;
+      runTransaction(List.of(generateAppend()), SweepKind.NONE);
+    }
     TaskResult result = stopping ? null : attemptTask();
     if (result != null) {
       lastResult = result;

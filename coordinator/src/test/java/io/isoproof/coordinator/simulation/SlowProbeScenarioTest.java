@@ -1,0 +1,41 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.ScheduleOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A second worker process commits the probe, while the first one's transaction still runs. */
+class SlowProbeScenarioTest extends SweepScenario {
+  private void startRunWithSlowProbe(int probeMillis) {
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 30, 2, ScheduleOptions.NONE),
+            List.of(DatabaseDefect.NONE));
+    run.nextProbeMillis = probeMillis;
+  }
+
+  @Test
+  void readsStartOnlyAfterEveryProbeHasEndedAndSettled() {
+    startRunWithSlowProbe(9_000);
+    long[] timesMillis = new long[2];
+    runWhen(() -> run.nextProbeMillis == 0, () -> timesMillis[0] = simulator.getNowMillis());
+    runWhen(
+        () -> run.database.reads.countKeys(0) > 0, () -> timesMillis[1] = simulator.getNowMillis());
+
+    awaitOutcome(Kind.VALID);
+
+    assertThat(timesMillis[1] - timesMillis[0])
+        .isGreaterThanOrEqualTo(9_000 + run.configuration.timeouts().settle().toMillis());
+  }
+
+  @Test
+  void probeThatNeverEndsDoesNotPreventTheSweep() {
+    startRunWithSlowProbe(Integer.MAX_VALUE);
+
+    assertThat(measureMillisToEnd(awaitOutcome(Kind.VALID))).isLessThan(30_000);
+  }
+}
