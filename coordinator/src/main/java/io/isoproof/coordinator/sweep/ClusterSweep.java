@@ -336,6 +336,10 @@ public final class ClusterSweep {
   }
 
   private void pollSettling() {
+    if (tasks.mayRunCancelledTask(abortMillis + STOP_TIMEOUT_MILLIS)) {
+      enterState(State.SETTLE); // Another process's probe may still commit, and must settle too.
+      return;
+    }
     OptionalLong recorded = recordedTotal.get();
     // LIST needs the checker anyway, and lists instead of digests would delay it further.
     Duration delay = plan.hasDigests() ? settleTime : settleTime.plus(timeouts.check());
