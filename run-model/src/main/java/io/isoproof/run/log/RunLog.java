@@ -49,6 +49,7 @@ public final class RunLog {
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final LoggedFaults faults = new LoggedFaults();
+  private final HealTimes healTimes = new HealTimes();
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
   private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
   private final Map<Integer, ClusterSwept> sweepsByClusterIndex = new HashMap<>();
@@ -105,9 +106,13 @@ public final class RunLog {
         coordinatorStarts.add(start);
         progressTimeMillis = null;
         faults.addTakeover(start.faults());
+        healTimes.addTakeover();
       }
       case ControlRecord.Checkpoint _ -> faults.addCheckpoint();
-      case FaultRecord fault -> faults.addRecord(fault);
+      case FaultRecord fault -> {
+        faults.addRecord(fault);
+        healTimes.addRecord(fault);
+      }
       case FaultSkipped skip -> {
         faults.removeFault(skip.faultId());
         skippedFaultsById.put(skip.faultId(), skip);
@@ -147,6 +152,7 @@ public final class RunLog {
       }
       case MetricsSample sample -> {
         samples.add(sample);
+        healTimes.addSample(sample);
         progressTimeMillis = sample.timeMillis();
         if (getLastPhase() == RunPhase.RUNNING) {
           workloadMillis = sample.elapsedMillis();
@@ -344,6 +350,14 @@ public final class RunLog {
     return skippedFaultsById.values().stream()
         .filter(skip -> !faults.containsFault(skip.faultId()))
         .toList();
+  }
+
+  /**
+   * Returns the time from the workload's start to a fault's heal. Empty if the fault is not healed,
+   * or if the coordinator that healed it logged no sample.
+   */
+  public Optional<Long> findHealElapsedMillis(int faultId) {
+    return healTimes.findElapsedMillis(faultId);
   }
 
   public List<FaultRecord> getStuckFaults() {

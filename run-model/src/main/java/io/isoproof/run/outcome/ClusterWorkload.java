@@ -116,7 +116,7 @@ record ClusterWorkload(
               skipped,
               log.hasReleasedRules()
                   ? fault.durationMillis()
-                  : measureDurationMillis(fault, record)));
+                  : measureDurationMillis(fault, record, log)));
     }
     return faults;
   }
@@ -129,11 +129,13 @@ record ClusterWorkload(
             > duration.actualMillis() + WorkloadTimeline.REPORT_DELAY_MILLIS;
   }
 
-  private static long measureDurationMillis(ScheduledFault fault, @Nullable FaultRecord record) {
+  private static long measureDurationMillis(
+      ScheduledFault fault, @Nullable FaultRecord record, RunLog log) {
     return record == null || record.timing() == null || record.healedAtMillis() == null
         ? fault.durationMillis()
-        : Math.min(
-            fault.durationMillis(), record.healedAtMillis() - record.timing().scheduledAtMillis());
+        : log.findHealElapsedMillis(record.id())
+            .map(healMillis -> Math.min(fault.durationMillis(), healMillis - fault.startMillis()))
+            .orElse(fault.durationMillis());
   }
 
   private static Map<Integer, List<WorkerActivity>> groupActivities(

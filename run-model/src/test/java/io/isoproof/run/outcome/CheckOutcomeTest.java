@@ -25,6 +25,7 @@ import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.MachineRecord;
+import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.placement.Placement;
@@ -304,6 +305,45 @@ class CheckOutcomeTest {
     verifyOutcome(shortened, 2, "stopped committing");
     shortened.hasRulesVersion = false;
     verifyPass(shortened);
+  }
+
+  /** The successor's wall clock is {@code offsetMillis} ahead. It heals before its first sample. */
+  private static LoggedRun createRunWithTakeover(long healedMillis, long offsetMillis) {
+    LoggedRun run = createRunWithPause(0, 0);
+    var log = run.createLog();
+    var start = log.findRunStart().orElseThrow();
+    MetricsSample last = log.getSamples().getLast();
+    run.appendsCommit = second -> second < 3 || second >= 47;
+    return run.addRecord(
+            new ControlRecord.CoordinatorStarted(
+                offsetMillis,
+                2,
+                start.runId(),
+                start.configuration(),
+                start.placement(),
+                List.of()))
+        .addRecord(log.getFaults().getFirst().toHealed(healedMillis + offsetMillis))
+        .addRecord(
+            new MetricsSample(
+                last.timeMillis() + 1_000 + offsetMillis,
+                last.elapsedMillis() + 1_000,
+                1_000,
+                0,
+                0,
+                0,
+                last.recordedTotal(),
+                last.transactionLatency(),
+                last.recordingLatency(),
+                List.of(),
+                List.of(),
+                last.clusters()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 0, 60_000})
+  void wallClockOfASuccessorDoesNotChangeWhatAFaultExcuses(long offsetMillis) {
+    verifyPass(createRunWithTakeover(44_000, offsetMillis));
+    verifyOutcome(createRunWithTakeover(5_000, offsetMillis), 2, "stopped committing");
   }
 
   @Test

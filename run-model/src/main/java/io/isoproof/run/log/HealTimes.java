@@ -1,0 +1,51 @@
+package io.isoproof.run.log;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts each heal's wall-clock time to the time since the workload's start. It uses an adjacent
+ * sample of the same coordinator, because wall clocks differ and can step. Not thread-safe.
+ */
+final class HealTimes {
+  private final Map<Integer, Long> elapsedMillisByFaultId = new HashMap<>();
+
+  /** The heals that precede the current coordinator's first sample. */
+  private final Map<Integer, Long> wallMillisByFaultId = new HashMap<>();
+
+  private @Nullable MetricsSample lastSample;
+
+  void addTakeover() {
+    wallMillisByFaultId.clear();
+    lastSample = null;
+  }
+
+  void addRecord(FaultRecord fault) {
+    Long healedAtMillis = fault.healedAtMillis();
+    if (healedAtMillis != null) {
+      wallMillisByFaultId.put(fault.id(), healedAtMillis);
+      if (lastSample != null) {
+        convertTimes(lastSample);
+      }
+    }
+  }
+
+  void addSample(MetricsSample sample) {
+    lastSample = sample;
+    convertTimes(sample);
+  }
+
+  private void convertTimes(MetricsSample sample) {
+    wallMillisByFaultId.forEach(
+        (faultId, wallMillis) ->
+            elapsedMillisByFaultId.put(
+                faultId, sample.elapsedMillis() + wallMillis - sample.timeMillis()));
+    wallMillisByFaultId.clear();
+  }
+
+  Optional<Long> findElapsedMillis(int faultId) {
+    return Optional.ofNullable(elapsedMillisByFaultId.get(faultId));
+  }
+}
