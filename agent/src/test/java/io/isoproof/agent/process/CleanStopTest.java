@@ -2,6 +2,7 @@ package io.isoproof.agent.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
@@ -23,18 +24,24 @@ class CleanStopTest {
 
   /** Stops a server that exits with {@link #FAILED_STOP_EXIT_CODE} on SIGTERM. */
   private StopResult stopFailingServer(boolean killsWatcher) throws Exception {
-    String marker = UUID.randomUUID().toString();
-    Path codeFile = directory.resolve("exit-code");
     String script =
         "trap 'exit %d' TERM; echo $$; while :; do sleep 0.1; done"
             .formatted(FAILED_STOP_EXIT_CODE);
+    return stopServer(List.of("bash", "-c", script), killsWatcher, Duration.ofMinutes(10));
+  }
+
+  /** The server that {@code command} starts must print its process ID. */
+  private StopResult stopServer(List<String> command, boolean killsWatcher, Duration timeout)
+      throws Exception {
+    String marker = UUID.randomUUID().toString();
+    Path codeFile = directory.resolve("exit-code");
     ProcessBuilder builder = new ProcessBuilder();
-    ExitWatcher.wrapCommand(builder, List.of("setsid", "bash", "-c", script), codeFile);
+    ExitWatcher.wrapCommand(builder, Commands.concatenate(List.of("setsid"), command), codeFile);
     Process watcherProcess = builder.start();
     long serverPid = Long.parseLong(watcherProcess.inputReader().readLine());
-    ProcessTree tree = ProcessTree.identify(serverPid, marker);
+    ProcessEntry server = ProcessEntry.find(serverPid).orElseThrow();
+    ProcessTree tree = ProcessTree.identify(server.sessionId(), marker);
     try {
-      ProcessEntry server = ProcessEntry.find(serverPid).orElseThrow();
       var watcher =
           new ExitWatcher(ProcessTree.identify(watcherProcess.pid(), marker), codeFile.toString());
       if (killsWatcher) {
@@ -45,7 +52,7 @@ class CleanStopTest {
           new Incarnation(tree, Signal.TERM, false, directory.toString(), watcher, null);
       return new CleanStop(
               "n1", incarnation, List.of(), null, () -> List.of(server), directory.resolve("log"))
-          .stopProcess(Role.NODE, Duration.ofMinutes(10), () -> {});
+          .stopProcess(Role.NODE, timeout, () -> {});
     } finally {
       tree.kill();
     }
@@ -63,5 +70,16 @@ class CleanStopTest {
       withExceptions = AssertionError.class)
   void failedStopIsNotCleanAfterTheExitWatcherWasKilled() throws Exception {
     assertThat(stopFailingServer(true)).isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wrapper exits on the stop signal, and the orphan's exit code is lost",
+      withExceptions = AssertionError.class)
+  void serverThatExitsJustBeforeTheTimeoutStopsCleanly() throws Exception {
+    String script = "trap 'sleep 29.5; exit 0' TERM; echo $$; while :; do sleep 0.1; done";
+    List<String> command = List.of("bash", "-c", "trap : EXIT; bash -c \"$0\"", script);
+    assertThat(stopServer(command, false, Duration.ofSeconds(30)))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
   }
 }
