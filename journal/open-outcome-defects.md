@@ -11,6 +11,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | After a node's `isoproof exit-watcher` was killed, as with the whole harness, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled` |
 | `log-patterns` misses what a start command writes over a log, if the log had the same bytes before the run. | `LogFollowerTest.fileThatIsOverwrittenWithItsOwnContentIsReadAgain` |
 | `log-patterns` misses the first lines of an empty log that is truncated and compressed before the next poll. | `LogFollowerTest.firstLineOfAnEmptyLogIsReadFromACompressedCopy` |
+| If the coordinator and all workers fail together, the successor repeats part of the plan. If the workers fail again there, a fault without load counts as coverage. | `PlanClockScenarioTest.faultIsNoCoverageIfTheWorkerFailsAgainInTheRepeatedPartOfThePlan` |
 
 ## A secret or a process can remain
 
@@ -28,14 +29,16 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | If that happens under `heal`, it also calls a sealed history unsealed. | `UnreportedProofScenarioTest.sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout` |
 | A run that loses every worker machine before an anomaly is announced needs `isoproof heal`. | `UnreportedProofScenarioTest.anomalyThatOnlyTheFinalCheckFindsIsInvalidWithoutWorkerMachines` |
 | A lost write is not proven behind more unreadable keys than the sweep can try in `timeouts.recovery`. | `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` |
-| If a partition delays a restarted worker's first status, the worker stops that much early, and its commits count that much late. | `WorkerClockScenarioTest.restartedWorkerGetsTheStartTimeOfTheWorkload` |
+| A fault does not count as coverage if the coordinator hangs from its effect until after the workload. | `PlanClockScenarioTest.faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation` |
+| Under a wrapper script with a trap, a server's exit code is lost if it exits in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanly` |
 
-## Commands
+## Commands and reports
 
 | Defect | Test |
 |---|---|
 | `check` and `export` exit with 254 if one copy of a segment is deleted while they read it. A second attempt succeeds. | `RunHistoryTest.readsTheSameRowsFromOtherCopiesAfterTheSegmentIsDeleted` |
 | A wrong password through PgBouncer gives 2 after `timeouts.startup`, instead of 254. | `PostgreSqlPluginTest.wrongPasswordThroughPgBouncerIsALoginRejection` |
+| A replica that skipped an append can be listed as passed, if every node shows that append late. The run still exits with 1. | `DivergedReplicaScenarioTest.replicaThatSkippedAnAppendIsNeverPassed` |
 
 ## Suspected, and without a test
 
@@ -49,6 +52,18 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - `heal` of an unfinished local run of the second release once reported lost machines.
 - `isolate` on `primaries` is without effect, with a misleading reason, if every node is a primary.
 - A stuck node that heals after the last sweep, and a node that is not checked and then lost, give 2 where 0 may be possible.
+
+## Random schedules
+
+Every batch of fresh seeds under the stricter oracle:
+
+| Commit | Seeds | Violations |
+|---|---|---|
+| Before b008833d | 11,000 | 5 |
+| b008833d | 49,000 | 21 |
+| 2a96edc8, with the fixes of the plan's clock | 9,207 | 3 |
+
+Of the last 24, four were defects that are fixed, seven show known issues, and eleven were errors of the oracle. Two have no test: in seed 1044046 a stuck pause of the only worker leaves the sweep to `heal`, and seed 1033043 only exceeds the oracle's time limit.
 
 ## Weak checks
 

@@ -25,7 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PlanClockScenarioTest {
   private static final int DELAY_MILLIS = 7_000;
 
-  private enum DelayCause {
+  enum DelayCause {
     COORDINATOR_PARTITION,
     AGENT_HANG
   }
