@@ -32,6 +32,10 @@ final class HealTimes {
     }
   }
 
+  /**
+   * Requires a sample of the workload. The clock of a successor that only ends the run can be
+   * behind the workers' records.
+   */
   void addSample(MetricsSample sample) {
     lastSample = sample;
     convertTimes(sample);

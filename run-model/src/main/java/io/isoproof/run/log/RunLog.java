@@ -152,9 +152,9 @@ public final class RunLog {
       }
       case MetricsSample sample -> {
         samples.add(sample);
-        healTimes.addSample(sample);
         progressTimeMillis = sample.timeMillis();
         if (getLastPhase() == RunPhase.RUNNING) {
+          healTimes.addSample(sample);
           workloadMillis = sample.elapsedMillis();
         }
       }
@@ -354,7 +354,7 @@ public final class RunLog {
 
   /**
    * Returns the time from the workload's start to a fault's heal. Empty if the fault is not healed,
-   * or if the coordinator that healed it logged no sample.
+   * or if the coordinator that healed it logged no sample of the workload.
    */
   public Optional<Long> findHealElapsedMillis(int faultId) {
     return healTimes.findElapsedMillis(faultId);

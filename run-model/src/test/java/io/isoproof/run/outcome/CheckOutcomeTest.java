@@ -28,6 +28,7 @@ import io.isoproof.run.log.MachineRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
@@ -308,8 +309,9 @@ class CheckOutcomeTest {
   }
 
   /** The successor's wall clock is {@code offsetMillis} ahead. It heals before its first sample. */
-  private static LoggedRun createRunWithTakeover(long healedMillis, long offsetMillis) {
-    LoggedRun run = createRunWithPause(0, 0);
+  private static LoggedRun createRunWithTakeover(
+      long healedMillis, long offsetMillis, RunPhase phase) {
+    LoggedRun run = createRunWithPause(0, 44_000);
     var log = run.createLog();
     var start = log.findRunStart().orElseThrow();
     MetricsSample last = log.getSamples().getLast();
@@ -322,6 +324,7 @@ class CheckOutcomeTest {
                 start.configuration(),
                 start.placement(),
                 List.of()))
+        .addRecord(new ControlRecord.PhaseStarted(offsetMillis, phase, null))
         .addRecord(log.getFaults().getFirst().toHealed(healedMillis + offsetMillis))
         .addRecord(
             new MetricsSample(
@@ -336,14 +339,21 @@ class CheckOutcomeTest {
                 last.recordingLatency(),
                 List.of(),
                 List.of(),
-                last.clusters()));
+                last.clusters()))
+        .addRecord(new ControlRecord.PhaseStarted(offsetMillis, RunPhase.SWEEPING, null));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {-60_000, 0, 60_000})
   void wallClockOfASuccessorDoesNotChangeWhatAFaultExcuses(long offsetMillis) {
-    verifyPass(createRunWithTakeover(44_000, offsetMillis));
-    verifyOutcome(createRunWithTakeover(5_000, offsetMillis), 2, "stopped committing");
+    verifyPass(createRunWithTakeover(44_000, offsetMillis, RunPhase.RUNNING));
+    verifyOutcome(
+        createRunWithTakeover(5_000, offsetMillis, RunPhase.RUNNING), 2, "stopped committing");
+  }
+
+  @Test
+  void successorThatOnlyEndsTheRunDoesNotShortenAFault() {
+    verifyPass(createRunWithTakeover(5_000, 0, RunPhase.HEALING));
   }
 
   @Test
