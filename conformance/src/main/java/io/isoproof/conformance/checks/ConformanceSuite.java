@@ -50,7 +50,7 @@ public record ConformanceSuite(
         }
         runCheck("run-isolation", () -> lifecycle.checkRunIsolation(lists));
       }
-      runCheck("tear-down", lifecycle::checkTearDown);
+      runCheck("tear-down", () -> lifecycle.checkTearDown(startupTimeout));
     }
   }
 

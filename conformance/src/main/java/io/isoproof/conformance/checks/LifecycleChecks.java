@@ -5,6 +5,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.conformance.proxy.LoopbackPorts;
+import java.time.Duration;
 import java.util.List;
 
 /** Checks of the methods that a coordinator calls. Each returns its evidence. */
@@ -108,8 +109,8 @@ record LifecycleChecks(
     return "a second run neither reads nor deletes this run's data";
   }
 
-  String checkTearDown() throws Exception {
-    calls.runWithRetries(database::tearDown);
+  String checkTearDown(Duration timeout) throws Exception {
+    calls.runWithRetries(timeout, database::tearDown);
     return "tearDown succeeds";
   }
 }

@@ -36,10 +36,14 @@ public record PluginCalls(
 
   /** Repeats {@code call} until it returns. After the timeout, throws its latest exception. */
   <T> T callWithRetries(Callable<T> call) throws Exception {
+    return callWithRetries(retryTimeout, call);
+  }
+
+  private <T> T callWithRetries(Duration attemptTimeout, Callable<T> call) throws Exception {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     while (true) {
       try {
-        return callWithTimeout(retryTimeout, call);
+        return callWithTimeout(attemptTimeout, call);
       } catch (Exception e) {
         // An ExecutionException wraps an Error, such as that of a missing class.
         if (e instanceof ExecutionException || System.nanoTime() - deadlineNanos > 0) {
@@ -51,7 +55,12 @@ public record PluginCalls(
   }
 
   void runWithRetries(Action action) throws Exception {
+    runWithRetries(retryTimeout, action);
+  }
+
+  void runWithRetries(Duration attemptTimeout, Action action) throws Exception {
     callWithRetries(
+        attemptTimeout,
         () -> {
           action.run();
           return true;

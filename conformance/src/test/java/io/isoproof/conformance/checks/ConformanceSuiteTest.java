@@ -18,7 +18,7 @@ class ConformanceSuiteTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "ADDRESS_DISCOVERY"})
+      names = {"NONE", "SLOW_TEAR_DOWN", "ADDRESS_DISCOVERY"})
   void failsExactlyTheChecksOfAPlantedDefect(PluginDefect defect) throws IOException {
     List<ConformanceResult> results = runChecks(defect);
 
@@ -39,6 +39,12 @@ class ConformanceSuiteTest {
                 .flatMap(defect -> Stream.of(defect.failingChecks.split(" ", -1)))
                 .filter(name -> !name.isEmpty())
                 .toList());
+  }
+
+  @Test
+  void passesATearDownThatOutlastsTheRetryTimeout() throws IOException {
+    assertThat(selectNames(runChecks(PluginDefect.SLOW_TEAR_DOWN), Status.PASS))
+        .contains("tear-down");
   }
 
   @Test

@@ -62,7 +62,10 @@ record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugi
       }
 
       @Override
-      public void tearDown() throws IOException {
+      public void tearDown() throws IOException, InterruptedException {
+        if (defect == PluginDefect.SLOW_TEAR_DOWN && cluster.runId().equals("run_12")) {
+          Thread.sleep(Duration.ofSeconds(6));
+        }
         if (defect == PluginDefect.FAILING_TEAR_DOWN) {
           throw new IOException("permission denied");
         }

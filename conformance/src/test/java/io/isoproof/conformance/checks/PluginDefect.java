@@ -3,6 +3,8 @@ package io.isoproof.conformance.checks;
 /** A defect to plant in {@link ListPlugin}, and the checks that must fail because of it. */
 enum PluginDefect {
   NONE(""),
+  /** No violation: the transaction timeout does not apply to {@code tearDown}. */
+  SLOW_TEAR_DOWN(""),
   TIMEOUT_AS_FAILURE("timeout late-commit"),
   CONNECTION_LOSS_AS_FAILURE("connection-loss"),
   ABSENCE_AFTER_TIMEOUT_AS_FAILURE("late-commit"),
