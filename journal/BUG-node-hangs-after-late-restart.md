@@ -10,4 +10,4 @@
 
 **Test.** `SweepEvidenceScenarioTest.nodeThatIsRestartedAfterItsSweepMustBecomeReady` and `nodeThatIsRestartedDuringItsSweepHasTheRecoveryTimeoutFromThenOn`.
 
-**Open.** `--leave-db-running` skips the final stop, so such a node still passes: `SweepEvidenceScenarioTest.nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning` is expected to fail. With `node-exits: false`, the test file has turned off the check that judges it.
+`--leave-db-running` skips the final stop, so such a node still passed there. `RunPhases` now waits for the restarts in that case too: `SweepEvidenceScenarioTest.nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning`. With `node-exits: false`, the test file has turned off the check that judges it.

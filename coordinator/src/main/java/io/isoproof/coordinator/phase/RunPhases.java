@@ -92,10 +92,12 @@ final class RunPhases {
     }
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     HealthSection health = context.getConfiguration().health();
-    if ((health.nodeExits() || !health.logPatterns().isEmpty())
-        && !context.getConfiguration().database().leaveRunning()
-        && !sweepPrevented) {
-      stopNodes();
+    if ((health.nodeExits() || !health.logPatterns().isEmpty()) && !sweepPrevented) {
+      if (context.getConfiguration().database().leaveRunning()) {
+        supervisors.nodes().awaitRestarts(this::isNodeStuck);
+      } else {
+        stopNodes();
+      }
     }
     supervisors.nodes().awaitLastReports();
     supervisors.logs().finishReading(supervisors::isNodeExempt, supervisors.nodes()::isStopPending);
@@ -109,10 +111,14 @@ final class RunPhases {
   private void stopNodes() {
     context.log().appendRecord(new ControlRecord.FinalStopStarted(context.getWallTimeMillis()));
     if (phases.awaitDurableLog()) {
-      supervisors.nodes().stopNodes(node -> supervisors.getExemptNodes().isStuck(node));
+      supervisors.nodes().stopNodes(this::isNodeStuck);
     } else {
       sweepPrevented = true; // A successor that lacks the record would sweep the stopped nodes.
     }
+  }
+
+  private boolean isNodeStuck(String nodeName) {
+    return supervisors.getExemptNodes().isStuck(nodeName);
   }
 
   RunStatus createStatus(@Nullable RunOutcome outcome) {

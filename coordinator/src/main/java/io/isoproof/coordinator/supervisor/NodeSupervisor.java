@@ -102,8 +102,7 @@ public final class NodeSupervisor {
    */
   public void stopNodes(Predicate<String> isNodeStuck) {
     finalStopStarted = true;
-    observer.awaitReports();
-    awaitRestarts(isNodeStuck);
+    awaitRestarts(isNodeStuck); // A server may exit abnormally if a signal interrupts its start.
     observer.expectStops();
     stopped = true;
     nodesByName.values().forEach(ManagedNode::reconcileNode);
@@ -124,10 +123,13 @@ public final class NodeSupervisor {
   }
 
   /**
-   * A server may exit abnormally if a signal interrupts its start. One that does not finish it has
+   * Waits for restarted nodes to become ready. One that exceeds {@code timeouts.recovery} has
    * failed, although its cluster's sweep may have ended before the restart.
+   *
+   * @param isNodeStuck as for {@link #stopNodes}
    */
-  private void awaitRestarts(Predicate<String> isNodeStuck) {
+  public void awaitRestarts(Predicate<String> isNodeStuck) {
+    observer.awaitReports();
     long startMillis = context.getClockMillis();
     Duration timeout = context.getTimeouts().recovery();
     Predicate<ManagedNode> isOverdue =

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing but a node's own later read clears what the sweep has seen there. */
 class SweepEvidenceScenarioTest extends SweepScenario {
@@ -262,9 +261,6 @@ class SweepEvidenceScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the final stop waits for a restarted node",
-      withExceptions = AssertionError.class)
   void nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning() {
     fleet.addMachines("shared-", 3, Role.NODE);
     ObjectNode configuration =
