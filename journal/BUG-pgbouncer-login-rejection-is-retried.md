@@ -1,11 +1,11 @@
-# A wrong password through PgBouncer gives 2 instead of 254 (open)
+# A wrong password through PgBouncer gave 2 instead of 254
 
 **Found by** an independent tester of the plugins.
 
-**How it shows.** The run waits for `timeouts.startup` and exits with 2. Without the pooler, it exits with 254.
+**How it showed.** The run waited for `timeouts.startup` and exited with 2. Without the pooler, it exited with 254.
 
-**Cause.** `PostgreSqlDialect.isLoginRejection` accepts SQLSTATE class 28 and 3D000. PgBouncer 1.18 answers a wrong password with 08P01, and "password authentication failed" under md5 or "SASL authentication failed" under SCRAM.
+**Cause.** `PostgreSqlDialect.isLoginRejection` accepted only SQLSTATE class 28 and 3D000. PgBouncer 1.18 answers a wrong password with 08P01, and "password authentication failed" under md5 or "SASL authentication failed" under SCRAM.
 
-**Fix.** None yet. 08P01 means any protocol violation, so a fix has to match the message too.
+**Fix.** 08P01 is a login rejection if its message has "authentication failed", "no such user" or "no such database". PgBouncer's transient errors have the same SQLSTATE, and are still retried.
 
-**Test.** `PostgreSqlPluginTest.wrongPasswordThroughPgBouncerIsALoginRejection`, expected to fail.
+**Test.** `PostgreSqlPluginTest.wrongPasswordThroughPgBouncerIsALoginRejection` and `otherPgBouncerErrorsAreClassifiedByMessage`.

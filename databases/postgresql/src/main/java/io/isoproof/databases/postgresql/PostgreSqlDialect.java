@@ -25,6 +25,11 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   private static final String INVALID_AUTHORIZATION_CLASS = "28";
   private static final String INVALID_CATALOG_NAME = "3D000";
   private static final String READ_ONLY_SQL_TRANSACTION = "25006";
+  private static final String PROTOCOL_VIOLATION = "08P01";
+
+  /** PgBouncer gives all of its errors {@link #PROTOCOL_VIOLATION}, the transient ones too. */
+  private static final Pattern POOLER_LOGIN_REJECTION =
+      Pattern.compile("authentication failed|no such database|no such user");
 
   /** A replica's reply to SERIALIZABLE. */
   private static final String FEATURE_NOT_SUPPORTED = "0A000";
@@ -140,7 +145,9 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   @Override
   public boolean isLoginRejection(SQLException error) {
     return getState(error).startsWith(INVALID_AUTHORIZATION_CLASS)
-        || getState(error).equals(INVALID_CATALOG_NAME);
+        || getState(error).equals(INVALID_CATALOG_NAME)
+        || (getState(error).equals(PROTOCOL_VIOLATION)
+            && POOLER_LOGIN_REJECTION.matcher(String.valueOf(error.getMessage())).find());
   }
 
   @Override

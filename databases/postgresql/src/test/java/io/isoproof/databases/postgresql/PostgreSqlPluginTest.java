@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgreSqlPluginTest {
   @ParameterizedTest
@@ -52,14 +51,25 @@ class PostgreSqlPluginTest {
 
   /** The errors are those of PgBouncer 1.18 with {@code auth_type} md5 and scram-sha-256. */
   @Test
-  @ExpectedToFail(
-      value = "only SQLSTATE class 28 and 3D000 count",
-      withExceptions = AssertionError.class)
   void wrongPasswordThroughPgBouncerIsALoginRejection() {
     var dialect = new PostgreSqlDialect(new Cluster("run", List.of(), Map.of()));
 
     assertThat(
             List.of("FATAL: password authentication failed", "FATAL: SASL authentication failed"))
         .allMatch(message -> dialect.isLoginRejection(new SQLException(message, "08P01")));
+  }
+
+  @Test
+  void otherPgBouncerErrorsAreClassifiedByMessage() {
+    var dialect = new PostgreSqlDialect(new Cluster("run", List.of(), Map.of()));
+
+    assertThat(
+            List.of(
+                "FATAL: no such database: test",
+                "FATAL: pgbouncer cannot connect to server",
+                "FATAL: no more connections allowed (max_client_conn)",
+                "FATAL: client_login_timeout (server down)"))
+        .filteredOn(message -> dialect.isLoginRejection(new SQLException(message, "08P01")))
+        .containsExactly("FATAL: no such database: test");
   }
 }
