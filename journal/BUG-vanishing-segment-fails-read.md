@@ -8,6 +8,8 @@
 
 **Fix.** A reader follows the rename; every section still has its checksum. `export` reports a failed read as `check` does. `membership` is read before the scan.
 
-**Remaining limit.** A segment that is deleted or corrupted after its rows were read still ends the command with 254, and a second attempt succeeds. Other copies order the rows differently, and keeping the first order would cost memory for each batch. `readsTheSameRowsFromOtherCopiesAfterTheSegmentIsDeleted` is expected to fail.
+A history also maps its segment files, up to 16,384 in a process, and reads a mapping only if its file has been deleted. That needs no file descriptor and no resident memory.
 
-**Test.** `RunHistoryTest.readsTheSameRowsAfterARecorderHasRenamedTheSegmentAsDamaged` and `findsNoGapIfRecordersStoreBatchesDuringTheScan`.
+**Remaining limit.** A segment that is overwritten or truncated after its rows were read, or is deleted and beyond that count, still ends the command with 254. A second attempt succeeds. Other copies order the rows differently, and keeping the first order would cost memory for each batch. `readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten` is expected to fail.
+
+**Test.** `RunHistoryTest.readsTheSameRowsAfterARecorderHasRenamedTheSegmentAsDamaged`, `readsTheSameRowsAfterTheSegmentIsDeleted` and `findsNoGapIfRecordersStoreBatchesDuringTheScan`.

@@ -8,11 +8,13 @@ import io.isoproof.history.segment.Segment;
 import io.isoproof.history.storage.ImportMetadata;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.history.storage.Seal;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class RunHistory extends BlockHistory {
 
   private static final int SPILL_TIMEOUT_FACTOR = 12;
 
+  /** Limits all histories of this process to a quarter of Linux's default vm.max_map_count. */
+  private static final Semaphore MAPPING_PERMITS = new Semaphore(16_384);
+
   private static final Gap UNPROVEN_END =
       new Gap(
           "all streams",
@@ -50,6 +55,8 @@ public final class RunHistory extends BlockHistory {
   private final Duration stallTimeout;
 
   private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
+  private final Arena retainedFiles = Arena.ofShared();
+  private int retainedFileCount;
   private long lastProgressNanos = System.nanoTime();
   private boolean sealSeen;
   private @Nullable Seal finalSeal;
@@ -164,6 +171,15 @@ public final class RunHistory extends BlockHistory {
   }
 
   @Override
+  public void close() {
+    super.close();
+    if (retainedFiles.scope().isAlive()) {
+      retainedFiles.close();
+      MAPPING_PERMITS.release(retainedFileCount);
+    }
+  }
+
+  @Override
   Stream<ControlRecord> streamControlRecords() {
     return blocks.getPlannedBlocks().parallelStream()
         .flatMap(block -> block.readSection(Segment::readControlRecords).stream());
@@ -212,6 +228,13 @@ public final class RunHistory extends BlockHistory {
   }
 
   private List<StoredBlock> createBlocks(List<Segment> segments) {
+    // Other copies order the rows differently, so they cannot replace a file that has been read.
+    for (Segment segment : segments) {
+      if (MAPPING_PERMITS.tryAcquire()) {
+        retainedFileCount++;
+        segment.retainFile(retainedFiles);
+      }
+    }
     return segments.stream().map(segment -> new StoredBlock(segment, this::repairSegment)).toList();
   }
 

@@ -9,14 +9,11 @@ import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.codec.ColumnReader;
-import io.isoproof.history.storage.RunLayout;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.io.File;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -125,26 +122,13 @@ public final class Segment {
 
   /** Opens a segment file. No file descriptor stays open between reads. */
   public static Segment ofFile(Path path) throws IOException {
-    SegmentBytes bytes =
-        (offset, target, length) -> {
-          try (RandomAccessFile file = openFile(path)) {
-            file.seek(offset);
-            file.readFully(target, 0, length);
-          }
-        };
-    return new Segment(path.toString(), bytes, Files.size(path));
+    return new Segment(path.toString(), new SegmentFile(path), Files.size(path));
   }
 
-  /** A running recorder may rename the file as damaged. Its intact sections are still valid. */
-  private static RandomAccessFile openFile(Path path) throws FileNotFoundException {
-    try {
-      return new RandomAccessFile(path.toFile(), "r");
-    } catch (FileNotFoundException exception) {
-      File renamed = new File(path + RunLayout.DAMAGED_SUFFIX);
-      if (!renamed.exists()) {
-        throw exception;
-      }
-      return new RandomAccessFile(renamed, "r");
+  /** Keeps a segment file readable after its deletion, if possible, until {@code arena} closes. */
+  public void retainFile(Arena arena) {
+    if (bytes instanceof SegmentFile file) {
+      file.retainContents(arena);
     }
   }
 

@@ -137,7 +137,7 @@ class RunHistoryTest {
 
     try (RunHistory history = RunHistory.open(directory)) {
       history.readBlock(0, new TransactionBlock());
-      Files.delete(RunFiles.listDataFiles(copy).getFirst());
+      Files.write(RunFiles.listDataFiles(copy).getFirst(), new byte[0]);
 
       assertThatThrownBy(() -> history.readTransactions(0))
           .isInstanceOf(UncheckedIOException.class)
@@ -160,13 +160,27 @@ class RunHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("other copies order the rows differently, and the first order is not kept")
-  void readsTheSameRowsFromOtherCopiesAfterTheSegmentIsDeleted() throws IOException {
+  void readsTheSameRowsAfterTheSegmentIsDeleted() throws IOException {
     Path copy = RunFiles.writeSealedRun(directory, batches, 1).getFirst();
 
     try (RunHistory history = RunHistory.open(directory)) {
       List<TimedRow> expectedRows = TimedRow.readRows(history);
       Files.delete(RunFiles.listDataFiles(copy).getFirst());
+
+      assertThat(TimedRow.readRows(history)).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "other copies order the rows differently, and the first order is not kept",
+      withExceptions = UncheckedIOException.class)
+  void readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten() throws IOException {
+    Path copy = RunFiles.writeSealedRun(directory, batches, 1).getFirst();
+
+    try (RunHistory history = RunHistory.open(directory)) {
+      List<TimedRow> expectedRows = TimedRow.readRows(history);
+      Files.write(RunFiles.listDataFiles(copy).getFirst(), new byte[0]);
 
       assertThat(TimedRow.readRows(history)).isEqualTo(expectedRows);
     }
