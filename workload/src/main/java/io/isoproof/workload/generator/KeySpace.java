@@ -27,6 +27,7 @@ public final class KeySpace {
   private final double[] cumulativeWeights;
   private final long[] lifetimes;
   private final long rotationPeriod;
+  private final double maxExpectedLength;
 
   /** Creates the key space of a run with one cluster. */
   public KeySpace(WorkloadOptions options, int totalWorkerCount) {
@@ -60,6 +61,16 @@ public final class KeySpace {
         lifetimes,
         slot -> clampLifetime(invocationsPerKey * totalWeight / weights[slot], totalWorkerCount));
     rotationPeriod = clampLifetime(invocationsPerKey * slotCount, totalWorkerCount);
+    double maxShare = Arrays.stream(weights).max().orElseThrow() / totalWeight;
+    maxExpectedLength =
+        Math.max(
+            options.appendsPerKey(),
+            maxShare * appendsPerInvocation * totalWorkerCount / clusterCount);
+  }
+
+  /** Returns the greatest expected number of append attempts for a key of any slot. */
+  double getMaxExpectedLength() {
+    return maxExpectedLength;
   }
 
   public int getSlotCount() {

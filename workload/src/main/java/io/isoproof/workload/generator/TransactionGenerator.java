@@ -1,16 +1,22 @@
 package io.isoproof.workload.generator;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.history.batch.Batch;
 import io.isoproof.workload.WorkloadOptions;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Generates one stream's random transactions. Thread-safe: a process's workers share it. */
 public final class TransactionGenerator {
+  /** The limit for a transaction's reads. It leaves a quarter of a batch for its other events. */
+  public static final int MAX_TOTAL_ELEMENT_COUNT = Batch.MAX_PAYLOAD_BYTES / 4 * 3 / Long.BYTES;
+
   private final WorkloadOptions options;
   private final KeySpace keySpace;
   private final int streamId;
+  private final int maxReadCount;
 
   /** The highest generation of each slot to which this stream appended. */
   private final long[] generations;
@@ -25,6 +31,9 @@ public final class TransactionGenerator {
     this.options = options;
     this.keySpace = keySpace;
     this.streamId = streamId;
+    // Workers with an outdated invocation total make a list longer than expected.
+    maxReadCount =
+        (int) Math.max(1, MAX_TOTAL_ELEMENT_COUNT / (2 * keySpace.getMaxExpectedLength()));
     generations = new long[keySpace.getSlotCount()];
     appendCounts = new long[keySpace.getSlotCount()];
   }
@@ -39,11 +48,15 @@ public final class TransactionGenerator {
     MicroOperation[] operations =
         new MicroOperation
             [random.nextInt(options.minOperationCount(), options.maxOperationCount() + 1)];
+    int readCount = 0;
     for (int index = 0; index < operations.length; index++) {
       operations[index] =
           random.nextDouble() < options.readFraction()
               ? generateRead(random, invocationTotal)
               : generateAppend(random, invocationTotal);
+      if (operations[index] instanceof MicroOperation.Read && ++readCount > maxReadCount) {
+        return List.of(Arrays.copyOf(operations, index));
+      }
     }
     return List.of(operations);
   }

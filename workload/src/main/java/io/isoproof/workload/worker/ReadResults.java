@@ -1,15 +1,14 @@
 package io.isoproof.workload.worker;
 
+import static io.isoproof.workload.generator.TransactionGenerator.MAX_TOTAL_ELEMENT_COUNT;
+
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
-import io.isoproof.history.batch.Batch;
 import java.util.Arrays;
 import java.util.Optional;
 
 /** Prepares the lists that a committed transaction read for recording. */
 final class ReadResults {
-  /** Leaves a quarter of a batch for its other events. */
-  private static final int MAX_TOTAL_ELEMENT_COUNT = Batch.MAX_PAYLOAD_BYTES / 4 * 3 / Long.BYTES;
 
   private ReadResults() {}
 

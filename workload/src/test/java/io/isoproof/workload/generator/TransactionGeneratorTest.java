@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class TransactionGeneratorTest {
@@ -43,6 +46,29 @@ class TransactionGeneratorTest {
 
     long keyCount = appends.stream().mapToLong(MicroOperation::key).distinct().count();
     assertThat((double) appends.size() / keyCount).isBetween(31.0, 33.0);
+  }
+
+  /** With many workers, a key gets more than {@code appendsPerKey} appends. */
+  @ParameterizedTest
+  @CsvSource({"10000, 2", "32, 64"})
+  void readsOfACorrectDatabaseFitIntoABatch(int appendsPerKey, int workerCount) {
+    WorkloadOptions options =
+        new WorkloadOptions(
+            1_000, 1_000, 0.5, 1, KeyDistribution.ZIPF, 0.8, appendsPerKey, 2, 1_000);
+    var generator = new TransactionGenerator(options, new KeySpace(options, workerCount), 0);
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Long, Integer> lengthByKey = new HashMap<>();
+    for (long total = 0; total < 200; total++) {
+      int elementCount = 0;
+      for (MicroOperation operation : generator.generateOperations(random, total)) {
+        if (operation instanceof MicroOperation.Append) {
+          lengthByKey.merge(operation.key(), 1, Integer::sum);
+        } else {
+          elementCount += lengthByKey.getOrDefault(operation.key(), 0);
+        }
+      }
+      assertThat(elementCount).isLessThanOrEqualTo(TransactionGenerator.MAX_TOTAL_ELEMENT_COUNT);
+    }
   }
 
   @Test
