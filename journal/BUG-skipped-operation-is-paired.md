@@ -8,4 +8,6 @@
 
 **Fix.** An operation without a value whose `:f` is not `:txn` pairs only with one of the same `:f`, and its invocation displaces no open transaction. It needs no `:time` under `--clock-skew`.
 
+**No G1a is hidden.** A `:fail` ends its transaction if it has the invocation's `:f`, `:txn`, no `:f`, or micro-operations. Any other is the operation above, which says nothing about the transaction. That stays indeterminate if its process ends there, and is a gap if the process invokes again.
+
 **Test.** `JepsenPairingTest.skippedOperationChangesNothingAtAnyLine`.

@@ -14,6 +14,14 @@
 | Order them by rank, search, and reverse an edge on each cycle | Backtracking is exponential at worst. Within a budget, a correct database with many timeouts, whose ranks say little, would be `unknown` |
 | For each pair, search for paths that rule out both orders | Sound, but it needs a window to stay linear, and misses violations that involve several pairs |
 
-Only pairs within one strongly connected component of the full graph can matter. An exact search in each such component is the next thing to try. The checker has no pass that computes components.
+**An exact decision is NP-complete.** Snapshot isolation holds if the start and commit events have an acyclic order. Two transactions that append to one key must not overlap, so such a pair is a choice between two edges, each from one's commit to the other's start. A read that misses an append is an edge from the reader's start to the writer's commit. So one fresh key links any choice to any other, and the history is valid if one choice of each pair can be taken without a cycle of links. That encodes SAT:
+
+- Each occurrence of a literal is a pair, whose choices are *true* and *false*.
+- The *false* choices of each clause are linked in a cycle, so one of its literals must be true.
+- The *true* choices of complementary literals are linked in both directions, so at most one is taken.
+
+The history has quadratic size, and is valid exactly if the formula is satisfiable. For one satisfiable and one unsatisfiable formula of 8 literals, each of the 256 orders was revealed by a final read and checked: the valid ones were exactly the predicted 16 and 0. Without that read, both histories pass.
+
+Unless P = NP, every checker therefore passes some such violations, gives `unknown` for some correct histories, or takes more than polynomial time. Searching each strongly connected component separately does not help, because the reduction needs only one. The case of a single pair, as in the test, is polynomial, but `invalid` needs a proof with a case distinction, which neither verifier has. A final read of every key avoids the problem.
 
 **Test.** `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass`, which is expected to fail.
