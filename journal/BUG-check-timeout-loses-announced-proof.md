@@ -1,11 +1,13 @@
-# An expired `timeouts.check` loses an announced proof (open)
+# An expired `timeouts.check` lost an announced proof
 
 **Found by** an independent tester of faults, in two of two runs. The simulator then reproduced it.
 
-**How it shows.** A run prints "anomaly proven", its final check outlasts `timeouts.check`, and it exits with 2 and no proof. If the check of `heal` times out too, `heal` says "The history is not sealed", although it is. `isoproof check` gives `invalid`.
+**How it showed.** A run printed "anomaly proven", its final check outlasted `timeouts.check`, and it exited with 2 and no proof. If the check of `heal` timed out too, `heal` said "The history is not sealed", although it was. `isoproof check` gave `invalid`.
 
-**Cause.** Only the final check writes proofs. Without its result, `VerdictPhase` returns an outcome that names no complete recorder, which `RunOutcome.lacksSealedHistory` takes for a missing seal.
+**Cause.** Only the final check wrote proofs. Without its result, `VerdictPhase` returned an outcome that named no complete recorder, which `RunOutcome.lacksSealedHistory` took for a missing seal.
 
-**Fix.** None yet. A live checker would have to write each proof when it announces it, and the outcome would have to tell a missing result from a missing seal.
+**Fix.** A live checker writes `proofs/TYPE-announced.json` before it announces a type. If no checker finishes, and a recorder has the whole sealed history, the coordinator fetches those files and the run is `invalid`. The next report with proofs deletes them. An outcome without a result names its complete recorders, and `RunOutcome.needsHeal` tells that `heal` must repeat its check.
 
-**Test.** `UnreportedProofScenarioTest.announcedAnomalyIsInvalidAfterTheCheckTimeout` and `sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout`, both expected to fail.
+**Cost.** Such a run has no `results.json` or `report.html` until `isoproof check` writes them.
+
+**Test.** `UnreportedProofScenarioTest.announcedAnomalyIsInvalidAfterTheCheckTimeout`, `sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout` and `healRepeatsACheckThatTimedOut`, `RootCoordinatorTest.cellWithoutResultsDeliversItsAnnouncedProof`, and `CheckTimeoutTest`.

@@ -73,7 +73,10 @@ final class FollowCommand implements Callable<Integer> {
     while (true) {
       printMessage(
           new CheckerMessage.Progress(
-              follower.getAnalyzedCount(), follower.isCutOff(), follower.listAnomalyTypes()));
+              follower.getAnalyzedCount(),
+              follower.isCutOff(),
+              follower.listAnomalyTypes(),
+              follower.isProofWritten()));
       LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());
     }
   }

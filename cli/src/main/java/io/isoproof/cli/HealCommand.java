@@ -75,8 +75,7 @@ final class HealCommand implements Callable<Integer> {
     if (!manifest.usesFleet()) {
       LocalAgent.killOrphanedAgent(files.directory());
     }
-    boolean finishesRun =
-        !cleanUpOnly && manifest.placement() != null && files.lacksSealedHistory();
+    boolean finishesRun = !cleanUpOnly && manifest.placement() != null && files.needsHeal();
     Map<String, String> localOptions = restoreLocalOptions(manifest, finishesRun);
     int finishExitCode = finishesRun ? finishRun(files, localOptions) : 0;
     List<String> problems =

@@ -18,11 +18,13 @@ import io.isoproof.proof.Proof;
 import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.CheckReport;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -67,6 +69,7 @@ final class RunFollower {
   private @Nullable CheckerMessage lastAnswer;
   private long lastQueryId;
   private volatile long analyzedCount;
+  private volatile boolean proofWritten;
   private volatile long readProgressNanos;
   private volatile @Nullable FinishCheck lastFinishRequest;
   private int warmUpCount;
@@ -94,6 +97,10 @@ final class RunFollower {
 
   List<String> listAnomalyTypes() {
     return provenTypes.stream().map(AnomalyType::toString).toList();
+  }
+
+  boolean isProofWritten() {
+    return proofWritten;
   }
 
   boolean isCutOff() {
@@ -262,6 +269,7 @@ final class RunFollower {
             report.outcome().kind(),
             text.toString(),
             directory.toString(),
+            request.sealedLengths() != null,
             result.gaps().size(),
             true,
             request.unacknowledgedRecords().size());
@@ -269,8 +277,15 @@ final class RunFollower {
   }
 
   private void announceAnomaly(Proof proof) {
-    if (provenTypes.add(proof.type())) {
-      output.accept(new CheckerMessage.AnomalyProven(proof.type().toString()));
+    if (!provenTypes.contains(proof.type())) {
+      try {
+        ReportDirectory.writeAnnouncedProof(proof, directory);
+        proofWritten = true;
+      } catch (IOException e) {
+        System.err.println("cannot write the proof of " + proof.type() + ": " + e);
+      }
+      provenTypes.add(proof.type());
+      output.accept(new CheckerMessage.AnomalyProven(proof.type().toString(), proofWritten));
     }
   }
 }

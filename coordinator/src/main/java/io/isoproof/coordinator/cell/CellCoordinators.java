@@ -178,8 +178,7 @@ final class CellCoordinators {
         (coordinator.equals(lastResumed) && coordinator.hasNewStatus())
             || (!resumesUnsealedRun
                 && coordinator.findStatus().orElseThrow().epoch() >= highestEpoch);
-    return outcome.kind() == RunOutcome.Kind.BAD_INPUT
-        || (outcome.lacksSealedHistory() && isLatest);
+    return outcome.kind() == RunOutcome.Kind.BAD_INPUT || (outcome.needsHeal() && isLatest);
   }
 
   private void startNewCell() {

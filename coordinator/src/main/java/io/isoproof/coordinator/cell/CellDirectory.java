@@ -7,6 +7,7 @@ import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
+import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.run.config.CellConfiguration;
 import io.isoproof.run.config.LocalSettings;
@@ -22,6 +23,7 @@ import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +188,13 @@ final class CellDirectory {
         if (Files.exists(staging.resolve(path))) {
           Files.move(staging.resolve(path), files.directory().resolve(path));
         }
+      }
+    } else {
+      // A check that did not finish leaves only the proofs that it announced.
+      for (Path proof : DurableFiles.listDirectory(staging.resolve(ProofFile.DIRECTORY))) {
+        Path directory = Files.createDirectories(files.directory().resolve(ProofFile.DIRECTORY));
+        Files.move(
+            proof, directory.resolve(proof.getFileName()), StandardCopyOption.REPLACE_EXISTING);
       }
     }
     DurableFiles.deleteRecursively(staging);

@@ -157,7 +157,7 @@ final class CellFollower {
                   return outcome.kind() == RunOutcome.Kind.BAD_INPUT
                       ? coordinator.findStatus().orElseThrow().epoch() > 0
                           || !coordinators.hasLiveCoordinator()
-                      : coordinator.hasResults() && !outcome.lacksSealedHistory();
+                      : coordinator.hasResults() && !outcome.needsHeal();
                 })
             .findFirst();
     source.ifPresent(
@@ -178,7 +178,8 @@ final class CellFollower {
                 .replace(
                     coordinator.findDirectory().orElseThrow(),
                     directory.getFiles().directory().toString()),
-            remote.completeRecorders());
+            remote.completeRecorders(),
+            remote.checkUnfinished());
     Consumer<Throwable> onFailure =
         error -> {
           transferPending = false;
@@ -220,7 +221,7 @@ final class CellFollower {
         .max(
             Comparator.comparing(
                     (RemoteCoordinator coordinator) ->
-                        !coordinator.findFinalOutcome().orElseThrow().lacksSealedHistory())
+                        !coordinator.findFinalOutcome().orElseThrow().needsHeal())
                 .thenComparing(RemoteCoordinator::hasResults)
                 .thenComparingInt(coordinator -> coordinator.findStatus().orElseThrow().epoch()))
         .ifPresentOrElse(

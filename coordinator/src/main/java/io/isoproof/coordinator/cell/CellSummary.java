@@ -77,7 +77,7 @@ public final class CellSummary {
     String keyword = results.path("outcome").asText();
     RunOutcome.Kind kind = RunOutcome.Kind.findByKeyword(keyword).orElse(RunOutcome.Kind.UNKNOWN);
     if (kind != RunOutcome.Kind.UNKNOWN
-        && (earlier == null || earlier.lacksSealedHistory())
+        && (earlier == null || earlier.needsHeal())
         && !run.isActive()) {
       String summary =
           "%1$s: %2$s\n  %3$s\nResults: %1$s\n"
@@ -97,7 +97,7 @@ public final class CellSummary {
       } catch (IOException _) {
         return List.of();
       }
-      if (outcome == null || outcome.lacksSealedHistory() || !result.hasResults()) {
+      if (outcome == null || outcome.needsHeal() || !result.hasResults()) {
         return List.of();
       }
       outcome

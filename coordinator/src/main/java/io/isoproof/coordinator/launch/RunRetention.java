@@ -71,7 +71,7 @@ public record RunRetention(RunFiles successor, Consumer<String> messageSink) {
   private static boolean isFinished(RunFiles run) throws IOException {
     return run.readStatus().map(RunStatus::classifyCompletion).orElse(null)
             == RunCompletion.FINISHED
-        && !run.lacksSealedHistory();
+        && !run.needsHeal();
   }
 
   /** On a fleet, the successor has stopped the nodes that {@code run} left running. */

@@ -23,51 +23,75 @@ record VerdictPhase(
   /** Leaves the history unsealed if {@code sweepPrevented}, unless an anomaly is proven. */
   RunOutcome finishRun(boolean sweepPrevented) {
     long sealStartMillis = context.getClockMillis();
+    boolean sealDeferred = sweepPrevented && !hasProvenAnomaly();
     Map<Integer, Long> sealedLengths =
-        context.log().getEpoch() > 0 ? sealHistory(sweepPrevented) : null;
+        context.log().getEpoch() > 0 ? sealHistory(sealDeferred) : null;
     timer.endPhase("seal");
     phases.setPhase(RunPhase.CHECKING);
-    Optional<CheckerMessage.CheckFinished> check =
-        supervisors
-            .checker()
-            .finishCheck(
-                sealedLengths,
-                context.host().getManifest().usesFleet() ? context.host().getRunDirectory() : null);
+    Optional<CheckerMessage.CheckFinished> check = finishCheck(sealedLengths);
+    if (sealDeferred && hasProvenAnomaly() && supervisors.recorders().hasMajority()) {
+      sealedLengths = sealHistory(/* deferred= */ false);
+      if (sealedLengths != null) {
+        supervisors.checker().restartCheckers();
+        check = finishCheck(sealedLengths);
+      }
+    }
     context.printMessage(
         "sealing and checking took "
             + Quantities.formatMillis(context.getClockMillis() - sealStartMillis));
     Path directory = context.host().getRunDirectory();
-    if (check.isEmpty()) {
-      return RunOutcome.createUnknown(
-          "No checker finished. Read its log, then run 'isoproof heal " + directory + "'.");
-    }
-    timer.endPhase("check");
-    timer.addToResults();
-    if (sealedLengths != null && check.get().kind() == RunOutcome.Kind.UNKNOWN) {
-      // Without a recorder that is known to have the seal, this outcome would ask for a heal.
-      context
-          .loop()
-          .runUntil(
-              () ->
-                  !supervisors
-                      .recorders()
-                      .listRecorders(RecorderSupervisor::hasWholeHistory)
-                      .isEmpty(),
-              context.getTimeouts().agent());
+    RunOutcome outcome;
+    if (check.isPresent()) {
+      timer.endPhase("check");
+      timer.addToResults();
+      outcome =
+          new RunOutcome(
+              check.get().kind(),
+              check.get().summary().replace(check.get().directory(), directory.toString()));
+    } else {
+      outcome =
+          RunOutcome.createUnknown(
+              "No checker finished. Read its log, then run 'isoproof heal " + directory + "'.");
     }
     return new RunOutcome(
-        check.get().kind(),
-        check.get().summary().replace(check.get().directory(), directory.toString()),
+        outcome.kind(),
+        outcome.summary(),
         // A seal can complete after its timeout. This result lacks it, so the run needs a heal.
-        sealedLengths == null
-            ? List.of()
-            : supervisors.recorders().listRecorders(RecorderSupervisor::hasWholeHistory).stream()
-                .map(Placement.Location::name)
-                .toList());
+        sealedLengths == null ? List.of() : awaitCompleteRecorders(outcome.kind()),
+        check.isEmpty());
+  }
+
+  private Optional<CheckerMessage.CheckFinished> finishCheck(
+      @Nullable Map<Integer, Long> sealedLengths) {
+    return supervisors
+        .checker()
+        .finishCheck(
+            sealedLengths,
+            context.host().getManifest().usesFleet() ? context.host().getRunDirectory() : null);
+  }
+
+  private boolean hasProvenAnomaly() {
+    return !supervisors.checker().listAnomalyTypes().isEmpty();
+  }
+
+  private List<String> awaitCompleteRecorders(RunOutcome.Kind kind) {
+    if (kind == RunOutcome.Kind.UNKNOWN) {
+      // Without a recorder that is known to have the seal, this outcome would count as unsealed.
+      context
+          .loop()
+          .runUntil(() -> !listCompleteRecorders().isEmpty(), context.getTimeouts().agent());
+    }
+    return listCompleteRecorders();
+  }
+
+  private List<String> listCompleteRecorders() {
+    return supervisors.recorders().listRecorders(RecorderSupervisor::hasWholeHistory).stream()
+        .map(Placement.Location::name)
+        .toList();
   }
 
   /** Returns the sealed stream lengths, or null if the history cannot be sealed. */
-  private @Nullable Map<Integer, Long> sealHistory(boolean sweepPrevented) {
+  private @Nullable Map<Integer, Long> sealHistory(boolean deferred) {
     supervisors.workers().stopProcesses();
     supervisors.sampler().stopSampling();
     phases.enterPhase(RunPhase.SEALING);
@@ -78,7 +102,7 @@ record VerdictPhase(
       context.printMessage("cannot seal the history: " + recorders.formatStates());
       return null;
     }
-    if (sweepPrevented && supervisors.checker().listAnomalyTypes().isEmpty()) {
+    if (deferred) {
       context.printMessage("the history stays unsealed, so that 'isoproof heal' can sweep it");
       phases.awaitDurableLog();
       return null;

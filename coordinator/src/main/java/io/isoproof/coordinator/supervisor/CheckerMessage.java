@@ -117,16 +117,19 @@ public sealed interface CheckerMessage {
    * @param analyzedCount the number of transactions that are analyzed
    * @param cutOff whether the checker does not hear from a majority of the recorders
    * @param anomalyTypes the types proven so far, for a coordinator that has taken over
+   * @param proofWritten whether {@code proofs/} on the checker's machine has a proof of one of them
    */
-  record Progress(long analyzedCount, boolean cutOff, List<String> anomalyTypes)
+  record Progress(
+      long analyzedCount, boolean cutOff, List<String> anomalyTypes, boolean proofWritten)
       implements CheckerMessage {}
 
-  /** Output: the first proof of an anomaly type. */
-  record AnomalyProven(String anomalyType) implements CheckerMessage {}
+  /** Output: the first proof of an anomaly type. See {@link Progress#proofWritten}. */
+  record AnomalyProven(String anomalyType, boolean proofWritten) implements CheckerMessage {}
 
   /**
    * Output: the results are written to {@code directory} on the checker's machine.
    *
+   * @param sealed whether the request had {@link FinishCheck#sealedLengths}
    * @param gapCount 0 only if the checker has read exactly the batches of the seal
    * @param filesWritten false if the files are missing or incomplete, as on a full disk
    * @param extraRecordCount how many {@link FinishCheck#unacknowledgedRecords} the results include
@@ -135,6 +138,7 @@ public sealed interface CheckerMessage {
       RunOutcome.Kind kind,
       String summary,
       String directory,
+      boolean sealed,
       int gapCount,
       boolean filesWritten,
       int extraRecordCount)
@@ -147,6 +151,7 @@ public sealed interface CheckerMessage {
               + "The results are incomplete (%1$s). To write them, run 'isoproof check %2$s --directory %2$s'.%n"
                   .formatted(reason, directory),
           directory,
+          sealed,
           gapCount,
           false,
           extraRecordCount);

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps two live checkers running, on different agents that allow the role. If none is available,
@@ -88,6 +89,17 @@ final class CheckerPool {
 
   void stopStarting() {
     remainingStartCount = 0;
+  }
+
+  /** Stops the reachable checkers and forgets their failures, so that new ones are started. */
+  void stopCheckers() {
+    CompletableFuture<Void> stops =
+        CompletableFuture.allOf(
+            listReadyAgents().stream()
+                .map(agent -> agent.sendRequest(new AgentRequest.StopProcess(NAME, Duration.ZERO)))
+                .toArray(CompletableFuture<?>[]::new));
+    context.loop().runUntil(stops::isDone, REQUEST_SILENCE_TIMEOUT);
+    checkersByAgent.clear();
   }
 
   void recordProgress(AgentSession agent, long analyzedCount, boolean cutOff) {

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.transport.Json;
 import java.nio.file.Path;
@@ -54,6 +55,7 @@ public final class CheckerSupervisor {
   private final Map<AgentSession, CheckerMessage.CheckFinished> resultsByAgent =
       new LinkedHashMap<>();
   private final Map<AgentSession, Integer> transferFailureCountByAgent = new HashMap<>();
+  private final Set<AgentSession> agentsWithProofFile = new LinkedHashSet<>();
   private @Nullable PendingQuery query;
 
   private record PendingQuery(
@@ -95,7 +97,10 @@ public final class CheckerSupervisor {
         .findFailureOnAllAgents(_ -> true, agent -> agent.findRepeatedFailure(NAME));
   }
 
-  private void recordAnomaly(String type) {
+  private void recordAnomaly(AgentSession agent, String type, boolean proofWritten) {
+    if (proofWritten) {
+      agentsWithProofFile.add(agent);
+    }
     if (anomalyTypes.add(type)) {
       context.printMessage("anomaly proven: " + type);
       context
@@ -108,17 +113,25 @@ public final class CheckerSupervisor {
     for (JsonNode line : report.checkerOutput()) {
       CheckerMessage message = Json.MAPPER.convertValue(line, CheckerMessage.class);
       if (message
-          instanceof CheckerMessage.Progress(long analyzedCount, boolean cutOff, var types)) {
-        types.forEach(this::recordAnomaly);
+          instanceof
+          CheckerMessage.Progress(
+              long analyzedCount,
+              boolean cutOff,
+              var types,
+              boolean proofWritten)) {
+        types.forEach(type -> recordAnomaly(agent, type, proofWritten));
         pool.recordProgress(
             agent, analyzedCount, cutOff && recorders.hasMajority() && !context.log().isStalled());
-      } else if (message instanceof CheckerMessage.AnomalyProven(String type)) {
-        recordAnomaly(type);
+      } else if (message
+          instanceof CheckerMessage.AnomalyProven(String type, boolean proofWritten)) {
+        recordAnomaly(agent, type, proofWritten);
       } else if (message instanceof CheckerMessage.IncompleteKeys keys) {
         processAnswer(agent, keys.requestId(), keys, keys.hasGaps());
       } else if (message instanceof CheckerMessage.DigestsListed listed) {
         processAnswer(agent, listed.requestId(), listed, false);
-      } else if (message instanceof CheckerMessage.CheckFinished result) {
+      } else if (message instanceof CheckerMessage.CheckFinished result
+          // An answer to a request from before the seal can arrive after it.
+          && (result.sealed() || !context.log().isSealed())) {
         addResult(agent, result);
       }
     }
@@ -199,9 +212,15 @@ public final class CheckerSupervisor {
     }
   }
 
+  /** Replaces the checkers, because one that has finished an unsealed history accepts no seal. */
+  public void restartCheckers() {
+    pool.stopCheckers();
+  }
+
   /**
    * Ends the check. Returns the first result that has no gaps and whose files are in the run
-   * directory. If no checker can deliver that, returns the best result, or empty if none finished.
+   * directory. If no checker can deliver that, returns the best result, or empty if none finished
+   * or wrote a proof.
    *
    * @param sealedLengths null if the run has no seal
    * @param resultDirectory receives the result files; null if the checker writes them there itself
@@ -233,6 +252,9 @@ public final class CheckerSupervisor {
                                   || (result.gapCount() == 0
                                       && result.extraRecordCount() >= extraRecords.get().size()))),
           Duration.ofMillis(deadlineMillis - context.getClockMillis()));
+      if (sealedLengths != null && !agentsWithProofFile.isEmpty() && !hasResultWithoutGaps()) {
+        addAnnouncedResults();
+      }
       Optional<AgentSession> agent = findBestAgent(sealedLengths != null);
       Optional<CheckerMessage.CheckFinished> result = agent.map(resultsByAgent::get);
       if (resultDirectory == null
@@ -242,6 +264,37 @@ public final class CheckerSupervisor {
         return result;
       }
     }
+  }
+
+  private boolean hasResultWithoutGaps() {
+    return resultsByAgent.values().stream().anyMatch(result -> result.gapCount() == 0);
+  }
+
+  /** A proof decides a history without gaps, even if no checker has finished reading it. */
+  private void addAnnouncedResults() {
+    boolean historyComplete =
+        context
+            .loop()
+            .runUntil(
+                () -> !recorders.listRecorders(RecorderSupervisor::hasWholeHistory).isEmpty(),
+                context.getTimeouts().agent());
+    if (!historyComplete || hasResultWithoutGaps()) {
+      return;
+    }
+    String directory = context.host().getRunDirectory().toString();
+    String summary =
+        ("Verdict: invalid. The history has forbidden anomalies: %1$s. The proofs are in %2$s/proofs.%n"
+                + "No checker finished, so there is no report. To write it, run %3$s'isoproof check %2$s --directory %2$s'.%n")
+            .formatted(
+                String.join(", ", anomalyTypes),
+                directory,
+                context.host().getManifest().usesFleet() ? "'isoproof fetch' and " : "");
+    var result =
+        new CheckerMessage.CheckFinished(
+            RunOutcome.Kind.INVALID, summary, directory, true, 0, true, 0);
+    agentsWithProofFile.stream()
+        .filter(agent -> agent.isReady() && !resultsByAgent.containsKey(agent))
+        .forEach(agent -> addResult(agent, result));
   }
 
   /** Without a seal every result has gaps, so only its files make one better than another. */

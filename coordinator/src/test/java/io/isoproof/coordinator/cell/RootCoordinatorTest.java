@@ -120,6 +120,7 @@ class RootCoordinatorTest {
     List<String> completeRecorders = List.of("r1");
     boolean writesResults = true;
     boolean writesProofs = true;
+    boolean writesAnnouncedProof;
     boolean writesOutcome = true;
     boolean hasPlugin = true;
     boolean connected = true;
@@ -255,6 +256,9 @@ class RootCoordinatorTest {
                       Keywords.formatKeyword(getKind()),
                       runId,
                       isInvalid ? "\"proofs/G1a-1.json\": \"\"" : ""));
+        }
+        if (remotePath.endsWith("/proofs") && writesAnnouncedProof) {
+          Files.writeString(Files.createDirectory(localPath).resolve("G1a-announced.json"), "{}");
         }
         if (remotePath.endsWith("/proofs") && hasResults() && isInvalid && writesProofs) {
           Files.writeString(Files.createDirectory(localPath).resolve("G1a-1.json"), "{}");
@@ -560,13 +564,26 @@ class RootCoordinatorTest {
   }
 
   @Test
+  void cellWithoutResultsDeliversItsAnnouncedProof() throws IOException {
+    formCells();
+    plantAnomaly(0);
+    for (FakeAgent agent : listAgents(0)) {
+      agent.writesResults = false;
+      agent.writesAnnouncedProof = true;
+    }
+
+    assertThat(finishRun()).containsExactly(Kind.INVALID, Kind.VALID);
+    assertThat(directory.resolve("cells/cell1/proofs/G1a-announced.json")).exists();
+  }
+
+  @Test
   void healCollectsTheProofsOfAnInvalidCell() throws IOException {
     formCells();
     plantAnomaly(0);
     listAgents(0).forEach(agent -> agent.writesResults = false);
     assertThat(finishRun()).containsExactly(Kind.INVALID, Kind.VALID);
     new RunFiles(directory).writeStatus(RunStatus.createIdle(manifest, runOutcome));
-    assertThat(new RunFiles(directory).lacksSealedHistory()).isTrue();
+    assertThat(new RunFiles(directory).needsHeal()).isTrue();
 
     listAgents(0).forEach(agent -> agent.writesResults = true);
     isHeal = true;

@@ -2,9 +2,11 @@ package io.isoproof.coordinator.simulation;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.LiveCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -31,6 +33,7 @@ final class SimulatedChecker extends SimulatedProcess {
   private long queryId;
   private long queryEndMillis;
   private Long finishMillis;
+  private boolean proofWritten;
 
   SimulatedChecker(SimulatedMachine machine, SimulatedRun run, Consumer<Object> output) {
     super(machine, TestConfiguration.CHECKER_NAME);
@@ -68,7 +71,8 @@ final class SimulatedChecker extends SimulatedProcess {
           new CheckerMessage.Progress(
               (long) SimulatedWorker.TRANSACTIONS_PER_TICK * run.history.transactions.size(),
               !run.recorders.hasMajority(this),
-              List.copyOf(provenTypes)));
+              List.copyOf(provenTypes),
+              proofWritten));
     }
     searchAnomalies();
     if (request instanceof CheckerMessage.Query query
@@ -103,13 +107,17 @@ final class SimulatedChecker extends SimulatedProcess {
         && run.databases.stream().anyMatch(SimulatedDatabase::isAbortedValueRead)) {
       nextSearchMillis = simulator.getNowMillis() + 5_000;
       try (LiveCheck check = run.history.openCheck()) {
-        check
-            .computeInterimResult()
-            .proofs()
-            .keySet()
-            .forEach(type -> provenTypes.add(type.toString()));
+        announceAnomalies(check.computeInterimResult());
       }
-      provenTypes.forEach(type -> output.accept(new CheckerMessage.AnomalyProven(type)));
+    }
+  }
+
+  private void announceAnomalies(CheckResult result) {
+    for (AnomalyType type : result.proofs().keySet()) {
+      if (provenTypes.add(type.toString())) {
+        proofWritten |= !machine.diskFull;
+        output.accept(new CheckerMessage.AnomalyProven(type.toString(), proofWritten));
+      }
     }
   }
 
@@ -156,6 +164,7 @@ final class SimulatedChecker extends SimulatedProcess {
     RunOutcome.Kind kind = outcome.kind();
     Invariants.require(
         isSealed || kind == RunOutcome.Kind.UNKNOWN, "a history with a gap is %s", kind);
+    announceAnomalies(outcome.result());
     run.observeResults(log, kind);
     machine.resultLog = log;
     output.accept(
@@ -163,6 +172,7 @@ final class SimulatedChecker extends SimulatedProcess {
             kind,
             outcome.result().reason(),
             "/results",
+            isSealed,
             0,
             !machine.diskFull,
             finish.unacknowledgedRecords().size()));

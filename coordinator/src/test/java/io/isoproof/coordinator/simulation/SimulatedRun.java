@@ -346,12 +346,12 @@ final class SimulatedRun {
     return directories.stream()
         .map(directory -> directory.outcome)
         .filter(Objects::nonNull)
-        .min(Comparator.comparing(RunOutcome::lacksSealedHistory));
+        .min(Comparator.comparing(RunOutcome::needsHeal));
   }
 
   boolean needsHeal() {
     return directories.getFirst().manifest.placement() != null
-        && findOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
+        && findOutcome().map(RunOutcome::needsHeal).orElse(true);
   }
 
   /** Does what {@code isoproof heal} does to an unfinished run, and returns whether it was one. */

@@ -6,7 +6,6 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulated runs whose history has an anomaly, and whose sweep or final check cannot finish. */
 class UnreportedProofScenarioTest extends SweepScenario {
@@ -17,9 +16,6 @@ class UnreportedProofScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the final check writes proofs",
-      withExceptions = AssertionError.class)
   void announcedAnomalyIsInvalidAfterTheCheckTimeout() {
     startRunWithSlowFinalCheck(DatabaseDefect.ANOMALY);
 
@@ -27,9 +23,6 @@ class UnreportedProofScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an outcome without a result names no complete recorder",
-      withExceptions = AssertionError.class)
   void sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout() {
     startRunWithSlowFinalCheck(DatabaseDefect.NONE);
     run.awaitEnd();
@@ -40,9 +33,17 @@ class UnreportedProofScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a run that cannot sweep is sealed only for an announced anomaly",
-      withExceptions = AssertionError.class)
+  void healRepeatsACheckThatTimedOut() {
+    startRunWithSlowFinalCheck(DatabaseDefect.NONE);
+    awaitOutcome(Kind.UNKNOWN);
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = 0);
+
+    assertThat(run.healRun()).isTrue();
+
+    awaitOutcome(Kind.VALID);
+  }
+
+  @Test
   void anomalyThatOnlyTheFinalCheckFindsIsInvalidWithoutWorkerMachines() {
     startRun(DatabaseDefect.ANOMALY);
     run.database.defectDelayMillis = 22_000;

@@ -3,6 +3,8 @@ package io.isoproof.report.output;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.Proof;
 import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.CheckReport;
@@ -26,6 +28,8 @@ import java.util.stream.Stream;
 
 /** Writes a report in every format to an output directory, replacing an earlier report there. */
 public final class ReportDirectory {
+  private static final String ANNOUNCED_PROOF_SUFFIX = "-announced.json";
+
   private ReportDirectory() {}
 
   /**
@@ -76,6 +80,18 @@ public final class ReportDirectory {
         directory);
   }
 
+  /** Writes a proof of an unfinished check. The next report that proves an anomaly deletes it. */
+  public static void writeAnnouncedProof(Proof proof, Path directory) throws IOException {
+    Files.createDirectories(directory.resolve(ProofFile.DIRECTORY));
+    TextFiles.replaceFile(
+        resolveAnnouncedProof(proof.type(), directory),
+        JsonDocuments.indentDocument(ProofJson.toJsonTree(proof)));
+  }
+
+  private static Path resolveAnnouncedProof(AnomalyType type, Path directory) {
+    return directory.resolve(ProofFile.DIRECTORY, type + ANNOUNCED_PROOF_SUFFIX);
+  }
+
   /** Writes the files of the whole run, which link to those in the cells' subdirectories. */
   public static void writeReport(MergedReport report, Path directory) throws IOException {
     Files.createDirectories(directory);
@@ -97,6 +113,11 @@ public final class ReportDirectory {
       TextFiles.replaceFile(staging.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
       TextFiles.replaceFile(staging.resolve(ResultsJson.FILE_NAME), json.join());
       replaceReport(proofFiles, staging, directory);
+      if (!report.result().proofs().isEmpty()) {
+        for (AnomalyType type : AnomalyType.values()) {
+          Files.deleteIfExists(resolveAnnouncedProof(type, directory));
+        }
+      }
     } finally {
       DurableFiles.deleteRecursively(staging);
     }

@@ -12,8 +12,10 @@ import java.util.stream.Stream;
  *
  * @param summary the text for the user
  * @param completeRecorders the recorders known to hold the whole sealed history
+ * @param checkUnfinished whether no checker gave a verdict
  */
-public record RunOutcome(Kind kind, String summary, List<String> completeRecorders) {
+public record RunOutcome(
+    Kind kind, String summary, List<String> completeRecorders, boolean checkUnfinished) {
   private static final String UNKNOWN_PREFIX = "Verdict: unknown. ";
 
   /** The outcomes that have an exit code of their own. */
@@ -53,6 +55,15 @@ public record RunOutcome(Kind kind, String summary, List<String> completeRecorde
 
   public RunOutcome(Kind kind, String summary) {
     this(kind, summary, List.of());
+  }
+
+  public RunOutcome(Kind kind, String summary, List<String> completeRecorders) {
+    this(kind, summary, completeRecorders, false);
+  }
+
+  /** Returns whether the seal or the check is left to {@code isoproof heal}. */
+  public boolean needsHeal() {
+    return checkUnfinished || lacksSealedHistory();
   }
 
   /** Returns whether the verdict is unknown and no recorder had the whole sealed history. */

@@ -156,19 +156,30 @@ public record RunFiles(Path directory) {
         .filter(
             outcome ->
                 outcome.kind() == RunOutcome.Kind.BAD_INPUT
-                    || (!outcome.lacksSealedHistory()
-                        && Files.exists(directory.resolve(RESULTS_FILE))))
+                    || (!outcome.needsHeal() && Files.exists(directory.resolve(RESULTS_FILE))))
         .isPresent();
   }
 
-  /** Returns whether the run has neither a verdict nor a sealed history, or a cell no result. */
-  public boolean lacksSealedHistory() throws IOException {
+  /** Returns whether the run lacks its seal or its check, or a cell its result. */
+  public boolean needsHeal() throws IOException {
     for (Cell cell : readManifest().listCells()) {
       if (!resolveCell(cell).hasFinalResult()) {
         return true;
       }
     }
-    return readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true);
+    return readOutcome().map(RunOutcome::needsHeal).orElse(true);
+  }
+
+  /** Returns whether the run, or one of its cells, has neither a verdict nor a sealed history. */
+  public boolean lacksSealedHistory() throws IOException {
+    List<Cell> cells = readManifest().listCells();
+    for (RunFiles files :
+        cells.isEmpty() ? List.of(this) : cells.stream().map(this::resolveCell).toList()) {
+      if (files.readOutcome().map(RunOutcome::lacksSealedHistory).orElse(true)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

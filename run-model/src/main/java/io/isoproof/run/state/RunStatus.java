@@ -92,7 +92,7 @@ public record RunStatus(
 
   /** Returns how far the run got. */
   public RunCompletion classifyCompletion() {
-    if (outcome == null || outcome.lacksSealedHistory()) {
+    if (outcome == null || outcome.needsHeal()) {
       return RunCompletion.UNFINISHED;
     }
     return outcome.kind() == RunOutcome.Kind.BAD_INPUT

@@ -1,0 +1,42 @@
+package io.isoproof.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A run whose final check exceeds {@code timeouts.check}. */
+class CheckTimeoutTest {
+  @TempDir Path directory;
+
+  @ExtendedTest
+  @Test
+  void announcedAnomalyHasAProofUntilAReportReplacesIt() throws Exception {
+    String test = "duration: 1h\ndurability: false\nfaults: none\ntimeouts: {check: 1s}";
+    Path runDirectory = directory.resolve("run");
+    try (TestRun run = new TestRun(runDirectory, test, "--bug=lost-update", "--rate=1000")) {
+      String type =
+          run.awaitStatus("an anomaly", status -> !status.anomalyTypes().isEmpty())
+              .anomalyTypes()
+              .getFirst();
+      TestRun.sendSignal("STOP", run.findProcesses("follow"));
+      run.requestStop();
+
+      assertThat(run.awaitExit(1).standardOutput()).contains("No checker finished");
+      Path proof = runDirectory.resolve("proofs/" + type + "-announced.json");
+      assertThat(
+              IsoproofProcess.runCommand(directory, "verify", proof, "--history", runDirectory)
+                  .exitCode())
+          .isZero();
+
+      assertThat(
+              IsoproofProcess.runCommand(
+                      directory, "check", runDirectory, "--directory", runDirectory)
+                  .exitCode())
+          .isEqualTo(1);
+      assertThat(proof).doesNotExist();
+      assertThat(runDirectory.resolve("proofs")).isNotEmptyDirectory();
+    }
+  }
+}
