@@ -6,8 +6,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 
 | Defect | Test |
 |---|---|
-| Under the snapshot isolation models and `consistent-view`, a Jepsen file or a run without a sweep can pass although every order of its unread blind appends violates the model. | `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass` |
-| With `--leave-db-running`, a node can pass although it never becomes ready after a reboot that follows its sweep. | `SweepEvidenceScenarioTest.nodeThatHangsInARestartAfterItsSweepFailsIfTheDatabaseIsLeftRunning` |
+| Under the snapshot isolation models and `consistent-view`, a Jepsen file or a run without a sweep can pass although every order of its unread blind appends violates the model. An exact check is NP-complete. | `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass` |
 | After a node's `isoproof exit-watcher` was killed, as with the whole harness, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled` |
 | `log-patterns` misses what a start command writes over a log, if the log had the same bytes before the run. | `LogFollowerTest.fileThatIsOverwrittenWithItsOwnContentIsReadAgain` |
 | `log-patterns` misses the first lines of an empty log that is truncated and compressed before the next poll. | `LogFollowerTest.firstLineOfAnEmptyLogIsReadFromACompressedCopy` |
@@ -25,9 +24,6 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | Defect | Test |
 |---|---|
 | An agent that crashes during a node's slow stop or a service's slow start stays away until that ends. Its other faults can outlast their leases meanwhile. | `FaultStateMachineTest.restartDoesNotWaitForASlowHeal` |
-| If the final check outlasts `timeouts.check`, an announced anomaly has no proof until you run `isoproof check`. | `UnreportedProofScenarioTest.announcedAnomalyIsInvalidAfterTheCheckTimeout` |
-| If that happens under `heal`, it also calls a sealed history unsealed. | `UnreportedProofScenarioTest.sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout` |
-| A run that loses every worker machine before an anomaly is announced needs `isoproof heal`. | `UnreportedProofScenarioTest.anomalyThatOnlyTheFinalCheckFindsIsInvalidWithoutWorkerMachines` |
 | A lost write is not proven behind more unreadable keys than the sweep can try in `timeouts.recovery`. | `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` |
 | A fault does not count as coverage if the coordinator hangs from its effect until after the workload. | `PlanClockScenarioTest.faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation` |
 | Under a wrapper script with a trap, a server's exit code is lost if it exits in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanly` |
@@ -36,9 +32,8 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 
 | Defect | Test |
 |---|---|
-| `check` and `export` exit with 254 if one copy of a segment is deleted while they read it. A second attempt succeeds. | `RunHistoryTest.readsTheSameRowsFromOtherCopiesAfterTheSegmentIsDeleted` |
-| A wrong password through PgBouncer gives 2 after `timeouts.startup`, instead of 254. | `PostgreSqlPluginTest.wrongPasswordThroughPgBouncerIsALoginRejection` |
 | A replica that skipped an append can be listed as passed, if every node shows that append late. The run still exits with 1. | `DivergedReplicaScenarioTest.replicaThatSkippedAnAppendIsNeverPassed` |
+| `check` and `export` exit with 254 if one copy of a segment is overwritten while they read it, or is deleted and not among the first 16,384. A second attempt succeeds. | `RunHistoryTest.readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten` |
 
 ## Suspected, and without a test
 
@@ -48,7 +43,6 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - One run announced a real-time anomaly, and its results had proofs only of the types of process order. The verdict was the same.
 - Rules that are flushed in a fault's last half second are not reported. A hung initialization command, and the daemons of a start command that fails, are not killed.
 - `databaseTransactionId` is stored without redaction, and `Pwd=` is not recognized as a secret at the start of an option or after a space.
-- A correct store may exceed a transaction's limit of 3 million elements with `appends-per-key: 10000`.
 - `heal` of an unfinished local run of the second release once reported lost machines.
 - `isolate` on `primaries` is without effect, with a misleading reason, if every node is a primary.
 - A stuck node that heals after the last sweep, and a node that is not checked and then lost, give 2 where 0 may be possible.
