@@ -8,6 +8,6 @@
 
 **Fix.** A successor resumes the plan only once a worker process reports the workload's time, or each cluster has a responsive one. It waits for at most `timeouts.startup`.
 
-**What remains.** The repeated part of the plan still has the activity of both passes. If the workers fail again within it, or return only after that timeout, a fault there counts without load. An outage there is missing from `max-outage`.
+That left the activity of both passes in the repeated part of the plan: if the workers failed again there, a fault counted without load, and the commits of one pass hid an outage of the other. Such a successor now logs `PlanResumed` with the streams of the former clock. The load of a fault and each outage are measured on the timeline of one pass. Windows still use both, because either pass is time that was tested.
 
-**Test.** `PlanClockScenarioTest.successorAppliesNoFaultWhileTheWorkerHangs` and `successorAppliesNoFaultWhileALostWorkerIsReplaced`. Both fail without the fix. `faultIsNoCoverageIfTheWorkerFailsAgainInTheRepeatedPartOfThePlan` is expected to fail. It was not reproduced with real processes.
+**Test.** In `PlanClockScenarioTest`: `successorAppliesNoFaultWhileTheWorkerHangs`, `successorAppliesNoFaultWhileALostWorkerIsReplaced`, `faultIsNoCoverageIfTheWorkerFailsAgainInTheRepeatedPartOfThePlan` and `outageCountsAlthoughTheOtherPassHasCommitsAtItsTimes`. Each fails without its fix. It was not reproduced with real processes.

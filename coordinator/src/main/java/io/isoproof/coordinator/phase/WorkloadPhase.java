@@ -2,6 +2,7 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -33,12 +34,22 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
                 : Math.max(
                     supervisors.workers().awaitWorkloadMillis(),
                     samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
+    if (predecessorLog.getLastPhase() == RunPhase.RUNNING
+        && !supervisors.workers().knowsWorkloadTime()) {
+      context
+          .log()
+          .appendRecord(
+              new ControlRecord.PlanResumed(
+                  context.getWallTimeMillis(),
+                  supervisors.sampler().getElapsedMillis(),
+                  predecessorLog.getWorkerAssignments().stream()
+                      .map(ControlRecord.WorkerAssigned::streamId)
+                      .filter(streamId -> !supervisors.workers().isStreamResponsive(streamId))
+                      .toList()));
+    }
   }
 
-  /**
-   * Without a worker's clock, the plan resumes at the predecessor's last sample. The history can
-   * have activity for later times, which would make a fault without any load count as coverage.
-   */
+  /** Without a worker's clock, the plan waits for workers, because its faults need load. */
   private void awaitWorkers() {
     context
         .loop()

@@ -125,10 +125,7 @@ public final class WorkerSupervisor {
     context
         .loop()
         .runUntil(
-            () ->
-                mode == Mode.CLOSED
-                    || computeResponsiveFraction() == 1
-                    || processes.stream().anyMatch(WorkerSlot::knowsWorkloadTime),
+            () -> mode == Mode.CLOSED || computeResponsiveFraction() == 1 || knowsWorkloadTime(),
             Duration.ofMillis(
                 WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis()));
     return context.getClockMillis() - Math.min(reportedStartMillis, context.getClockMillis());
@@ -139,9 +136,19 @@ public final class WorkerSupervisor {
    */
   public boolean canResumeWorkload() {
     return mode == Mode.CLOSED
-        || processes.stream().anyMatch(WorkerSlot::knowsWorkloadTime)
+        || knowsWorkloadTime()
         || streamClusters()
             .allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::isResponsive));
+  }
+
+  /** Returns whether a responsive process reports the time since the workload's start. */
+  public boolean knowsWorkloadTime() {
+    return processes.stream().anyMatch(WorkerSlot::knowsWorkloadTime);
+  }
+
+  public boolean isStreamResponsive(int streamId) {
+    WorkerSlot process = processesByStream.get(streamId);
+    return process != null && process.getStreamId() == streamId && process.isResponsive();
   }
 
   /** Starts or continues a workload that has already run for {@code elapsedMillis}. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulated runs in which the workers' clock and the coordinator's plan could disagree. */
@@ -78,18 +79,38 @@ class PlanClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first worker has recorded activity for the plan's time of the fault",
-      withExceptions = AssertionError.class)
   void faultIsNoCoverageIfTheWorkerFailsAgainInTheRepeatedPartOfThePlan() {
     SimulatedRun run =
-        runTakeover(
+        startTakeover(
             worker -> {
               worker.hung = true;
-              hangNextWorker();
+              runAfterWorkloadResumes(next -> next.hung = true);
             });
 
+    run.awaitEnd();
+
     assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outageCountsAlthoughTheOtherPassHasCommitsAtItsTimes(boolean isInFirstPass) {
+    SimulatedRun run = startTakeover(worker -> worker.hung = true);
+    run.scheduleInPhase(RunPhase.RUNNING, 4_000, () -> run.database.refusesAppends = isInFirstPass);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        14_000,
+        () -> {
+          run.database.refusesAppends = !isInFirstPass;
+          runAfterWorkloadResumes(
+              _ -> simulator.scheduleAction(10_000, () -> run.database.refusesAppends = false));
+        });
+
+    run.awaitEnd();
+
+    assertThat(run.checkStoredHistory().run().coverage().longestOutageMillis())
+        .as(simulator::formatTrace)
+        .isBetween(7_000L, 11_000L);
   }
 
   @Test
@@ -113,12 +134,12 @@ class PlanClockScenarioTest {
     }
   }
 
-  private void hangNextWorker() {
+  private void runAfterWorkloadResumes(Consumer<SimulatedWorker> action) {
     fleet.listProcesses(SimulatedWorker.class).stream()
         .filter(worker -> !worker.hung && worker.isRunningWorkload())
         .findFirst()
         .ifPresentOrElse(
-            worker -> worker.hung = true, () -> simulator.scheduleAction(10, this::hangNextWorker));
+            action, () -> simulator.scheduleAction(10, () -> runAfterWorkloadResumes(action)));
   }
 
   private SimulatedRun startRunWithOneFault(int durationSeconds) {
@@ -138,7 +159,7 @@ class PlanClockScenarioTest {
   }
 
   /** The only fault is due between the coordinator's failure and that of the only worker. */
-  private SimulatedRun runTakeover(Consumer<SimulatedWorker> workerFailure) {
+  private SimulatedRun startTakeover(Consumer<SimulatedWorker> workerFailure) {
     SimulatedRun run = startRunWithOneFault(60);
     run.scheduleInPhase(
         RunPhase.RUNNING, 3_000, () -> fleet.getMachine("coordinator-1").cutPower());
@@ -146,12 +167,13 @@ class PlanClockScenarioTest {
         RunPhase.RUNNING,
         14_000,
         () -> fleet.listProcesses(SimulatedWorker.class).forEach(workerFailure));
-    run.awaitEnd();
     return run;
   }
 
   private void assertFaultIsAppliedUnderLoad(Consumer<SimulatedWorker> workerFailure) {
-    SimulatedRun run = runTakeover(workerFailure);
+    SimulatedRun run = startTakeover(workerFailure);
+
+    run.awaitEnd();
 
     long effectMillis = run.effectMillisByFaultId.get(1L);
     assertThat(

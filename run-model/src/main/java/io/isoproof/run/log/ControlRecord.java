@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.CoordinatorStarted.class),
   @JsonSubTypes.Type(ControlRecord.Checkpoint.class),
   @JsonSubTypes.Type(ControlRecord.PhaseStarted.class),
+  @JsonSubTypes.Type(ControlRecord.PlanResumed.class),
   @JsonSubTypes.Type(ControlRecord.FinalStopStarted.class),
   @JsonSubTypes.Type(ControlRecord.AnomalyAnnounced.class),
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
@@ -56,6 +57,7 @@ public sealed interface ControlRecord
     permits ControlRecord.CoordinatorStarted,
         ControlRecord.Checkpoint,
         ControlRecord.PhaseStarted,
+        ControlRecord.PlanResumed,
         ControlRecord.FinalStopStarted,
         ControlRecord.AnomalyAnnounced,
         ControlRecord.AgentLocated,
@@ -154,6 +156,15 @@ public sealed interface ControlRecord
           elapsedMillis);
     }
   }
+
+  /**
+   * A successor found no worker process with the workload's time, and resumed the plan at {@code
+   * elapsedMillis}.
+   *
+   * @param formerStreamIds the worker streams that may have recorded later times on a former clock
+   */
+  record PlanResumed(long timeMillis, long elapsedMillis, List<Integer> formerStreamIds)
+      implements ControlRecord {}
 
   /** Durable before any node is stopped for good. From here on, none is started or swept. */
   record FinalStopStarted(long timeMillis) implements ControlRecord {}

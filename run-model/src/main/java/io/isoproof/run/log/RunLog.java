@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class RunLog {
 
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
+  private final List<PlanPass> endedPasses = new ArrayList<>();
   private final Map<String, String> directoriesByAgent = new HashMap<>();
   private final List<RecorderReplaced> recorderReplacements = new ArrayList<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
@@ -131,6 +133,14 @@ public final class RunLog {
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);
       }
+      case ControlRecord.PlanResumed resumption ->
+          endedPasses.add(
+              new PlanPass(
+                  resumption,
+                  faults.getFaults().stream()
+                      .filter(FaultRecord::effective)
+                      .map(FaultRecord::id)
+                      .collect(Collectors.toSet())));
       case ControlRecord.FinalStopStarted _ -> finalStopStarted = true;
       case ControlRecord.AnomalyAnnounced anomaly ->
           announcedAnomalyTypes.add(anomaly.anomalyType());
@@ -199,6 +209,11 @@ public final class RunLog {
 
   public List<PhaseStarted> getPhases() {
     return Collections.unmodifiableList(phases);
+  }
+
+  /** Returns every pass over the plan but the last, in order. Most runs have only one pass. */
+  public List<PlanPass> getEndedPasses() {
+    return Collections.unmodifiableList(endedPasses);
   }
 
   public RunPhase getLastPhase() {

@@ -9,7 +9,6 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.WorkerActivity;
 import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The plan of one cluster, and what its workers and nodes did.
  *
  * @param faults the cluster's faults and those of the harness, in start order
+ * @param timeline the activity of all passes over the plan
+ * @param passTimelines for each {@link PlanPass}, its activity after that which preceded its start
  */
 record ClusterWorkload(
     TestConfiguration configuration,
@@ -34,7 +35,8 @@ record ClusterWorkload(
     int clusterIndex,
     List<String> nodes,
     List<PlannedFault> faults,
-    WorkloadTimeline timeline) {
+    WorkloadTimeline timeline,
+    List<WorkloadTimeline> passTimelines) {
 
   /**
    * A fault of the schedule, and what became of it.
@@ -57,10 +59,17 @@ record ClusterWorkload(
     Map<Integer, List<PlannedFault>> faultsByClusterNumber =
         listPlannedFaults(configuration, log, duration).stream()
             .collect(Collectors.groupingBy(fault -> fault.schedule.specification().cluster()));
-    Map<Integer, List<WorkerActivity>> activities = groupActivities(configuration, log);
+    Map<Integer, List<ActivityRecorded>> activitiesByCluster = groupActivities(configuration, log);
     List<String> allNodes = configuration.listProcessNames(TargetRole.DATABASE);
     List<ClusterWorkload> workloads = new ArrayList<>();
     for (int index = 0; index < configuration.database().countClusters(); index++) {
+      List<ActivityRecorded> activities = activitiesByCluster.getOrDefault(index, List.of());
+      WorkloadTimeline timeline =
+          new WorkloadTimeline(
+              log.getSamples(),
+              activities.stream().map(ActivityRecorded::activity).toList(),
+              index,
+              duration.actualMillis());
       workloads.add(
           new ClusterWorkload(
               configuration,
@@ -72,11 +81,10 @@ record ClusterWorkload(
                   .flatMap(number -> faultsByClusterNumber.getOrDefault(number, List.of()).stream())
                   .sorted(Comparator.comparingInt(PlannedFault::id))
                   .toList(),
-              new WorkloadTimeline(
-                  log.getSamples(),
-                  activities.getOrDefault(index, List.of()),
-                  index,
-                  duration.actualMillis())));
+              timeline,
+              log.getEndedPasses().isEmpty()
+                  ? List.of(timeline)
+                  : PassTimelines.listTimelines(log, activities, index, duration.actualMillis())));
     }
     return workloads;
   }
@@ -138,7 +146,7 @@ record ClusterWorkload(
             .orElse(fault.durationMillis());
   }
 
-  private static Map<Integer, List<WorkerActivity>> groupActivities(
+  private static Map<Integer, List<ActivityRecorded>> groupActivities(
       TestConfiguration configuration, RunLog log) {
     Map<Integer, Integer> clusterIndexByStream = new HashMap<>();
     log.getWorkerAssignments()
@@ -151,8 +159,24 @@ record ClusterWorkload(
     return log.getActivities().stream()
         .collect(
             Collectors.groupingBy(
-                record -> clusterIndexByStream.getOrDefault(record.streamId(), defaultIndex),
-                Collectors.mapping(ActivityRecorded::activity, Collectors.toList())));
+                record -> clusterIndexByStream.getOrDefault(record.streamId(), defaultIndex)));
+  }
+
+  /** Returns the timeline of the pass in which the fault {@code faultId} took effect. */
+  WorkloadTimeline selectTimeline(int faultId) {
+    return passTimelines.get(
+        (int)
+            log.getEndedPasses().stream()
+                .takeWhile(pass -> !pass.effectiveFaultIds().contains(faultId))
+                .count());
+  }
+
+  /** The commits of one pass do not shorten an outage of another. */
+  long computeLongestOutageMillis() {
+    return passTimelines.stream()
+        .mapToLong(WorkloadTimeline::computeLongestOutageMillis)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the cluster as the subject of a sentence. */

@@ -52,7 +52,11 @@ public record Coverage(
       ScheduledFault schedule = fault.schedule();
       boolean effective =
           fault.effective()
-              && isUnderLoad(schedule, timeline, duration.actualMillis(), options.timeoutMillis());
+              && isUnderLoad(
+                  schedule,
+                  workload.selectTimeline(fault.id()),
+                  duration.actualMillis(),
+                  options.timeoutMillis());
       if (schedule.specification().role() == TargetRole.DATABASE
           && !(fault.skipped() && excusesSkips)
           && (effective || schedule.startMillis() < dueMillis)) {
@@ -75,7 +79,7 @@ public record Coverage(
         workload.faults().stream().filter(PlannedFault::skipped).count(),
         effectiveCountByKind,
         timeline.countAppends(),
-        timeline.computeLongestOutageMillis());
+        workload.computeLongestOutageMillis());
   }
 
   /** Returns the appends a second below which a cluster counts as hung, not as committing. */
