@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,12 +48,16 @@ public final class FaultStateMachine {
     }
   }
 
+  /** A confirmed effect, which each reply to a heal repeats because the first can be lost. */
+  private record Injection(long clockMillis, @Nullable String missedTargets) {}
+
   private final UndoLog log;
   private final FaultActuator actuator;
   private final LongSupplier clockMillis;
   private final ConcurrentMapper mapper;
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
+  private final Map<Long, Injection> injectionsByFaultId = new ConcurrentHashMap<>();
   private long currentEpoch;
   private long durableEpoch;
 
@@ -174,6 +179,8 @@ public final class FaultStateMachine {
               () -> injectionMillis.set(clockMillis.getAsLong()));
       long nowMillis = clockMillis.getAsLong();
       long confirmationMillis = nowMillis - Math.min(nowMillis, injectionMillis.get());
+      injectionsByFaultId.put(
+          open.faultId, new Injection(nowMillis - confirmationMillis, effect.missedTargets()));
       FaultStatus status =
           new FaultStatus(
               open.faultId,
@@ -196,6 +203,20 @@ public final class FaultStateMachine {
    * @throws IOException if that record could not be made durable
    */
   public FaultStatus healFault(long epoch, long faultId) throws IOException {
+    FaultStatus status = undoOrRejectFault(epoch, faultId);
+    Injection injection = injectionsByFaultId.get(faultId);
+    return injection == null
+        ? status
+        : new FaultStatus(
+            faultId,
+            status.state(),
+            status.detail(),
+            status.undoCommand(),
+            clockMillis.getAsLong() - injection.clockMillis(),
+            injection.missedTargets());
+  }
+
+  private FaultStatus undoOrRejectFault(long epoch, long faultId) throws IOException {
     OpenFault open;
     synchronized (this) {
       rejectStaleEpoch(epoch);

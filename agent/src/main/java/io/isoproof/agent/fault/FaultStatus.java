@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  * @param detail the evidence for the state, or the reason for it
  * @param undoCommand for a stuck fault, what an operator runs on the agent's machine. It is only
  *     displayed, never executed.
- * @param confirmationMillis for an applied fault, the time from its injection until its effect was
- *     confirmed
- * @param missedTargets for an applied fault, the targets that it did not affect, with the reasons
+ * @param confirmationMillis the time from the fault's injection until this confirmation of its
+ *     effect or its heal, or 0 if that is unknown
+ * @param missedTargets for a fault that was applied, the targets that it did not affect, with the
+ *     reasons
  */
 public record FaultStatus(
     long faultId,

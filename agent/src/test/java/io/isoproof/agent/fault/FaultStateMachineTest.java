@@ -47,6 +47,17 @@ class FaultStateMachineTest {
   }
 
   @Test
+  void replyToAHealHasTheTimeSinceTheInjectionEvenAfterTheLeaseHasExpired() throws IOException {
+    applyFault(1, 7);
+    fake.clockMillis += LEASE_MILLIS;
+    machine.expireLeases(Runnable::run);
+    fake.clockMillis += 300;
+
+    assertThat(machine.healFault(1, 7).confirmationMillis()).isEqualTo(LEASE_MILLIS + 300);
+    assertThat(machine.healFault(1, 8).confirmationMillis()).isZero();
+  }
+
+  @Test
   void duplicateRequestAppliesTheFaultOnce() throws IOException {
     assertThat(applyFault(1, 7)).isEqualTo(State.APPLIED);
     assertThat(applyFault(1, 7)).isEqualTo(State.APPLIED);

@@ -6,6 +6,7 @@ import io.isoproof.run.schedule.FaultSpecification;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ public interface FaultEffects {
    * sinceMillis}, or empty if it has. Each call may start such a check.
    */
   Optional<String> pollRecovery(String node, long sinceMillis);
+
+  /** Returns whether a successor is still waiting for the workload's time. */
+  boolean isClockPending();
+
+  /** Returns a fault's scheduled start, unless no worker has kept the predecessor's clock. */
+  OptionalLong findInheritedStartMillis(int faultId);
 
   boolean isAgentResponsive(String agent);
 

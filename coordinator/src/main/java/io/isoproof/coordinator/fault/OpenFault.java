@@ -28,6 +28,8 @@ final class OpenFault {
 
   private static final long RETRY_INTERVAL_MILLIS = 500;
 
+  private record UnloggedEffect(long injectionMillis, @Nullable String missedTargets) {}
+
   private final FaultEffects effects;
   private final HealProgress progress;
   private FaultRecord record;
@@ -42,6 +44,10 @@ final class OpenFault {
 
   private final Set<String> healingAgents = new HashSet<>();
   private final SortedMap<String, String> applyProblems = new TreeMap<>();
+
+  /** The replies to the heal that show an effect which the predecessor has not logged. */
+  private final Map<String, UnloggedEffect> unloggedEffectsByAgent = new TreeMap<>();
+
   private final LatenessTracker lateness;
   private long scheduledEndMillis;
   private long healStartMillis;
@@ -51,6 +57,7 @@ final class OpenFault {
   private boolean intentDurable;
   private boolean applyRequested;
   private boolean healRequested;
+  private boolean mayHaveUnloggedEffect;
 
   /** Whether an agent could not cut its links, which leaves the others' rules incomplete. */
   private boolean linksRemain;
@@ -76,6 +83,7 @@ final class OpenFault {
     scheduledEndMillis = healStartMillis;
     if (record.state() == FaultState.INTENDED) {
       boolean endedPredecessor = record.specification().role() == TargetRole.COORDINATOR;
+      mayHaveUnloggedEffect = !endedPredecessor;
       record =
           record.toApplied(
               record.intendedAtMillis(),
@@ -145,7 +153,7 @@ final class OpenFault {
   private void handleApplyReply(String agent, Reply reply) {
     applyingAgents.remove(agent);
     if (reply.state() == FaultStatus.State.APPLIED) {
-      lateness.recordEffect(reply.confirmationMillis());
+      lateness.recordEffect(agent, reply.confirmationMillis());
       effectMillisByAgent.put(agent, effects.getClockMillis());
       if (reply.missedTargets() != null) {
         applyProblems.put(agent, "missed " + reply.missedTargets());
@@ -242,6 +250,10 @@ final class OpenFault {
     if (!applyRequested) {
       return "not applied: the fault ended before a majority of recorders logged its intent";
     }
+    return formatApplyProblems();
+  }
+
+  private @Nullable String formatApplyProblems() {
     if (applyProblems.isEmpty()) {
       return omission;
     }
@@ -319,11 +331,14 @@ final class OpenFault {
     if (healRequested) {
       progress.checkNodes(faultFreeMillis, heldNodes);
     }
-    if (progress.isComplete()) {
+    if (!progress.isComplete()) {
+      logStuckParts();
+    } else if (!(hasUnloggedEffect() && effects.isClockPending())) {
+      if (hasUnloggedEffect()) {
+        effects.findInheritedStartMillis(record.id()).ifPresent(this::adoptUnloggedEffect);
+      }
       logEffect();
       logRecord(record.toHealed(effects.getWallTimeMillis()));
-    } else {
-      logStuckParts();
     }
   }
 
@@ -335,9 +350,42 @@ final class OpenFault {
           record,
           reply -> {
             healingAgents.remove(agent);
+            recordInjectionTime(agent, reply);
             progress.recordReply(agent, reply);
           });
     }
+  }
+
+  private void recordInjectionTime(String agent, Reply healReply) {
+    if (mayHaveUnloggedEffect && healReply.confirmationMillis() > 0) {
+      unloggedEffectsByAgent.put(
+          agent,
+          new UnloggedEffect(
+              effects.getClockMillis() - healReply.confirmationMillis(),
+              healReply.missedTargets()));
+    } else if (applyRequested) {
+      lateness.recordHealReply(agent, healReply.confirmationMillis());
+      if (record.timing() != null) {
+        record = record.withTiming(lateness.createTiming());
+      }
+    }
+  }
+
+  private boolean hasUnloggedEffect() {
+    return !unloggedEffectsByAgent.isEmpty()
+        && unloggedEffectsByAgent.keySet().containsAll(record.agents());
+  }
+
+  private void adoptUnloggedEffect(long scheduledMillis) {
+    lateness.setScheduledStart(scheduledMillis);
+    unloggedEffectsByAgent.forEach(
+        (agent, effect) -> {
+          lateness.recordInheritedEffect(agent, effect.injectionMillis());
+          if (effect.missedTargets() != null) {
+            applyProblems.put(agent, "missed " + effect.missedTargets());
+          }
+        });
+    record = lateness.createAppliedRecord(record, formatApplyProblems());
   }
 
   /** Reports all that the heal still awaits as stuck. */

@@ -10,6 +10,7 @@ import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** Runs the workload with its faults, and ends both. Owned by the event loop. */
@@ -34,8 +35,15 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
                 : Math.max(
                     supervisors.workers().awaitWorkloadMillis(),
                     samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
-    if (predecessorLog.getLastPhase() == RunPhase.RUNNING
-        && !supervisors.workers().knowsWorkloadTime()) {
+    boolean isInherited = supervisors.workers().knowsWorkloadTime();
+    supervisors
+        .faults()
+        .setInheritedOrigin(
+            isInherited
+                ? OptionalLong.of(
+                    context.getClockMillis() - supervisors.sampler().getElapsedMillis())
+                : OptionalLong.empty());
+    if (predecessorLog.getLastPhase() == RunPhase.RUNNING && !isInherited) {
       context
           .log()
           .appendRecord(

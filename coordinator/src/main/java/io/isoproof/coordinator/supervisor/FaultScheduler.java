@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -77,13 +78,13 @@ public final class FaultScheduler {
     this.context = context;
     planningThrottle = context.createThrottle(PLANNING_INTERVAL);
     List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
-    effects = new FleetFaultEffects(context, nodes, predecessorLog);
+    schedule = context.getConfiguration().generateSchedule();
+    effects = new FleetFaultEffects(context, nodes, predecessorLog, schedule);
     faultLog =
         new FaultLog(
             effects,
             new FaultLog.Timeouts(context.getTimeouts().heal(), context.getTimeouts().recovery()),
             loggedFaults.stream().filter(fault -> !isResumable(fault, predecessorLog)).toList());
-    schedule = context.getConfiguration().generateSchedule();
     resolver =
         new FaultResolver(
             context,
@@ -120,6 +121,13 @@ public final class FaultScheduler {
     return fault.state() == FaultState.INTENDED
         && fault.specification().role() == TargetRole.DATABASE
         && predecessorLog.getLastPhase() == RunPhase.RUNNING;
+  }
+
+  /**
+   * Takes the start of a predecessor's workload on this coordinator's clock, if a worker knows it.
+   */
+  public void setInheritedOrigin(OptionalLong originMillis) {
+    effects.setInheritedOrigin(originMillis);
   }
 
   public FaultLog getFaultLog() {

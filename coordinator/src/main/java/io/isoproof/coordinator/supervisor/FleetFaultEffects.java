@@ -13,9 +13,11 @@ import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,12 +44,43 @@ final class FleetFaultEffects implements FaultEffects {
   /** The faults that a predecessor may have sent to their agents. */
   private final Set<Integer> inheritedFaultIds;
 
-  FleetFaultEffects(RunContext context, NodeSupervisor nodes, RunLog predecessorLog) {
+  private final List<ScheduledFault> schedule;
+  private boolean clockPending;
+  private OptionalLong inheritedOriginMillis = OptionalLong.empty();
+
+  FleetFaultEffects(
+      RunContext context,
+      NodeSupervisor nodes,
+      RunLog predecessorLog,
+      List<ScheduledFault> schedule) {
+    this.schedule = schedule;
+    clockPending =
+        context.log().getEpoch() > 0
+            && predecessorLog.getPhases().stream()
+                .anyMatch(start -> start.phase() == RunPhase.RUNNING);
     this.context = context;
     this.nodes = nodes;
     loggedDirectoriesByAgent = new HashMap<>(predecessorLog.getDirectoriesByAgent());
     inheritedFaultIds =
         predecessorLog.getLoggedFaults().stream().map(FaultRecord::id).collect(Collectors.toSet());
+  }
+
+  /** See {@link FaultScheduler#setInheritedOrigin}. */
+  void setInheritedOrigin(OptionalLong originMillis) {
+    clockPending = false;
+    inheritedOriginMillis = originMillis;
+  }
+
+  @Override
+  public boolean isClockPending() {
+    return clockPending;
+  }
+
+  @Override
+  public OptionalLong findInheritedStartMillis(int faultId) {
+    return inheritedOriginMillis.stream()
+        .map(originMillis -> originMillis + schedule.get(faultId - 1).startMillis())
+        .findFirst();
   }
 
   /** Stores each agent's part of a fault until the fault is applied. */

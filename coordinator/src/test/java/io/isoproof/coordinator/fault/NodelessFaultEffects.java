@@ -4,9 +4,20 @@ import io.isoproof.run.schedule.FaultSpecification;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The effects of a fleet that has no database nodes, and whose agents all respond. */
 interface NodelessFaultEffects extends FaultEffects {
+  @Override
+  default boolean isClockPending() {
+    return false;
+  }
+
+  @Override
+  default OptionalLong findInheritedStartMillis(int faultId) {
+    return OptionalLong.empty();
+  }
+
   @Override
   default String formatHealCommand(String agent) {
     return "isoproof heal /var/lib/" + agent;

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulated runs in which the workers' clock and the coordinator's plan could disagree. */
 class PlanClockScenarioTest {
@@ -113,17 +112,39 @@ class PlanClockScenarioTest {
         .isBetween(7_000L, 11_000L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a fault's time is that of its confirmation, which is after the workload",
-      withExceptions = AssertionError.class)
-  void faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation(boolean hasStandby) {
     SimulatedRun run = startRunWithOneFault(8);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 0, () -> fleet.getMachine("coordinator-2").hung = !hasStandby);
     hangCoordinatorAfterEffect(run);
 
     run.awaitEnd();
 
-    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.VALID);
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(RunOutcome.Kind.VALID);
+  }
+
+  @Test
+  void faultThatAHungAgentAppliesAfterTheWorkloadIsNoCoverageAfterATakeover() {
+    SimulatedRun run = startRunWithOneFault(8);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 6_900, () -> run.database.getNode(0).machine.getAgent().hung = true);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        7_900,
+        () -> new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.HANG, 30_000));
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 12_000, () -> run.database.getNode(0).machine.getAgent().hung = false);
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getFaults().getFirst().effective())
+        .as(simulator::formatTrace)
+        .isTrue();
+    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
   }
 
   private void hangCoordinatorAfterEffect(SimulatedRun run) {

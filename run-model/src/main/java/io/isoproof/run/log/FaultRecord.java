@@ -126,6 +126,23 @@ public record FaultRecord(
         stuckParts);
   }
 
+  public FaultRecord withTiming(Timing newTiming) {
+    return new FaultRecord(
+        id,
+        specification,
+        agents,
+        state,
+        intendedAtMillis,
+        appliedAtMillis,
+        healedAtMillis,
+        latenessMillis,
+        newTiming,
+        effective,
+        detail,
+        undoCommand,
+        stuckParts);
+  }
+
   public FaultRecord toHealed(long timeMillis) {
     return new FaultRecord(
         id,
