@@ -120,8 +120,13 @@ public final class MachineMonitor {
 
   /** Returns whether most of the cluster's nodes are on lost machines. No phase waits for it. */
   public boolean hasLostMajority(int clusterIndex) {
+    return hasLostMajority(clusterIndex, this::isNodeLost);
+  }
+
+  /** As {@link #hasLostMajority(int)}, for a caller that also knows of lost directories. */
+  public boolean hasLostMajority(int clusterIndex, Predicate<String> isNodeLost) {
     List<Location> nodes = context.listNodeLocations(clusterIndex);
-    return 2 * nodes.stream().filter(node -> isLost(node.agent())).count() > nodes.size();
+    return 2 * nodes.stream().filter(node -> isNodeLost.test(node.name())).count() > nodes.size();
   }
 
   private void checkMachines() {

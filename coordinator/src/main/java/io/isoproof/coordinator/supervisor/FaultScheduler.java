@@ -141,7 +141,15 @@ public final class FaultScheduler {
 
   /** Returns whether {@code processName} is a target of a fault that is not healed. */
   boolean hasOpenFault(String processName) {
-    return faultLog.listOpenFaults().stream()
+    return isTarget(processName, faultLog.listOpenFaults());
+  }
+
+  boolean hasStuckFault(String processName) {
+    return isTarget(processName, faultLog.listStuckFaults());
+  }
+
+  private static boolean isTarget(String processName, List<FaultRecord> faults) {
+    return faults.stream()
         .map(FaultRecord::specification)
         .anyMatch(
             fault -> fault.role() != TargetRole.AGENT && fault.targets().contains(processName));

@@ -211,7 +211,7 @@ final class FleetFaultEffects implements FaultEffects {
     return nodes.isNodeLost(node)
         || nodes.hasFinalStopStarted()
         || !nodes.getTimeline().hasBeenUp(node)
-        || context.machines().hasLostMajority(clusterIndex)
+        || context.machines().hasLostMajority(clusterIndex, nodes::isNodeLost)
         || !context.log().canWorkersRecord();
   }
 

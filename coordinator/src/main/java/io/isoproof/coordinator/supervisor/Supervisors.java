@@ -54,7 +54,11 @@ public record Supervisors(
     context
         .loop()
         .addPeriodicTask(
-            Duration.ofSeconds(1), () -> workers.moveStalledProcesses(faults::isClusterSettled));
+            Duration.ofSeconds(1),
+            () -> {
+              workers.moveStalledProcesses(faults::isClusterSettled);
+              workers.replaceStuckProcesses(faults::hasStuckFault);
+            });
     return new Supervisors(
         context.machines(), recorders, nodes, workers, checker, faults, logs, sampler);
   }

@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
@@ -327,6 +328,13 @@ public final class WorkerSlot {
         && !isResponsive()
         && agentName != null
         && context.fleet().isProcessRunning(agentName, name);
+  }
+
+  boolean isPaused() {
+    return findReadyAgent()
+        .flatMap(agent -> agent.findProcess(name))
+        .filter(process -> process.state() == ProcessStatus.State.PAUSED)
+        .isPresent();
   }
 
   void stopProcess(Duration timeout) {

@@ -270,8 +270,28 @@ public final class WorkerSupervisor {
     }
   }
 
+  /**
+   * Replaces the processes that a stuck fault keeps suspended, if their cluster's sweep has no
+   * other.
+   *
+   * @param hasStuckFault tests the name of a process
+   */
+  void replaceStuckProcesses(Predicate<String> hasStuckFault) {
+    if (mode == Mode.STOPPED) {
+      streamClusters()
+          .filter(cluster -> cluster.stream().noneMatch(WorkerSlot::isResponsive))
+          .flatMap(List::stream)
+          .filter(process -> process.isPaused() && hasStuckFault.test(process.getName()))
+          .forEach(this::replaceProcess);
+    }
+  }
+
   private void replaceHungProcess(WorkerSlot process) {
     context.printMessage(process.getName() + " hangs at its start");
+    replaceProcess(process);
+  }
+
+  private void replaceProcess(WorkerSlot process) {
     if (!moveProcess(process)) {
       process.stopProcess(Duration.ZERO);
     }

@@ -714,7 +714,7 @@ public final class ClusterSweep {
   }
 
   private boolean hasLostMajority() {
-    return context.machines().hasLostMajority(clusterIndex);
+    return context.machines().hasLostMajority(clusterIndex, supervisors.nodes()::isNodeLost);
   }
 
   private long getStateMillis() {
