@@ -1,4 +1,4 @@
-# A replica that skipped an append is `passed` after a confirming append (open)
+# A replica that skipped an append was `passed` after a confirming append
 
 **Found by** the second reader of the simulator's oracles, with fresh seeds (1042862, 1084392, 1084619).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Rereads report only lengths, and no node has to show a confirming append. A list that lacks one append and has the confirming one is as long as expected. It is no prefix of the confirmation's list, so the checker has a proof, and the exit code is right.
 
-**Fix.** None was attempted. Workers would have to report whether a list has the confirming append, which changes their protocol.
+**Fix.** The result of a confirmation has the values that it appended, and the lengths of later rereads exclude them, as the expected lengths do. That adds one field to a worker's request and one to its result.
 
-**Test.** `DivergedReplicaScenarioTest.replicaThatSkippedAnAppendIsNeverPassed` is expected to fail. `everyRunIsInvalidOrUnhealthy` checks the exit codes.
+**Test.** `DivergedReplicaScenarioTest.replicaThatSkippedAnAppendIsNeverPassed` fails without the fix. `everyRunIsInvalidOrUnhealthy` checks the exit codes.

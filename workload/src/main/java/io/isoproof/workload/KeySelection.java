@@ -2,7 +2,9 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** The keys of one {@link NodeRead}. They belong to the worker process's cluster. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -13,6 +15,11 @@ import java.util.List;
   @JsonSubTypes.Type(KeySelection.Listed.class)
 })
 public sealed interface KeySelection {
+  /** Returns the element of {@link ReadResult#listLengths} for a list of {@code values}. */
+  default int measureLength(long[] values) {
+    return values.length;
+  }
+
   /**
    * The key of the run's marker. Its read takes no part in cycles even if the plugin cannot pin it,
    * because the node may not hold this run's data.
@@ -34,6 +41,20 @@ public sealed interface KeySelection {
    */
   record Older(long retiredTotal, List<Integer> ranges) implements KeySelection {}
 
-  /** Keys for which an earlier read lacked a committed append. */
-  record Listed(List<Long> keys) implements KeySelection {}
+  /**
+   * Keys for which an earlier read lacked a committed append.
+   *
+   * @param ignoredValues the confirming appends, which the reported lengths exclude because they
+   *     could compensate for missing elements
+   */
+  record Listed(List<Long> keys, Set<Long> ignoredValues) implements KeySelection {
+    public Listed(List<Long> keys) {
+      this(keys, Set.of());
+    }
+
+    @Override
+    public int measureLength(long[] values) {
+      return (int) Arrays.stream(values).filter(value -> !ignoredValues.contains(value)).count();
+    }
+  }
 }

@@ -1,27 +1,26 @@
 package io.isoproof.workload;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a completed task found.
  *
  * @param listLengths for each key of a {@link WorkerRequest.AppendAndRead}, the length of the list
  *     that was read, without the appends of the task's earlier attempts
+ * @param appendedValues the values of every append that the task has attempted on those keys
  * @param reads the result of each {@link NodeRead} of a {@link WorkerRequest.Read}
  */
-public record TaskResult(long taskId, List<Integer> listLengths, List<ReadResult> reads) {
+public record TaskResult(
+    long taskId, List<Integer> listLengths, Set<Long> appendedValues, List<ReadResult> reads) {
   /** The list length of a key that was not read. */
   public static final int UNREAD = -1;
 
   public static TaskResult ofReads(long taskId, List<ReadResult> reads) {
-    return new TaskResult(taskId, List.of(), reads);
+    return new TaskResult(taskId, List.of(), Set.of(), reads);
   }
 
   public static TaskResult of(long taskId) {
-    return of(taskId, List.of());
-  }
-
-  public static TaskResult of(long taskId, List<Integer> listLengths) {
-    return new TaskResult(taskId, listLengths, List.of());
+    return new TaskResult(taskId, List.of(), Set.of(), List.of());
   }
 }

@@ -371,7 +371,7 @@ public final class ClusterSweep {
     if (passStartMillis.isEmpty()) {
       passStartMillis = OptionalLong.of(nowMillis);
       lists.startPass();
-      reads.startPass();
+      reads.startPass(listing.getConfirmingValues());
       return;
     }
     long startMillis = passStartMillis.getAsLong();
@@ -609,6 +609,7 @@ public final class ClusterSweep {
         taskId -> new WorkerRequest.AppendAndRead(taskId, keys),
         Set.of(),
         (result, origin) -> {
+          listing.addConfirmingValues(result.appendedValues());
           int lostCount = 0;
           for (int index = 0; index < count; index++) {
             long key = keys.get(index);

@@ -27,6 +27,7 @@ final class KeyListing {
   /** The expected length of each key before the sweep's first confirming append to it. */
   private final Map<Long, Integer> lengthsByConfirmedKey = new HashMap<>();
 
+  private final Set<Long> confirmingValues = new HashSet<>();
   private CompletableFuture<Optional<Page>> request = new CompletableFuture<>();
   private int listingCount;
   private boolean hasNewPage;
@@ -41,6 +42,7 @@ final class KeyListing {
   void startListing() {
     pageHashes.clear();
     lengthsByConfirmedKey.clear();
+    confirmingValues.clear();
     listingCount = 0;
     requestFirstPage();
   }
@@ -75,6 +77,15 @@ final class KeyListing {
   /** Makes later pages expect only {@code expectedLength} elements of {@code key}. */
   void addConfirmedKey(long key, int expectedLength) {
     lengthsByConfirmedKey.putIfAbsent(key, expectedLength);
+  }
+
+  void addConfirmingValues(Set<Long> values) {
+    confirmingValues.addAll(values);
+  }
+
+  /** Returns the appends that the expected lengths of each page exclude. */
+  Set<Long> getConfirmingValues() {
+    return Set.copyOf(confirmingValues);
   }
 
   /** A node has less than {@code timeouts.recovery} to show these, so it need not show them. */

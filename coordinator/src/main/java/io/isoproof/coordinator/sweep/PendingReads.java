@@ -101,17 +101,27 @@ final class PendingReads {
 
   long countListedKeys() {
     return reads.stream()
-        .mapToLong(read -> read.keys() instanceof KeySelection.Listed(var keys) ? keys.size() : 0)
+        .mapToLong(
+            read -> read.keys() instanceof KeySelection.Listed(var keys, _) ? keys.size() : 0)
         .sum();
   }
 
-  /** Divides the pending reads among the worker processes. Requires an active node. */
-  void startPass() {
+  /**
+   * Divides the pending reads among the worker processes. Requires an active node.
+   *
+   * @param ignoredValues as in {@link KeySelection.Listed}
+   */
+  void startPass(Set<Long> ignoredValues) {
     assignSharedRanges();
     List<List<NodeRead>> readsByTask =
         Stream.<List<NodeRead>>generate(ArrayList::new).limit(getParallelism()).toList();
     int otherReadCount = 0;
     reads.removeIf(read -> !nodes.get(read.nodeIndex()).isActive());
+    reads.replaceAll(
+        read ->
+            read.keys() instanceof KeySelection.Listed(var keys, _)
+                ? new NodeRead(read.nodeIndex(), new KeySelection.Listed(keys, ignoredValues))
+                : read);
     for (NodeRead read : reads) {
       if (read.keys() instanceof KeySelection.Older older) {
         // One task reads a range on all nodes, so its digest is sent only once.
@@ -193,7 +203,7 @@ final class PendingReads {
           sharedRanges.addAll(result.unreadRanges());
         }
       }
-      case KeySelection.Listed(var keys) -> {
+      case KeySelection.Listed(var keys, _) -> {
         List<Long> incompleteKeys = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
           if (!acceptLength(node, keys.get(index), result, index)) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Simulated runs in which n3 skips one of the last appends, and every node returns those appends
@@ -55,9 +54,6 @@ class DivergedReplicaScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the sweep compares list lengths, and the confirming append restores the length",
-      withExceptions = AssertionError.class)
   void replicaThatSkippedAnAppendIsNeverPassed() {
     assertThat(results).extracting(RunResult::replicaStatus).doesNotContain(Status.PASSED);
   }

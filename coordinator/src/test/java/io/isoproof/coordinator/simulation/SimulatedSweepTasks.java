@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The tasks that a worker process runs outside the workload. */
@@ -39,7 +40,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
       case WorkerRequest.AppendAndRead probe when probe.keys().isEmpty() ->
           worker.runTransaction(List.of(worker.generateAppend()), SweepKind.NONE).outcome()
                   == Outcome.OK
-              ? TaskResult.of(probe.taskId(), List.of())
+              ? TaskResult.of(probe.taskId())
               : null;
       case WorkerRequest.AppendAndRead confirmation -> confirmKeys(confirmation);
       default -> throw new AssertionError(task + " is not a task");
@@ -67,7 +68,12 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     Map<Long, Integer> lengthsByKey = new HashMap<>();
     for (MicroOperation operation :
         answer.map(SimulatedDatabase.Reply::operations).orElse(List.of())) {
-      lengthsByKey.put(operation.key(), ((MicroOperation.Read) operation).values().size());
+      lengthsByKey.put(
+          operation.key(),
+          read.keys()
+              .measureLength(
+                  ((MicroOperation.Read) operation)
+                      .values().stream().mapToLong(Long::longValue).toArray()));
     }
     List<Integer> lengths =
         keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList();
@@ -170,7 +176,13 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
                   .filter(value -> !earlierAppends.contains(new MicroOperation.Append(key, value)))
                   .count());
     }
-    return TaskResult.of(confirmation.taskId(), lengths);
+    return new TaskResult(
+        confirmation.taskId(),
+        lengths,
+        worker.taskAppends.stream()
+            .map(append -> ((MicroOperation.Append) append).value())
+            .collect(Collectors.toSet()),
+        List.of());
   }
 
   /** Reads {@code keys}, on that node if the plugin can. Empty if the node does not answer. */

@@ -60,7 +60,7 @@ final class ReadProgress {
     if (!measuredKeys.isEmpty()) {
       for (MicroOperation operation : reads) {
         long[] values = Objects.requireNonNull(((MicroOperation.Read) operation).getResult());
-        listLengths.put(operation.key(), values.length);
+        listLengths.put(operation.key(), read.keys().measureLength(values));
         servingNodeIndexes.put(operation.key(), answeringNodeIndex);
       }
     }

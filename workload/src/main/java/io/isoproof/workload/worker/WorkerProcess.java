@@ -158,7 +158,7 @@ public final class WorkerProcess implements AutoCloseable {
       }
       case WorkerRequest.AppendAndRead(long taskId, List<Long> keys) -> {
         recordClockSamples();
-        yield TaskResult.of(taskId, WriteProbes.confirmKeys(context, keys, task::isCancelled));
+        yield WriteProbes.confirmKeys(context, taskId, keys, task::isCancelled);
       }
       case WorkerRequest.Start start -> {
         startTracking(start);

@@ -6,11 +6,11 @@ import io.isoproof.workload.TaskResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -56,14 +56,14 @@ final class WriteProbes {
 
   /**
    * Appends to each of {@code keys} and reads it in the same transaction. A write must build on the
-   * latest version, so that read tells loss from lag. Returns the lengths of the lists.
+   * latest version, so that read tells loss from lag.
    */
-  static List<Integer> confirmKeys(
-      WorkerContext context, List<Long> keys, BooleanSupplier isCancelled)
+  static TaskResult confirmKeys(
+      WorkerContext context, long taskId, List<Long> keys, BooleanSupplier isCancelled)
       throws InterruptedException {
     List<Long> pendingKeys = new ArrayList<>(keys);
     Map<Long, Integer> lengthsByKey = new HashMap<>();
-    Set<Long> ownValues = new HashSet<>();
+    Set<Long> ownValues = ConcurrentHashMap.newKeySet();
     SessionThreads.runSessions(
         context,
         1,
@@ -87,6 +87,10 @@ final class WriteProbes {
                 }
               }
             });
-    return keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList();
+    return new TaskResult(
+        taskId,
+        keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList(),
+        Set.copyOf(ownValues),
+        List.of());
   }
 }
