@@ -187,6 +187,15 @@ record ExpectedCoverage(RunTruth truth) {
     if (effectMillis == null) {
       return Certainty.NO;
     }
+    // A fault is applied once its last agent has applied it.
+    long overdueMillis =
+        truth.observer.lastEffectMillisByFaultId.get((long) faultId)
+            - getStartMillis()
+            - getJudgedMillis()
+            - truth.run.clockPauseMillis;
+    if (overdueMillis > TOLERANCE_MILLIS) {
+      return Certainty.NO;
+    }
     ScheduledFault fault = truth.schedule.get(faultId - 1);
     TickSet load =
         truth
@@ -199,6 +208,7 @@ record ExpectedCoverage(RunTruth truth) {
             .anyMatch(logged -> logged.id() == faultId);
     return Certainty.of(
         isConfirmed
+            && overdueMillis <= 500
             && load.measureLongestMillis(
                     Math.max(getStartMillis() + 1_000, effectMillis - TOLERANCE_MILLIS),
                     Math.min(getEndMillis() - 500, effectMillis + TOLERANCE_MILLIS),

@@ -57,6 +57,9 @@ final class RunObserver {
   /** When each cluster's last result was first logged. A successor logs a copy of it. */
   final Map<Integer, Long> sweptMillisByCluster = new HashMap<>();
 
+  /** When each fault last took effect on one of its machines. */
+  final Map<Long, Long> lastEffectMillisByFaultId = new HashMap<>();
+
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
 
   private final SimulatedRun run;
@@ -95,6 +98,11 @@ final class RunObserver {
     commitCountsByCluster.merge(database, committed ? 1L : 0L, Long::sum);
     getSamples(database).load().addSample(run.simulator.getNowMillis(), true);
     getSamples(database).commits().addSample(run.simulator.getNowMillis(), committed);
+  }
+
+  void observeEffect(long faultId, SimulatedMachine machine) {
+    run.observeEffect(faultId, machine);
+    lastEffectMillisByFaultId.put(faultId, run.simulator.getNowMillis());
   }
 
   long countCommits(SimulatedDatabase database) {

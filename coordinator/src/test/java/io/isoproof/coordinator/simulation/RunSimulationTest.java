@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -112,6 +114,12 @@ class RunSimulationTest {
   @Test
   void transientReadFailureIsNoEvidenceAgainstANode() {
     assertThat(runSchedule(567_901, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_003_178, 1_004_277, 1_033_946, 1_047_159, 1_060_419, 2_006_966})
+  void faultThatItsLastAgentAppliesAfterTheWorkloadIsNoCoverage(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
   @Test

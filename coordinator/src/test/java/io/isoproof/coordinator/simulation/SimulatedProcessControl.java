@@ -55,7 +55,7 @@ final class SimulatedProcessControl implements ProcessControl {
   public void writeRecord(ProcessRecord record) {
     record.faultIds().stream()
         .filter(id -> !signallingFaultIds.contains(id))
-        .forEach(id -> run.observeEffect(id, machine));
+        .forEach(id -> run.observer.observeEffect(id, machine));
     if (!record.faultIds().isEmpty()) {
       signallingFaultIds = record.faultIds();
     }

@@ -213,7 +213,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
     if (run.failsPartitions) {
       throw new IOException("the rules cut nothing");
     }
-    run.observeEffect(faultId, machine);
+    run.observer.observeEffect(faultId, machine);
     rulesByFaultId.put(faultId, fault);
     onInjected.run();
     return "the rules are installed";
