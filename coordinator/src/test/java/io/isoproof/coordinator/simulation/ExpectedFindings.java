@@ -477,6 +477,10 @@ record ExpectedFindings(RunTruth truth) {
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
       return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
     }
+    if (isRepairedByReboot(node)) {
+      // A sweep before the heal may have waited for longer.
+      return Certainty.of(false, truth.healed);
+    }
     return Certainty.of(
         completes == Certainty.YES
             && !truth.isImpaired(node)
