@@ -140,10 +140,13 @@ record ExpectedFindings(RunTruth truth) {
   /** Returns whether the node's last read of some key lacked an append, in whichever step. */
   boolean wasSeenToLag(Node node) {
     // The sweep awaits every other heal, so a fault that ends stuck was in effect during its reads.
-    return lacksAppend(node)
-        && !endsBeforeLastPage(node.database())
-        && truth.log.getStuckFaults().stream()
-            .noneMatch(fault -> fault.listStuckNodes().contains(node.name()));
+    return lacksAppend(node) && !endsBeforeLastPage(node.database()) && !isListedAsStuck(node);
+  }
+
+  /** {@link EvidenceOracle} compares each stuck part of the log with the truth. */
+  boolean isListedAsStuck(Node node) {
+    return truth.log.getStuckFaults().stream()
+        .anyMatch(fault -> fault.listStuckNodes().contains(node.name()));
   }
 
   /** After a confirmed loss, which rules out a pass, the nodes need only agree with each other. */
@@ -253,6 +256,9 @@ record ExpectedFindings(RunTruth truth) {
         database.pinsReads
             && (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)
                 || database.publishesRightAfterConfirmation()
+                || (node.isDefective()
+                    && database.lagMillis >= rereadMillis
+                    && mayBeOnlyReadNode(node))
                 || database.publishDelayMillis >= (hasSpareKeys ? 3 : 1) * rereadMillis);
     boolean canLag =
         database.pinsReads
@@ -284,6 +290,13 @@ record ExpectedFindings(RunTruth truth) {
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))
             && truth.hasLateFailure(failure -> hindersReads(failure, node)));
+  }
+
+  private boolean mayBeOnlyReadNode(Node node) {
+    return truth
+        .streamNodes(node.database())
+        .allMatch(
+            other -> other.equals(node) || truth.mayBeExempt(other) || isListedAsStuck(other));
   }
 
   /** Returns whether {@code failure} takes the node's agent, or one of the machines that try it. */
@@ -485,6 +498,7 @@ record ExpectedFindings(RunTruth truth) {
         completes == Certainty.YES
             && !truth.isImpaired(node)
             && isStuck(node) == NO
+            && !isListedAsStuck(node)
             && !mayLeaveUnchecked(node),
         true);
   }

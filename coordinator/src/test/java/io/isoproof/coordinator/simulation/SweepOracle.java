@@ -190,7 +190,6 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
     return !database.pinsReads
         || (node.isDefective() && database.hasUnreadableNode)
         || truth.mayBeExempt(node)
-        || truth.log.getStuckFaults().stream()
-            .anyMatch(fault -> fault.listStuckNodes().contains(node.name()));
+        || new ExpectedFindings(truth).isListedAsStuck(node);
   }
 }
