@@ -59,7 +59,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
           truth
                   .observer
                   .getSamples(run.fleet.getMachine(returned.agent()))
-                  .silent()
+                  .unreachable()
                   .containsAny(0, truth.endMillis)
               || truth.hasFailure(truth::disturbsCoordinator),
           "%s always answered",

@@ -195,7 +195,7 @@ record ExpectedFindings(RunTruth truth) {
                         && truth
                             .observer
                             .getSamples(machine)
-                            .silent()
+                            .unreachable()
                             .containsAny(sweptMillis - RunTruth.DETECTION_MILLIS, sweptMillis));
   }
 
@@ -225,7 +225,11 @@ record ExpectedFindings(RunTruth truth) {
                 .getSamples(node.machine())
                 .agentAway()
                 .containsAll(truth.endMillis - 15_000, truth.endMillis)
-            && !truth.observer.getSamples(node.machine()).silent().containsAny(0, truth.endMillis)
+            && !truth
+                .observer
+                .getSamples(node.machine())
+                .unreachable()
+                .containsAny(0, truth.endMillis)
             && truth
                 .getSamples(node)
                 .serving()

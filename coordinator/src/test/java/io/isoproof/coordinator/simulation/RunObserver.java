@@ -14,8 +14,11 @@ import java.util.stream.Stream;
 
 /** Samples the true state of a run's machines and clusters at each tick. */
 final class RunObserver {
-  /** When a machine answered no other, and when its agent could not report to a coordinator. */
-  record MachineSamples(TickSet silent, TickSet agentAway) {}
+  /**
+   * When a machine answered no other, when it did not answer two others, and when its agent could
+   * not report to a coordinator.
+   */
+  record MachineSamples(TickSet silent, TickSet unreachable, TickSet agentAway) {}
 
   /**
    * When a node's process existed and was not suspended, could serve a client, and also had a
@@ -87,7 +90,7 @@ final class RunObserver {
 
   MachineSamples getSamples(SimulatedMachine machine) {
     return samplesByMachine.computeIfAbsent(
-        machine, _ -> new MachineSamples(new TickSet(), new TickSet()));
+        machine, _ -> new MachineSamples(new TickSet(), new TickSet(), new TickSet()));
   }
 
   ClusterSamples getSamples(SimulatedDatabase database) {
@@ -145,12 +148,23 @@ final class RunObserver {
     stopped = true;
   }
 
+  private int countBrokenRoutes(SimulatedMachine machine) {
+    int count = 0;
+    for (SimulatedMachine other : run.fleet.machines) {
+      count += other.isOnline() && !other.hasRoute(machine) ? 1 : 0;
+    }
+    return count;
+  }
+
   private void sampleState() {
     long nowMillis = run.simulator.getNowMillis();
     for (SimulatedMachine machine : run.fleet.machines) {
       SimulatedAgent agent = machine.getAgent();
       MachineSamples samples = getSamples(machine);
       samples.silent().addSample(nowMillis, !machine.isOnline());
+      samples
+          .unreachable()
+          .addSample(nowMillis, !machine.isOnline() || countBrokenRoutes(machine) >= 2);
       samples
           .agentAway()
           .addSample(

@@ -111,8 +111,8 @@ final class RunTruth {
     // A successor keeps the losses with which a predecessor began the seal.
     long sealMillis = observer.observationEndMillis;
     boolean possible =
-        (samples.silent().containsAny(endMillis - DETECTION_MILLIS, endMillis)
-                || samples.silent().containsAny(sealMillis - DETECTION_MILLIS, sealMillis))
+        (samples.unreachable().containsAny(endMillis - DETECTION_MILLIS, endMillis)
+                || samples.unreachable().containsAny(sealMillis - DETECTION_MILLIS, sealMillis))
             && samples.agentAway().measureMillis(0, endMillis) >= agentTimeoutMillis - 2_000;
     long sinceMillis = sealMillis - agentTimeoutMillis - DETECTION_MILLIS;
     boolean certain =
@@ -167,7 +167,9 @@ final class RunTruth {
   /** Returns whether the machine may have been lost at some time after the workload. */
   boolean mayHaveBeenLost(SimulatedMachine machine) {
     RunObserver.MachineSamples samples = observer.getSamples(machine);
-    return samples.silent().containsAny(observer.workloadEndMillis - DETECTION_MILLIS, endMillis)
+    return samples
+            .unreachable()
+            .containsAny(observer.workloadEndMillis - DETECTION_MILLIS, endMillis)
         && samples.agentAway().measureLongestMillis(0, endMillis, true)
             >= agentTimeoutMillis - 2_000;
   }
