@@ -72,6 +72,9 @@ final class RunObserver {
   private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
   private boolean stopped;
 
+  /** Whether the workload runs although a standby without an epoch has already ended the run. */
+  private boolean isReopened;
+
   RunObserver(SimulatedRun run) {
     this.run = run;
     clusters = run.databases.stream().map(_ -> createClusterSamples()).toList();
@@ -134,7 +137,12 @@ final class RunObserver {
         clustersWithLoggedConfirmation.add(sweep.clusterIndex());
       }
     }
-    if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+    if (record instanceof ControlRecord.PhaseStarted start) {
+      isReopened = start.phase() == RunPhase.RUNNING && run.getPhase() == RunPhase.FINISHED;
+    }
+    if (isReopened) {
+      workloadEndMillis = -1;
+    } else if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
