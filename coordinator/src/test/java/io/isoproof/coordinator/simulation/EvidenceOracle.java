@@ -349,7 +349,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     if (!database.hasDefectOccurred() && !database.hasNodeExited) {
       require(hasRecovered || isSkipped, "fault %d is not skipped during a recovery", id);
       require(
-          isSkipped || run.failsPartitions || (isEffective && effectMillis - dueMillis < 2_000),
+          isSkipped
+              || run.failsPartitions
+              || (isEffective && effectMillis < computeLatestStartMillis(fault) + 1_000),
           "fault %d of an undisturbed cluster is late, or has no effect",
           id);
     }
