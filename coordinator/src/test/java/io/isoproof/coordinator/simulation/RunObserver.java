@@ -49,6 +49,9 @@ final class RunObserver {
   /** The queries whose answers were cut to {@link SimulatedRun#pageKeyCount} keys. */
   final Set<Long> truncatedQueryIds = new HashSet<>();
 
+  /** When a coordinator had opened its port, ran, and was not cut off. */
+  final TickSet coordinated = new TickSet();
+
   /** How many requests to stop have reached a worker process after a task of the sweep. */
   int lateStopCount;
 
@@ -166,6 +169,14 @@ final class RunObserver {
 
   private void sampleState() {
     long nowMillis = run.simulator.getNowMillis();
+    coordinated.addSample(
+        nowMillis,
+        run.fleet.listenersByMachine.values().stream()
+            .anyMatch(
+                coordinator ->
+                    coordinator.isRunning()
+                        && !coordinator.isolated
+                        && coordinator.machine.isOnline()));
     for (SimulatedMachine machine : run.fleet.machines) {
       SimulatedAgent agent = machine.getAgent();
       MachineSamples samples = getSamples(machine);

@@ -116,6 +116,14 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                     Math.min(endMillis, delayEndMillis)
                         - Math.max(startMillis, failure.startMillis()));
       }
+      if (failure.victim() == Victim.STANDBY) {
+        // The run needs its standby only while it has no other coordinator.
+        delayMillis +=
+            truth.observer.coordinated.measureLongestMillis(
+                Math.max(startMillis, failure.startMillis()),
+                Math.min(endMillis, truth.getEndMillis(failure)),
+                false);
+      }
     }
     require(
         endMillis - startMillis <= limitMillis + delayMillis,
