@@ -147,6 +147,26 @@ class PlanClockScenarioTest {
     assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
   }
 
+  @Test
+  void samplesOfASweepUnderHealAreNoOutage() {
+    SimulatedRun run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 20, 1, ScheduleOptions.NONE),
+            DatabaseDefect.STALLED_REPLICA);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        3_000,
+        () -> new FailureInjector(run).injectFailure(Victim.HARNESS, FailureKind.CRASH, 0));
+    run.awaitEnd();
+    simulator.sleepMillis(20_000);
+    fleet.listProcesses(SimulatedWorker.class).forEach(SimulatedProcess::killProcess);
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(run.checkStoredHistory().run().coverage().longestOutageMillis()).isLessThan(2_000);
+  }
+
   private void hangCoordinatorAfterEffect(SimulatedRun run) {
     if (run.effectMillisByFaultId.isEmpty()) {
       simulator.scheduleAction(1, () -> hangCoordinatorAfterEffect(run));

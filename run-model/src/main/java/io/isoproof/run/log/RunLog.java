@@ -59,6 +59,7 @@ public final class RunLog {
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
+  private int workloadSampleCount;
   private boolean finalStopStarted;
   private final List<String> announcedAnomalyTypes = new ArrayList<>();
 
@@ -166,6 +167,7 @@ public final class RunLog {
         progressTimeMillis = sample.timeMillis();
         if (getLastPhase() == RunPhase.RUNNING) {
           workloadMillis = sample.elapsedMillis();
+          workloadSampleCount = samples.size();
         }
       }
       case ClusterSwept sweep -> sweepsByClusterIndex.put(sweep.clusterIndex(), sweep);
@@ -275,6 +277,11 @@ public final class RunLog {
 
   public List<MetricsSample> getSamples() {
     return Collections.unmodifiableList(samples);
+  }
+
+  /** Returns the samples up to the last one of phase {@link RunPhase#RUNNING}. */
+  public List<MetricsSample> getWorkloadSamples() {
+    return getSamples().subList(0, workloadSampleCount);
   }
 
   /** Returns the result of each cluster's final sweep, or none if the test has no sweep. */

@@ -38,9 +38,10 @@ final class PassTimelines {
       streamIds.forEach(
           streamId -> endMillisByStream.putIfAbsent(streamId, resumption.elapsedMillis()));
     }
+    // The sweep's samples can have times of the plan, if the last pass ended before an earlier one.
     timelines.add(
         new WorkloadTimeline(
-            log.getSamples(),
+            log.getWorkloadSamples(),
             activities.stream().map(record -> truncateActivity(record, endMillisByStream)).toList(),
             clusterIndex,
             workloadMillis));
