@@ -209,6 +209,7 @@ record ExpectedCoverage(RunTruth truth) {
     return Certainty.of(
         isConfirmed
             && overdueMillis <= 500
+            && load.containsAny(effectMillis - TOLERANCE_MILLIS, effectMillis + TOLERANCE_MILLIS)
             && load.measureLongestMillis(
                     Math.max(getStartMillis() + 1_000, effectMillis - TOLERANCE_MILLIS),
                     Math.min(getEndMillis() - 500, effectMillis + TOLERANCE_MILLIS),

@@ -117,8 +117,9 @@ class RunSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1_003_178, 1_004_277, 1_033_946, 1_047_159, 1_060_419, 2_006_966})
-  void faultThatItsLastAgentAppliesAfterTheWorkloadIsNoCoverage(long seed) {
+  @ValueSource(
+      longs = {1_003_178, 1_004_277, 1_033_946, 1_047_159, 1_060_419, 2_006_966, 2_012_177})
+  void faultThatItsLastAgentAppliesOutsideTheWorkloadIsNoCoverage(long seed) {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
