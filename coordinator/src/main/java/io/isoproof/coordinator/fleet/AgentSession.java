@@ -148,7 +148,7 @@ public final class AgentSession {
     return followsOtherCoordinator && isConnected();
   }
 
-  long getLastContactMillis() {
+  public long getLastContactMillis() {
     return lastContactMillis;
   }
 

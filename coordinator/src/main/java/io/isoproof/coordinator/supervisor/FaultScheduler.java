@@ -2,6 +2,7 @@ package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.FaultResolver.ResolvedFault;
@@ -52,12 +53,16 @@ public final class FaultScheduler {
   /** How long before a random fault its cluster's readiness is checked. */
   private static final long READINESS_LEAD_MILLIS = 500;
 
+  /** How long after its scheduled start a fault waits for a report of an unready node's agent. */
+  private static final long REPORT_TIMEOUT_MILLIS = 2_000;
+
   private final RunContext context;
   private final FleetFaultEffects effects;
   private final FaultLog faultLog;
   private final List<ScheduledFault> schedule;
   private final FaultResolver resolver;
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
+  private final Map<String, Long> contactMillisByNode = new HashMap<>();
   private final Throttle planningThrottle;
   private final SkippedKinds skippedKinds = new SkippedKinds();
 
@@ -218,6 +223,12 @@ public final class FaultScheduler {
     boolean mayAwaitAgents =
         remainingMillis > 0 && latenessMillis < context.getTimeouts().agent().toMillis();
     Optional<String> skipReason = findSkipReason(scheduled, scheduledMillis);
+    if (skipReason.isEmpty()
+        && remainingMillis > -FaultLog.MAX_TOLERATED_LATENESS_MILLIS / 2
+        && latenessMillis < REPORT_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis()
+        && !pollUnreadyNodes(scheduled, scheduledMillis).isEmpty()) {
+      return false;
+    }
     if (skipReason.isPresent()
         && remainingMillis > 0
         && faultLog.hasRecoveryTimeLeft(
@@ -312,27 +323,50 @@ public final class FaultScheduler {
         .map(previous -> "its cluster is still recovering from fault " + previous.id())
         .or(
             () ->
-                pollUnreadyNode(fault.specification(), scheduledMillis)
+                pollUnreadyNodes(fault, scheduledMillis).stream()
+                    .filter(node -> confirmLossOfReadiness(node, clusterIndex, scheduledMillis))
+                    .findFirst()
                     .map(node -> node + " is no longer ready"));
   }
 
   /**
-   * Returns a node that has stopped being ready without an open fault. A fault's effect can reach
-   * any node of its cluster seconds after the heal (journal/healed-faults.md).
+   * Returns the nodes that have stopped being ready without an open fault. A fault's effect can
+   * reach any node of its cluster seconds after the heal (journal/healed-faults.md).
    */
-  private Optional<String> pollUnreadyNode(FaultSpecification fault, long scheduledMillis) {
-    if (!isClusterSettled(fault.computeClusterIndex())) {
-      return Optional.empty();
+  private List<String> pollUnreadyNodes(ScheduledFault fault, long scheduledMillis) {
+    if (!isSkippable(fault) || !isClusterSettled(fault.specification().computeClusterIndex())) {
+      return List.of();
     }
-    List<String> unreadyNodes =
-        resolver.listUpNodes(fault).stream()
-            .filter(
-                node ->
-                    context
-                        .readiness()
-                        .pollLossOfReadiness(node, scheduledMillis - READINESS_LEAD_MILLIS))
-            .toList();
-    return unreadyNodes.stream().findFirst();
+    return resolver.listUpNodes(fault.specification()).stream()
+        .filter(
+            node ->
+                context
+                    .readiness()
+                    .pollLossOfReadiness(node, scheduledMillis - READINESS_LEAD_MILLIS))
+        .toList();
+  }
+
+  /**
+   * On a fleet, a check counts only if it follows a report that rules out a broken route to {@code
+   * node} after {@code sinceMillis}.
+   */
+  private boolean confirmLossOfReadiness(String node, int clusterIndex, long sinceMillis) {
+    if (!context.host().getManifest().usesFleet()) {
+      return true;
+    }
+    long contactMillis = contactMillisByNode.getOrDefault(node, Long.MIN_VALUE);
+    if (contactMillis < sinceMillis) {
+      contactMillis =
+          context.listNodeLocations(clusterIndex).stream()
+              .filter(location -> location.name().equals(node))
+              .flatMap(location -> context.fleet().findAgent(location.agent()).stream())
+              .mapToLong(AgentSession::getLastContactMillis)
+              .findFirst()
+              .orElse(Long.MIN_VALUE);
+      contactMillisByNode.put(node, contactMillis);
+    }
+    return contactMillis >= sinceMillis
+        && context.readiness().pollLossOfReadiness(node, contactMillis);
   }
 
   private void skipFault(FaultRecord intent, String reason) {

@@ -159,6 +159,12 @@ class RunSimulationTest {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_020_287})
+  void faultIsNotSkippedForACheckThatPrecedesTheEndOfAPartition(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
