@@ -17,8 +17,12 @@ final class RunObserver {
   /**
    * When a machine answered no other, when it did not answer two others, and when its agent could
    * not report to a coordinator.
+   *
+   * @param healBlocked when its agent was away, failed to undo faults, or could not log a
+   *     successor's requests
    */
-  record MachineSamples(TickSet silent, TickSet unreachable, TickSet agentAway) {}
+  record MachineSamples(
+      TickSet silent, TickSet unreachable, TickSet agentAway, TickSet healBlocked) {}
 
   /**
    * When a node's process existed and was not suspended, could serve a client, and also had a
@@ -26,8 +30,18 @@ final class RunObserver {
    */
   record NodeSamples(TickSet running, TickSet serving, TickSet ready) {}
 
-  /** When a cluster had a majority, got the workload's transactions, and committed them. */
-  record ClusterSamples(TickSet quorum, TickSet load, TickSet commits, List<NodeSamples> nodes) {}
+  /**
+   * When a cluster had a majority, got the workload's transactions, and committed them.
+   *
+   * @param planCommits the plan's times of those commits, on their workers' and the coordinator's
+   *     clocks
+   */
+  record ClusterSamples(
+      TickSet quorum,
+      TickSet load,
+      TickSet commits,
+      TickSet planCommits,
+      List<NodeSamples> nodes) {}
 
   /** When the workload's last phase ended, or -1. */
   long workloadEndMillis = -1;
@@ -42,6 +56,9 @@ final class RunObserver {
   long observationEndMillis;
 
   long firstRecordMillis = -1;
+
+  /** When the replacement of a recorder was last logged, or -1. */
+  long replacementMillis = -1;
 
   /** When the coordinator had fetched the results, and added the time to the verdict. */
   long resultsMillis;
@@ -62,6 +79,9 @@ final class RunObserver {
 
   /** When each cluster's last result was first logged. A successor logs a copy of it. */
   final Map<Integer, Long> sweptMillisByCluster = new HashMap<>();
+
+  /** The plan's times at which each worker process committed, on its own clock. */
+  final Map<SimulatedWorker, TickSet> planCommitsByWorker = new HashMap<>();
 
   /** When each fault last took effect on one of its machines. */
   final Map<Long, Long> lastEffectMillisByFaultId = new HashMap<>();
@@ -89,6 +109,7 @@ final class RunObserver {
         new TickSet(),
         new TickSet(),
         new TickSet(),
+        new TickSet(),
         Stream.generate(() -> new NodeSamples(new TickSet(), new TickSet(), new TickSet()))
             .limit(SimulatedDatabase.NODE_COUNT)
             .toList());
@@ -96,7 +117,8 @@ final class RunObserver {
 
   MachineSamples getSamples(SimulatedMachine machine) {
     return samplesByMachine.computeIfAbsent(
-        machine, _ -> new MachineSamples(new TickSet(), new TickSet(), new TickSet()));
+        machine,
+        _ -> new MachineSamples(new TickSet(), new TickSet(), new TickSet(), new TickSet()));
   }
 
   ClusterSamples getSamples(SimulatedDatabase database) {
@@ -114,6 +136,16 @@ final class RunObserver {
     lastEffectMillisByFaultId.put(faultId, run.simulator.getNowMillis());
   }
 
+  /** Takes a commit's time on the clock of its worker, which a pause of the plan does not stop. */
+  void observePlanCommit(SimulatedWorker worker, long workloadMillis) {
+    planCommitsByWorker.computeIfAbsent(worker, _ -> new TickSet()).addSample(workloadMillis, true);
+    TickSet commits = getSamples(worker.database).planCommits();
+    commits.addSample(workloadMillis, true);
+    commits.addSample(
+        run.simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) - run.clockPauseMillis,
+        true);
+  }
+
   long countCommits(SimulatedDatabase database) {
     return commitCountsByCluster.getOrDefault(database, 0L);
   }
@@ -128,6 +160,9 @@ final class RunObserver {
         && fault.state() == FaultState.HEALED
         && sweptClusters.contains(fault.specification().computeClusterIndex())) {
       lateHealIds.add(fault.id());
+    }
+    if (record instanceof ControlRecord.RecorderReplaced) {
+      replacementMillis = logEndMillis;
     }
     if (record instanceof ClusterSwept sweep) {
       if (loggedSweeps.add(sweep)) {
@@ -192,6 +227,13 @@ final class RunObserver {
                   || !machine.isOnline()
                   || !agent.isRunning()
                   || run.fleet.listenersByMachine.values().stream().noneMatch(agent::canReach));
+      samples
+          .healBlocked()
+          .addSample(
+              nowMillis,
+              machine.undoFails
+                  || (machine.diskFull && run.recorders.getEpoch() > 1)
+                  || samples.agentAway().containsAny(nowMillis, nowMillis));
     }
     for (SimulatedDatabase database : run.databases) {
       ClusterSamples samples = getSamples(database);

@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What the workers of a run have recorded, and the real checker's view of it. */
@@ -72,6 +73,10 @@ final class SimulatedHistory {
 
   final List<ActivityRecorded> activities = new ArrayList<>();
   final List<RecordedTransaction> transactions = new ArrayList<>();
+
+  /** The clusters whose incomplete keys each query has requested. */
+  final Map<Long, Set<Integer>> clustersByQueryId = new TreeMap<>();
+
   private final SimulatedRun run;
   private final Map<Integer, List<Runnable>> actionsBySweepCount = new TreeMap<>();
   private final Map<Integer, List<Runnable>> actionsByConfirmationCount = new TreeMap<>();
@@ -144,6 +149,7 @@ final class SimulatedHistory {
   /** A run's checkers share the answer, which saves time. */
   CheckerMessage answerQuery(CheckerMessage.Query query) {
     if (query instanceof CheckerMessage.ListIncompleteKeys listing) {
+      clustersByQueryId.put(listing.requestId(), listing.firstKeyByCluster().keySet());
       listing
           .firstKeyByCluster()
           .keySet()

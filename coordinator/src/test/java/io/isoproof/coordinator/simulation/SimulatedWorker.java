@@ -212,6 +212,8 @@ final class SimulatedWorker extends SimulatedProcess {
     recordTransaction(reply, SweepKind.NONE);
     if (reply.outcome() == Outcome.OK) {
       workloadOkCount += run.transactionWeight;
+      run.observer.observePlanCommit(
+          this, activityTracker.computeWorkloadMillis(simulator.getNowMillis()));
       readOkCount += operations.stream().anyMatch(MicroOperation.Read.class::isInstance) ? 1 : 0;
     }
     run.observeTransaction(database, reply.outcome() == Outcome.OK);
