@@ -240,7 +240,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     long dueMillis = toVirtualMillis(fault.startMillis());
     long decisionMillis = computeLatestStartMillis(fault);
     List<Node> remainingNodes =
-        truth.streamNodes(database).filter(node -> !isLostBefore(node, dueMillis)).toList();
+        truth
+            .streamNodes(database)
+            .filter(node -> !isLostBefore(node.machine(), dueMillis))
+            .toList();
     require(
         database.hasHungCheck
             || remainingNodes.stream()
@@ -250,33 +253,44 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                             .getSamples(node)
                             .ready()
                             .containsAll(dueMillis - TOLERANCE_MILLIS, decisionMillis))
-            || hasFailureNear(fault, failure -> delaysHeals(failure, remainingNodes))
-            || hasFixedFaultNear(fault, EnumSet.of(TargetRole.AGENT, TargetRole.COORDINATOR)),
+            || truth.log.getFaults().stream()
+                .filter(
+                    earlier ->
+                        earlier.specification().role() == TargetRole.DATABASE
+                            && earlier.specification().computeClusterIndex()
+                                == database.clusterIndex)
+                .anyMatch(earlier -> mayAwaitHeal(earlier, dueMillis, decisionMillis)),
         "the cluster had recovered before %s",
         skip);
   }
 
-  /** Returns whether the harness must have found the node's machine lost at {@code timeMillis}. */
-  private boolean isLostBefore(Node node, long timeMillis) {
+  /** Returns whether the harness must have found {@code machine} lost at {@code timeMillis}. */
+  private boolean isLostBefore(SimulatedMachine machine, long timeMillis) {
     long sinceMillis = timeMillis - truth.agentTimeoutMillis - RunTruth.DETECTION_MILLIS;
     return !truth.hasFailure(sinceMillis, timeMillis, truth::disturbsCoordinator)
         && truth.hasFailure(
-            0,
-            sinceMillis,
-            failure -> failure.machine().equals(node.machine()) && truth.isLoss(failure));
+            0, sinceMillis, failure -> failure.machine().equals(machine) && truth.isLoss(failure));
   }
 
-  /** Returns whether {@code failure} can delay a heal of {@code nodes}, or its confirmation. */
-  private boolean delaysHeals(InjectedFailure failure, List<Node> nodes) {
-    return truth.disturbsCoordinator(failure)
-        || nodes.stream()
-            .map(Node::machine)
+  /**
+   * Returns whether an agent of {@code fault} was unable to confirm its heal, from its scheduled
+   * end until shortly before {@code dueMillis}.
+   */
+  private boolean mayAwaitHeal(FaultRecord fault, long dueMillis, long decisionMillis) {
+    ScheduledFault scheduled = truth.schedule.get(fault.id() - 1);
+    long endMillis = toVirtualMillis(scheduled.startMillis() + scheduled.durationMillis());
+    return endMillis <= decisionMillis
+        && fault.agents().stream()
+            .map(run.fleet::getMachine)
+            .filter(machine -> !isLostBefore(machine, dueMillis))
+            .map(machine -> truth.observer.getSamples(machine).healBlocked())
             .anyMatch(
-                machine ->
-                    failure.hidesAgent(machine)
-                        || failure.kind() == FailureKind.FULL_DISK
-                        || (failure.kind() == FailureKind.FAILING_UNDO
-                            && failure.machine().equals(machine)));
+                blocked ->
+                    blocked.containsAny(
+                            Math.max(endMillis, dueMillis - TOLERANCE_MILLIS), decisionMillis)
+                        && blocked.measureLongestMillis(
+                                endMillis + run.clockPauseMillis, dueMillis, false)
+                            <= TOLERANCE_MILLIS);
   }
 
   private long computeLatestStartMillis(ScheduledFault fault) {
