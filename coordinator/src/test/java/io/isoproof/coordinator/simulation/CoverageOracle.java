@@ -14,6 +14,7 @@ import io.isoproof.run.outcome.RunDuration;
 import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -61,7 +62,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         expected.lacksCommits(database).permits(lacksWindows(coverage)) || run.isStoppedByUser(),
         "the windows do not match the commits: %s",
         coverage);
-    TickSet commits = truth.observer.getSamples(database).commits();
+
     long commitCount = truth.observer.countCommits(database) * run.transactionWeight;
     require(
         coverage.appendOkCount() <= commitCount
@@ -71,30 +72,51 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         commitCount,
         coverage);
     if (truth.schedule.isEmpty()
-        && !run.hasClockPaused // The windows after a pause have other times.
         && !run.isStoppedByUser()
         && database.defect != DatabaseDefect.FAILS_READS) {
       long windowMillis = run.configuration.duration().toMillis() / coverage.windowCount();
       require(windowMillis >= 4_000 && windowMillis < 8_000, "a window has %d ms", windowMillis);
       require(
           coverage.committingWindowCount()
-                  <= countWindows(commits, windowMillis, ExpectedCoverage.TOLERANCE_MILLIS)
+                  <= countWindows(database, windowMillis, ExpectedCoverage.TOLERANCE_MILLIS)
+              && coverage.committingWindowCount() >= countSteadyWindows(database, windowMillis)
               && (!truth.failures.isEmpty()
                   || coverage.committingWindowCount()
-                      >= countWindows(commits, windowMillis, -1_200)),
+                      >= countWindows(database, windowMillis, -1_200)),
           "other windows have commits than in %s",
           coverage);
     }
   }
 
   /** Counts the windows with a commit, if each is {@code marginMillis} longer at both ends. */
-  private long countWindows(TickSet commits, long windowMillis, long marginMillis) {
-    long startMillis = run.getStartMillis(RunPhase.RUNNING);
+  private long countWindows(SimulatedDatabase database, long windowMillis, long marginMillis) {
+    RunObserver.ClusterSamples samples = truth.observer.getSamples(database);
+    TickSet commits = run.hasClockPaused ? samples.planCommits() : samples.commits();
+    long startMillis = run.hasClockPaused ? 0 : run.getStartMillis(RunPhase.RUNNING);
     return LongStream.range(0, run.configuration.duration().toMillis() / windowMillis)
         .map(index -> startMillis + index * windowMillis)
         .filter(
             millis ->
                 commits.containsAny(millis - marginMillis, millis + windowMillis + marginMillis))
+        .count();
+  }
+
+  /** Counts the windows throughout which one process committed. No failure hides such a window. */
+  private long countSteadyWindows(SimulatedDatabase database, long windowMillis) {
+    List<TickSet> commitsByWorker =
+        truth.observer.planCommitsByWorker.entrySet().stream()
+            .filter(entry -> entry.getKey().database.equals(database))
+            .map(Map.Entry::getValue)
+            .toList();
+    return LongStream.range(0, run.configuration.duration().toMillis() / windowMillis)
+        .map(index -> index * windowMillis)
+        .filter(
+            millis ->
+                commitsByWorker.stream()
+                    .anyMatch(
+                        commits ->
+                            commits.measureLongestMillis(millis, millis + windowMillis, false)
+                                < 600))
         .count();
   }
 
