@@ -8,6 +8,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.TargetRole;
+import java.util.Collections;
 import java.util.List;
 
 /** Checks that no phase of a finished run waited for a lost machine or for another cluster. */
@@ -25,15 +26,22 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   /** The round trip for each further page, where production has a thousand times as many keys. */
   private static final long PAGE_MILLIS = 2L * SimulatedFleet.TICK_MILLIS;
 
+  private enum Step {
+    START,
+    WORKLOAD,
+    SWEEP,
+    VERDICT
+  }
+
   void checkDurations() {
     long startMillis = run.getStartMillis(RunPhase.RUNNING);
     // The fleet's join timeout is a wait that the user has asked for.
     requireDuration(
-        "the start", run.observer.firstRecordMillis, startMillis, START_MILLIS, run.databases);
+        Step.START, run.observer.firstRecordMillis, startMillis, START_MILLIS, run.databases);
     long attemptMillis = truth.observer.attemptStartMillis;
     if (!truth.healed) {
       requireDuration(
-          "the workload",
+          Step.WORKLOAD,
           startMillis,
           attemptMillis,
           run.configuration.duration().toMillis() + 2_000,
@@ -46,7 +54,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
       lastSweptMillis = Math.max(lastSweptMillis, sweptMillis);
       if (isPrompt(database)) {
         requireDuration(
-            "the sweep of a prompt cluster",
+            Step.SWEEP,
             attemptMillis,
             sweptMillis,
             computeSweepLimitMillis(database),
@@ -55,7 +63,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     }
     if (run.configuration.durability() && run.databases.stream().allMatch(this::isPrompt)) {
       requireDuration(
-          "the verdict",
+          Step.VERDICT,
           lastSweptMillis,
           run.getStartMillis(RunPhase.FINISHED),
           VERDICT_MILLIS + (truth.healed ? RESTART_MILLIS : 0),
@@ -65,7 +73,10 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
 
   private long computeSweepLimitMillis(SimulatedDatabase database) {
     return SWEEP_MILLIS
-        + run.observer.truncatedQueryIds.size() * PAGE_MILLIS
+        + run.observer.truncatedQueryIds.stream()
+                .filter(id -> run.history.clustersByQueryId.get(id).contains(database.clusterIndex))
+                .count()
+            * PAGE_MILLIS
         + (truth.healed ? RESTART_MILLIS : 0)
         + (database.hasOccurred(DatabaseDefect.LOST_WRITE)
             ? run.configuration.timeouts().resolveReread().toMillis()
@@ -94,7 +105,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
    * @param clusters those whose nodes the step needs
    */
   private void requireDuration(
-      String step,
+      Step step,
       long startMillis,
       long endMillis,
       long limitMillis,
@@ -107,7 +118,15 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .count();
     for (InjectedFailure failure : truth.failures) {
       long delayEndMillis =
-          isAwaited(failure, clusters) ? truth.getEndMillis(failure) : failure.startMillis();
+          isAwaited(failure, clusters) && !isBypassed(failure, step, startMillis, clusters)
+              ? truth.getEndMillis(failure)
+              : failure.startMillis();
+      if (step == Step.VERDICT && hidesReplaceableAgent(failure)) {
+        delayEndMillis =
+            Math.min(
+                delayEndMillis,
+                Math.max(startMillis, failure.startMillis()) + computeFinalWaitMillis());
+      }
       if (failure.startMillis() < endMillis && delayEndMillis > startMillis - detectionMillis) {
         delayMillis +=
             detectionMillis
@@ -115,6 +134,13 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                     0,
                     Math.min(endMillis, delayEndMillis)
                         - Math.max(startMillis, failure.startMillis()));
+      }
+      long repairMillis = truth.getEndMillis(failure);
+      if (isAwaited(failure, clusters)
+          && repairMillis > Math.max(startMillis, delayEndMillis)
+          && repairMillis < endMillis) {
+        // The step may have waited until the repair, or may start again for the returned nodes.
+        delayMillis += Math.min(detectionMillis, repairMillis - failure.startMillis());
       }
       if (failure.victim() == Victim.STANDBY) {
         // The run needs its standby only while it has no other coordinator.
@@ -127,7 +153,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     }
     require(
         endMillis - startMillis <= limitMillis + delayMillis,
-        "%s takes %d ms",
+        "step %s takes %d ms",
         step,
         endMillis - startMillis);
   }
@@ -151,6 +177,68 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             || (failure.victim() == Victim.CHECKER
                 && run.fleet.layout != SimulatedFleet.Layout.LOCAL);
     return !isLoss && !hitsOtherNodes && !isReplaced;
+  }
+
+  /** Returns whether {@code step} must go on without the agent that {@code failure} hides. */
+  private boolean isBypassed(
+      InjectedFailure failure, Step step, long startMillis, List<SimulatedDatabase> clusters) {
+    SimulatedMachine machine = failure.machine();
+    if (!hidesReplaceableAgent(failure)) {
+      return false;
+    }
+    List<RunTruth.Node> nodes =
+        clusters.stream()
+            .flatMap(truth::streamNodes)
+            .filter(node -> node.machine().equals(machine))
+            .toList();
+    return switch (step) {
+      case START ->
+          !machine.roles.contains(Role.RECORDER) && (failure.silencesMachine() || nodes.isEmpty());
+      case WORKLOAD -> true;
+      case SWEEP ->
+          failure.silencesMachine()
+              || nodes.stream()
+                  .allMatch(
+                      node ->
+                          truth
+                              .getSamples(node)
+                              .ready()
+                              .containsAll(
+                                  startMillis,
+                                  truth.observer.sweptMillisByCluster.getOrDefault(
+                                      node.database().clusterIndex, startMillis)));
+      case VERDICT ->
+          failure.silencesMachine()
+              || (nodes.isEmpty()
+                  && truth.log.getFaults().stream()
+                      .noneMatch(fault -> fault.agents().contains(machine.name)));
+    };
+  }
+
+  private boolean hidesReplaceableAgent(InjectedFailure failure) {
+    return failure.hidesAgent(failure.machine())
+        && !truth.disturbsCoordinator(failure)
+        && !lacksSubstitute(failure);
+  }
+
+  /** Returns how long the last heals, the final stop and the logs wait for an absent agent. */
+  private long computeFinalWaitMillis() {
+    return run.configuration.timeouts().heal().toMillis()
+        + (truth.agentTimeoutMillis + 15_000)
+        + (2 * truth.agentTimeoutMillis + 30_000);
+  }
+
+  /** Returns whether no other machine may be able to take a role of the failed one. */
+  private boolean lacksSubstitute(InjectedFailure failure) {
+    return run.fleet.layout == SimulatedFleet.Layout.LOCAL
+        || truth.coincidesWithRecorderFault(failure)
+        || truth.hasFailure(
+            failure.startMillis(),
+            truth.getEndMillis(failure),
+            other ->
+                other.isLong()
+                    && !other.machine().equals(failure.machine())
+                    && !Collections.disjoint(other.machine().roles, failure.machine().roles));
   }
 
   /** Without a majority, no recorder is replaced. */
