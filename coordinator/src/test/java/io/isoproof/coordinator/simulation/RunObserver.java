@@ -57,8 +57,8 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
-  /** When the replacement of a recorder was last logged, or -1. */
-  long replacementMillis = -1;
+  /** When each cluster first finished its sweep. */
+  final Map<Integer, Long> firstSweptMillisByCluster = new HashMap<>();
 
   /** When the coordinator had fetched the results, and added the time to the verdict. */
   long resultsMillis;
@@ -161,15 +161,13 @@ final class RunObserver {
         && sweptClusters.contains(fault.specification().computeClusterIndex())) {
       lateHealIds.add(fault.id());
     }
-    if (record instanceof ControlRecord.RecorderReplaced) {
-      replacementMillis = logEndMillis;
-    }
     if (record instanceof ClusterSwept sweep) {
       if (loggedSweeps.add(sweep)) {
         sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
       }
       if (sweep.failure() == null) {
         sweptClusters.add(sweep.clusterIndex());
+        firstSweptMillisByCluster.putIfAbsent(sweep.clusterIndex(), logEndMillis);
       }
       if (sweep.revealedKey() != null) {
         clustersWithLoggedConfirmation.add(sweep.clusterIndex());

@@ -10,6 +10,7 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Checks that no phase of a finished run waited for a lost machine or for another cluster. */
 record TimingOracle(SimulatedRun run, RunTruth truth) {
@@ -53,12 +54,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
           truth.observer.sweptMillisByCluster.getOrDefault(database.clusterIndex, attemptMillis);
       lastSweptMillis = Math.max(lastSweptMillis, sweptMillis);
       if (isPrompt(database)) {
-        requireDuration(
-            Step.SWEEP,
-            attemptMillis,
-            sweptMillis,
-            computeSweepLimitMillis(database),
-            List.of(database));
+        checkSweep(database, attemptMillis, sweptMillis);
       }
     }
     if (run.configuration.durability() && run.databases.stream().allMatch(this::isPrompt)) {
@@ -69,6 +65,30 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
           VERDICT_MILLIS + (truth.healed ? RESTART_MILLIS : 0),
           run.databases);
     }
+  }
+
+  /** A finished sweep starts again if a machine returns while another cluster is being swept. */
+  private void checkSweep(SimulatedDatabase database, long startMillis, long endMillis) {
+    long limitMillis = computeSweepLimitMillis(database);
+    long firstEndMillis =
+        Math.max(
+            startMillis,
+            run.observer.firstSweptMillisByCluster.getOrDefault(database.clusterIndex, endMillis));
+    OptionalLong returnMillis =
+        truth.failures.stream()
+            .filter(
+                failure ->
+                    truth
+                        .streamNodes(database)
+                        .anyMatch(node -> failure.hidesAgent(node.machine())))
+            .mapToLong(truth::getEndMillis)
+            .filter(millis -> millis > firstEndMillis && millis < endMillis)
+            .max();
+    if (returnMillis.isPresent()) {
+      requireDuration(Step.SWEEP, startMillis, firstEndMillis, limitMillis, List.of(database));
+    }
+    requireDuration(
+        Step.SWEEP, returnMillis.orElse(startMillis), endMillis, limitMillis, List.of(database));
   }
 
   private long computeSweepLimitMillis(SimulatedDatabase database) {
