@@ -199,6 +199,13 @@ record ExpectedFindings(RunTruth truth) {
                             .containsAny(sweptMillis - RunTruth.DETECTION_MILLIS, sweptMillis));
   }
 
+  /** Only a run without a proof is left to a heal, which would repeat the sweep. */
+  boolean isSweepAbandoned(SimulatedDatabase database) {
+    return truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
+        && truth.hasLateFailure(failure -> !truth.isTolerated(failure))
+        && truth.log.listSweeps().get(database.clusterIndex).failure() != null;
+  }
+
   Certainty failsSweep(SimulatedDatabase database) {
     // Lost appends that cannot be confirmed leave it unfinished too.
     return sweeps() ? truth.canCommit(database).negate() : NO;
@@ -503,7 +510,8 @@ record ExpectedFindings(RunTruth truth) {
             && !truth.isImpaired(node)
             && isStuck(node) == NO
             && !isListedAsStuck(node)
-            && !mayLeaveUnchecked(node),
+            && !mayLeaveUnchecked(node)
+            && !isSweepAbandoned(database),
         true);
   }
 }

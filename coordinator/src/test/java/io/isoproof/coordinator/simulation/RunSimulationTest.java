@@ -177,6 +177,12 @@ class RunSimulationTest {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_029_051})
+  void fullDiskEndsTheSweepOfAnInvalidRunBeforeANodeFails(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {

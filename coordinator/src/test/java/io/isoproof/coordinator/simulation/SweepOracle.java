@@ -57,9 +57,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
             .orElseThrow();
     require(
         expected.failsSweep(database).permits(sweep.failure() != null)
-            // Only a run without a proof is left to a heal, which would repeat the sweep.
-            || (truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
-                && truth.hasLateFailure(failure -> !truth.isTolerated(failure))),
+            || expected.isSweepAbandoned(database),
         "the sweep must end otherwise than with the failure: %s",
         sweep.failure());
     checkDelays(database.reads);
