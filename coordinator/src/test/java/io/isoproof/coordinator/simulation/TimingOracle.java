@@ -229,13 +229,15 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
               || nodes.stream()
                   .allMatch(
                       node ->
-                          truth
-                              .getSamples(node)
-                              .ready()
-                              .containsAll(
-                                  startMillis,
-                                  truth.observer.sweptMillisByCluster.getOrDefault(
-                                      node.database().clusterIndex, startMillis)));
+                          (node.database().pinsReads
+                                  || truth.log.getNodeTimeline().hasBeenUp(node.name()))
+                              && truth
+                                  .getSamples(node)
+                                  .ready()
+                                  .containsAll(
+                                      startMillis,
+                                      truth.observer.sweptMillisByCluster.getOrDefault(
+                                          node.database().clusterIndex, startMillis)));
       case VERDICT ->
           failure.silencesMachine()
               || (nodes.isEmpty()
