@@ -189,6 +189,12 @@ class RunSimulationTest {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_050_865})
+  void stopBeforeTheFirstSampleOfASuccessorEndsTheWorkload(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {

@@ -15,7 +15,6 @@ import io.isoproof.run.log.ControlRecord.RereadsEnded;
 import io.isoproof.run.log.ControlRecord.SweepEnded;
 import io.isoproof.run.log.ControlRecord.WorkerAssigned;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.WorkerActivity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -59,6 +58,7 @@ public final class RunLog {
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
+  private long maxWorkloadMillis = Long.MAX_VALUE;
   private int workloadSampleCount;
   private boolean finalStopStarted;
   private final List<String> announcedAnomalyTypes = new ArrayList<>();
@@ -130,6 +130,12 @@ public final class RunLog {
                   : phase.elapsedMillis() - workloadMillis;
           workloadMillis += Math.clamp(unsampledMillis, 0, MAX_UNSAMPLED_MILLIS);
           hasMeasuredEarlyEnd = phase.reason() != null && unsampledMillis <= MAX_UNSAMPLED_MILLIS;
+        } else if (getLastPhase() == RunPhase.RUNNING
+            && phase.requestedByUser()
+            && phase.elapsedMillis() != null
+            && endedPasses.isEmpty()) {
+          // A successor has no sample yet, but it has the workers' clock.
+          maxWorkloadMillis = phase.elapsedMillis();
         }
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);
@@ -336,7 +342,7 @@ public final class RunLog {
     }
     return activities.stream()
         .flatMap(recorded -> recorded.activity().periods().stream())
-        .mapToLong(WorkerActivity.Period::endMillis)
+        .mapToLong(period -> Math.min(period.endMillis(), maxWorkloadMillis))
         .reduce(workloadMillis, Math::max);
   }
 
