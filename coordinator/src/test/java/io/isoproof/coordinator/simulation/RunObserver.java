@@ -83,7 +83,7 @@ final class RunObserver {
   /** The plan's times at which each worker process committed, on its own clock. */
   final Map<SimulatedWorker, TickSet> planCommitsByWorker = new HashMap<>();
 
-  /** When each fault last took effect on one of its machines. */
+  /** When each fault last took effect on a machine that it had not given up as lost. */
   final Map<Long, Long> lastEffectMillisByFaultId = new HashMap<>();
 
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
@@ -91,12 +91,10 @@ final class RunObserver {
   private final SimulatedRun run;
   private final Map<SimulatedMachine, MachineSamples> samplesByMachine = new HashMap<>();
   private final List<ClusterSamples> clusters;
+  private final Set<Long> confirmedFaultIds = new HashSet<>();
   private final Set<Integer> sweptClusters = new HashSet<>();
   private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
   private boolean stopped;
-
-  /** Whether the workload runs although a standby without an epoch has already ended the run. */
-  private boolean isReopened;
 
   RunObserver(SimulatedRun run) {
     this.run = run;
@@ -133,7 +131,9 @@ final class RunObserver {
 
   void observeEffect(long faultId, SimulatedMachine machine) {
     run.observeEffect(faultId, machine);
-    lastEffectMillisByFaultId.put(faultId, run.simulator.getNowMillis());
+    if (!confirmedFaultIds.contains(faultId)) {
+      lastEffectMillisByFaultId.put(faultId, run.simulator.getNowMillis());
+    }
   }
 
   /** Takes a commit's time on the clock of its worker, which a pause of the plan does not stop. */
@@ -161,6 +161,11 @@ final class RunObserver {
         && sweptClusters.contains(fault.specification().computeClusterIndex())) {
       lateHealIds.add(fault.id());
     }
+    if (record instanceof FaultRecord fault
+        && fault.effective()
+        && fault.stuckParts().stream().anyMatch(FaultRecord.StuckPart::lost)) {
+      confirmedFaultIds.add((long) fault.id());
+    }
     if (record instanceof ClusterSwept sweep) {
       if (loggedSweeps.add(sweep)) {
         sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
@@ -173,12 +178,9 @@ final class RunObserver {
         clustersWithLoggedConfirmation.add(sweep.clusterIndex());
       }
     }
-    if (record instanceof ControlRecord.PhaseStarted start) {
-      isReopened = start.phase() == RunPhase.RUNNING && run.getPhase() == RunPhase.FINISHED;
-    }
-    if (isReopened) {
-      workloadEndMillis = -1;
-    } else if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+    if (workloadEndMillis < 0
+        && record instanceof ControlRecord.PhaseStarted start
+        && start.phase().compareTo(RunPhase.RUNNING) > 0) {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
