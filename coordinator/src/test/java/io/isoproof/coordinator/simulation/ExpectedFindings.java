@@ -376,7 +376,7 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   /** Returns whether the node was not ready for about {@code timeouts.recovery}. */
-  private boolean missesRecovery(Node node) {
+  boolean missesRecovery(Node node) {
     return truth
             .getSamples(node)
             .ready()

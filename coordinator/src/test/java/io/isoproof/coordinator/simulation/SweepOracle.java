@@ -103,6 +103,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   ? after == before
                   : before != ClusterSwept.Status.LAGGING
                       || after != ClusterSwept.Status.EXEMPT
+                      // Without a confirmation, an append that every node lacks may be lost.
+                      || (last.failure() != null
+                          && !database.reads.lacksAppend(index, /* ignoresUnreadAppends= */ true))
                       || !new ExpectedFindings(truth).wasSeenToLag(clusterNodes.get(index)),
               "a node that was %s ends as %s",
               before,
@@ -171,7 +174,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   && !new ExpectedFindings(truth).lacksAppend(node);
           case FAILED ->
               database.hasDefectOccurred()
-                  && (node.isDefective() || database.defect == DatabaseDefect.HIDES_LAST_APPENDS);
+                  && (node.isDefective()
+                      || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
+                      || losesQuorumToDefect(node));
           case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
           case STUCK -> false; // The log resolves it.
           case EXEMPT -> mayBeExempt(node) && !new ExpectedFindings(truth).wasSeenToLag(node);
@@ -182,6 +187,13 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         result.status(),
         node.name(),
         result.detail());
+  }
+
+  /** An unpinned read needs a quorum, which a broken node and an absent one together prevent. */
+  private boolean losesQuorumToDefect(Node node) {
+    return !database.pinsReads
+        && truth.isBroken(truth.getDefectiveNode(database))
+        && new ExpectedFindings(truth).missesRecovery(node);
   }
 
   private boolean mayBeExempt(Node node) {
