@@ -345,6 +345,12 @@ record ExpectedFindings(RunTruth truth) {
   Certainty keepsFault(SimulatedMachine machine) {
     boolean mayLackHeal =
         truth.mayHideAgent(machine, truth.endMillis)
+            // An agent confirms the heal of an inherited intent only once it has logged that.
+            || (truth.log.getCoordinatorStarts().size() > 1
+                && truth.hasFailure(
+                    truth.endMillis - RunTruth.DETECTION_MILLIS,
+                    truth.endMillis,
+                    failure -> failure.kind() == FailureKind.FULL_DISK && failure.isLong()))
             || truth.hasFailure(
                 failure ->
                     failure.kind() == FailureKind.FAILING_UNDO

@@ -207,6 +207,12 @@ class RunSimulationTest {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_067_828})
+  void inheritedIntentIsStuckOnAFullDisk(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
