@@ -271,7 +271,9 @@ final class OpenFault {
 
   /** Returns whether the fault has ended, and its heal awaits a machine that is not lost. */
   boolean isRecovering() {
-    return effects.getClockMillis() >= healStartMillis && !progress.awaitsOnlyLostMachines();
+    return effects.getClockMillis() >= healStartMillis
+        && !record.agents().isEmpty()
+        && !progress.awaitsOnlyLostMachines();
   }
 
   boolean endsBefore(long clockMillis) {
