@@ -2,6 +2,7 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
@@ -9,6 +10,7 @@ import io.isoproof.workload.WorkloadOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** Runs the workload with its faults, and ends both. Owned by the event loop. */
@@ -33,12 +35,29 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
                 : Math.max(
                     supervisors.workers().awaitWorkloadMillis(),
                     samples.isEmpty() ? 0 : samples.getLast().elapsedMillis()));
+    boolean isInherited = supervisors.workers().knowsWorkloadTime();
+    supervisors
+        .faults()
+        .setInheritedOrigin(
+            isInherited
+                ? OptionalLong.of(
+                    context.getClockMillis() - supervisors.sampler().getElapsedMillis())
+                : OptionalLong.empty());
+    if (predecessorLog.getLastPhase() == RunPhase.RUNNING && !isInherited) {
+      context
+          .log()
+          .appendRecord(
+              new ControlRecord.PlanResumed(
+                  context.getWallTimeMillis(),
+                  supervisors.sampler().getElapsedMillis(),
+                  predecessorLog.getWorkerAssignments().stream()
+                      .map(ControlRecord.WorkerAssigned::streamId)
+                      .filter(streamId -> !supervisors.workers().isStreamResponsive(streamId))
+                      .toList()));
+    }
   }
 
-  /**
-   * Without a worker's clock, the plan resumes at the predecessor's last sample. The history can
-   * have activity for later times, which would make a fault without any load count as coverage.
-   */
+  /** Without a worker's clock, the plan waits for workers, because its faults need load. */
   private void awaitWorkers() {
     context
         .loop()

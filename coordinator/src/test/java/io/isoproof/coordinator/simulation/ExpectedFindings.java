@@ -140,10 +140,13 @@ record ExpectedFindings(RunTruth truth) {
   /** Returns whether the node's last read of some key lacked an append, in whichever step. */
   boolean wasSeenToLag(Node node) {
     // The sweep awaits every other heal, so a fault that ends stuck was in effect during its reads.
-    return lacksAppend(node)
-        && !endsBeforeLastPage(node.database())
-        && truth.log.getStuckFaults().stream()
-            .noneMatch(fault -> fault.listStuckNodes().contains(node.name()));
+    return lacksAppend(node) && !endsBeforeLastPage(node.database()) && !isListedAsStuck(node);
+  }
+
+  /** {@link EvidenceOracle} compares each stuck part of the log with the truth. */
+  boolean isListedAsStuck(Node node) {
+    return truth.log.getStuckFaults().stream()
+        .anyMatch(fault -> fault.listStuckNodes().contains(node.name()));
   }
 
   /** After a confirmed loss, which rules out a pass, the nodes need only agree with each other. */
@@ -192,8 +195,15 @@ record ExpectedFindings(RunTruth truth) {
                         && truth
                             .observer
                             .getSamples(machine)
-                            .silent()
+                            .unreachable()
                             .containsAny(sweptMillis - RunTruth.DETECTION_MILLIS, sweptMillis));
+  }
+
+  /** Only a run without a proof is left to a heal, which would repeat the sweep. */
+  boolean isSweepAbandoned(SimulatedDatabase database) {
+    return truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
+        && truth.hasLateFailure(failure -> !truth.isTolerated(failure))
+        && truth.log.listSweeps().get(database.clusterIndex).failure() != null;
   }
 
   Certainty failsSweep(SimulatedDatabase database) {
@@ -222,7 +232,11 @@ record ExpectedFindings(RunTruth truth) {
                 .getSamples(node.machine())
                 .agentAway()
                 .containsAll(truth.endMillis - 15_000, truth.endMillis)
-            && !truth.observer.getSamples(node.machine()).silent().containsAny(0, truth.endMillis)
+            && !truth
+                .observer
+                .getSamples(node.machine())
+                .unreachable()
+                .containsAny(0, truth.endMillis)
             && truth
                 .getSamples(node)
                 .serving()
@@ -253,6 +267,9 @@ record ExpectedFindings(RunTruth truth) {
         database.pinsReads
             && (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS)
                 || database.publishesRightAfterConfirmation()
+                || (node.isDefective()
+                    && database.lagMillis >= rereadMillis
+                    && mayBeOnlyReadNode(node))
                 || database.publishDelayMillis >= (hasSpareKeys ? 3 : 1) * rereadMillis);
     boolean canLag =
         database.pinsReads
@@ -284,6 +301,13 @@ record ExpectedFindings(RunTruth truth) {
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))
             && truth.hasLateFailure(failure -> hindersReads(failure, node)));
+  }
+
+  private boolean mayBeOnlyReadNode(Node node) {
+    return truth
+        .streamNodes(node.database())
+        .allMatch(
+            other -> other.equals(node) || truth.mayBeExempt(other) || isListedAsStuck(other));
   }
 
   /** Returns whether {@code failure} takes the node's agent, or one of the machines that try it. */
@@ -321,6 +345,12 @@ record ExpectedFindings(RunTruth truth) {
   Certainty keepsFault(SimulatedMachine machine) {
     boolean mayLackHeal =
         truth.mayHideAgent(machine, truth.endMillis)
+            // An agent confirms the heal of an inherited intent only once it has logged that.
+            || (truth.log.getCoordinatorStarts().size() > 1
+                && truth.hasFailure(
+                    truth.endMillis - RunTruth.DETECTION_MILLIS,
+                    truth.endMillis,
+                    failure -> failure.kind() == FailureKind.FULL_DISK && failure.isLong()))
             || truth.hasFailure(
                 failure ->
                     failure.kind() == FailureKind.FAILING_UNDO
@@ -352,7 +382,7 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   /** Returns whether the node was not ready for about {@code timeouts.recovery}. */
-  private boolean missesRecovery(Node node) {
+  boolean missesRecovery(Node node) {
     return truth
             .getSamples(node)
             .ready()
@@ -477,11 +507,17 @@ record ExpectedFindings(RunTruth truth) {
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
       return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
     }
+    if (isRepairedByReboot(node)) {
+      // A sweep before the heal may have waited for longer.
+      return Certainty.of(false, truth.healed);
+    }
     return Certainty.of(
         completes == Certainty.YES
             && !truth.isImpaired(node)
             && isStuck(node) == NO
-            && !mayLeaveUnchecked(node),
+            && !isListedAsStuck(node)
+            && !mayLeaveUnchecked(node)
+            && !isSweepAbandoned(database),
         true);
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulated runs in which the workers' clock and the coordinator's plan could disagree. */
 class PlanClockScenarioTest {
@@ -78,31 +78,93 @@ class PlanClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first worker has recorded activity for the plan's time of the fault",
-      withExceptions = AssertionError.class)
   void faultIsNoCoverageIfTheWorkerFailsAgainInTheRepeatedPartOfThePlan() {
     SimulatedRun run =
-        runTakeover(
+        startTakeover(
             worker -> {
               worker.hung = true;
-              hangNextWorker();
+              runAfterWorkloadResumes(next -> next.hung = true);
             });
+
+    run.awaitEnd();
 
     assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a fault's time is that of its confirmation, which is after the workload",
-      withExceptions = AssertionError.class)
-  void faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outageCountsAlthoughTheOtherPassHasCommitsAtItsTimes(boolean isInFirstPass) {
+    SimulatedRun run = startTakeover(worker -> worker.hung = true);
+    run.scheduleInPhase(RunPhase.RUNNING, 4_000, () -> run.database.refusesAppends = isInFirstPass);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        14_000,
+        () -> {
+          run.database.refusesAppends = !isInFirstPass;
+          runAfterWorkloadResumes(
+              _ -> simulator.scheduleAction(10_000, () -> run.database.refusesAppends = false));
+        });
+
+    run.awaitEnd();
+
+    assertThat(run.checkStoredHistory().run().coverage().longestOutageMillis())
+        .as(simulator::formatTrace)
+        .isBetween(7_000L, 11_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void faultIsCoverageIfTheCoordinatorHangsBeforeItsConfirmation(boolean hasStandby) {
     SimulatedRun run = startRunWithOneFault(8);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 0, () -> fleet.getMachine("coordinator-2").hung = !hasStandby);
     hangCoordinatorAfterEffect(run);
 
     run.awaitEnd();
 
-    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.VALID);
+    assertThat(run.findOutcome().map(RunOutcome::kind))
+        .as(simulator::formatTrace)
+        .contains(RunOutcome.Kind.VALID);
+  }
+
+  @Test
+  void faultThatAHungAgentAppliesAfterTheWorkloadIsNoCoverageAfterATakeover() {
+    SimulatedRun run = startRunWithOneFault(8);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 6_900, () -> run.database.getNode(0).machine.getAgent().hung = true);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        7_900,
+        () -> new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.HANG, 30_000));
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 12_000, () -> run.database.getNode(0).machine.getAgent().hung = false);
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getFaults().getFirst().effective())
+        .as(simulator::formatTrace)
+        .isTrue();
+    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
+  }
+
+  @Test
+  void samplesOfASweepUnderHealAreNoOutage() {
+    SimulatedRun run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 20, 1, ScheduleOptions.NONE),
+            DatabaseDefect.STALLED_REPLICA);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        3_000,
+        () -> new FailureInjector(run).injectFailure(Victim.HARNESS, FailureKind.CRASH, 0));
+    run.awaitEnd();
+    simulator.sleepMillis(20_000);
+    fleet.listProcesses(SimulatedWorker.class).forEach(SimulatedProcess::killProcess);
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(run.checkStoredHistory().run().coverage().longestOutageMillis()).isLessThan(2_000);
   }
 
   private void hangCoordinatorAfterEffect(SimulatedRun run) {
@@ -113,12 +175,12 @@ class PlanClockScenarioTest {
     }
   }
 
-  private void hangNextWorker() {
+  private void runAfterWorkloadResumes(Consumer<SimulatedWorker> action) {
     fleet.listProcesses(SimulatedWorker.class).stream()
         .filter(worker -> !worker.hung && worker.isRunningWorkload())
         .findFirst()
         .ifPresentOrElse(
-            worker -> worker.hung = true, () -> simulator.scheduleAction(10, this::hangNextWorker));
+            action, () -> simulator.scheduleAction(10, () -> runAfterWorkloadResumes(action)));
   }
 
   private SimulatedRun startRunWithOneFault(int durationSeconds) {
@@ -138,7 +200,7 @@ class PlanClockScenarioTest {
   }
 
   /** The only fault is due between the coordinator's failure and that of the only worker. */
-  private SimulatedRun runTakeover(Consumer<SimulatedWorker> workerFailure) {
+  private SimulatedRun startTakeover(Consumer<SimulatedWorker> workerFailure) {
     SimulatedRun run = startRunWithOneFault(60);
     run.scheduleInPhase(
         RunPhase.RUNNING, 3_000, () -> fleet.getMachine("coordinator-1").cutPower());
@@ -146,12 +208,13 @@ class PlanClockScenarioTest {
         RunPhase.RUNNING,
         14_000,
         () -> fleet.listProcesses(SimulatedWorker.class).forEach(workerFailure));
-    run.awaitEnd();
     return run;
   }
 
   private void assertFaultIsAppliedUnderLoad(Consumer<SimulatedWorker> workerFailure) {
-    SimulatedRun run = runTakeover(workerFailure);
+    SimulatedRun run = startTakeover(workerFailure);
+
+    run.awaitEnd();
 
     long effectMillis = run.effectMillisByFaultId.get(1L);
     assertThat(

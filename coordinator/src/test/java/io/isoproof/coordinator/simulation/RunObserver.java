@@ -14,8 +14,15 @@ import java.util.stream.Stream;
 
 /** Samples the true state of a run's machines and clusters at each tick. */
 final class RunObserver {
-  /** When a machine answered no other, and when its agent could not report to a coordinator. */
-  record MachineSamples(TickSet silent, TickSet agentAway) {}
+  /**
+   * When a machine answered no other, when it did not answer two others, and when its agent could
+   * not report to a coordinator.
+   *
+   * @param healBlocked when its agent was away, failed to undo faults, or could not log a
+   *     successor's requests
+   */
+  record MachineSamples(
+      TickSet silent, TickSet unreachable, TickSet agentAway, TickSet healBlocked) {}
 
   /**
    * When a node's process existed and was not suspended, could serve a client, and also had a
@@ -23,8 +30,18 @@ final class RunObserver {
    */
   record NodeSamples(TickSet running, TickSet serving, TickSet ready) {}
 
-  /** When a cluster had a majority, got the workload's transactions, and committed them. */
-  record ClusterSamples(TickSet quorum, TickSet load, TickSet commits, List<NodeSamples> nodes) {}
+  /**
+   * When a cluster had a majority, got the workload's transactions, and committed them.
+   *
+   * @param planCommits the plan's times of those commits, on their workers' and the coordinator's
+   *     clocks
+   */
+  record ClusterSamples(
+      TickSet quorum,
+      TickSet load,
+      TickSet commits,
+      TickSet planCommits,
+      List<NodeSamples> nodes) {}
 
   /** When the workload's last phase ended, or -1. */
   long workloadEndMillis = -1;
@@ -40,11 +57,17 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
+  /** When each cluster first finished its sweep. */
+  final Map<Integer, Long> firstSweptMillisByCluster = new HashMap<>();
+
   /** When the coordinator had fetched the results, and added the time to the verdict. */
   long resultsMillis;
 
   /** The queries whose answers were cut to {@link SimulatedRun#pageKeyCount} keys. */
   final Set<Long> truncatedQueryIds = new HashSet<>();
+
+  /** When a coordinator had opened its port, ran, and was not cut off. */
+  final TickSet coordinated = new TickSet();
 
   /** How many requests to stop have reached a worker process after a task of the sweep. */
   int lateStopCount;
@@ -57,11 +80,18 @@ final class RunObserver {
   /** When each cluster's last result was first logged. A successor logs a copy of it. */
   final Map<Integer, Long> sweptMillisByCluster = new HashMap<>();
 
+  /** The plan's times at which each worker process committed, on its own clock. */
+  final Map<SimulatedWorker, TickSet> planCommitsByWorker = new HashMap<>();
+
+  /** When each fault last took effect on a machine that it had not given up as lost. */
+  final Map<Long, Long> lastEffectMillisByFaultId = new HashMap<>();
+
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
 
   private final SimulatedRun run;
   private final Map<SimulatedMachine, MachineSamples> samplesByMachine = new HashMap<>();
   private final List<ClusterSamples> clusters;
+  private final Set<Long> confirmedFaultIds = new HashSet<>();
   private final Set<Integer> sweptClusters = new HashSet<>();
   private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
   private boolean stopped;
@@ -77,6 +107,7 @@ final class RunObserver {
         new TickSet(),
         new TickSet(),
         new TickSet(),
+        new TickSet(),
         Stream.generate(() -> new NodeSamples(new TickSet(), new TickSet(), new TickSet()))
             .limit(SimulatedDatabase.NODE_COUNT)
             .toList());
@@ -84,7 +115,8 @@ final class RunObserver {
 
   MachineSamples getSamples(SimulatedMachine machine) {
     return samplesByMachine.computeIfAbsent(
-        machine, _ -> new MachineSamples(new TickSet(), new TickSet()));
+        machine,
+        _ -> new MachineSamples(new TickSet(), new TickSet(), new TickSet(), new TickSet()));
   }
 
   ClusterSamples getSamples(SimulatedDatabase database) {
@@ -95,6 +127,23 @@ final class RunObserver {
     commitCountsByCluster.merge(database, committed ? 1L : 0L, Long::sum);
     getSamples(database).load().addSample(run.simulator.getNowMillis(), true);
     getSamples(database).commits().addSample(run.simulator.getNowMillis(), committed);
+  }
+
+  void observeEffect(long faultId, SimulatedMachine machine) {
+    run.observeEffect(faultId, machine);
+    if (!confirmedFaultIds.contains(faultId)) {
+      lastEffectMillisByFaultId.put(faultId, run.simulator.getNowMillis());
+    }
+  }
+
+  /** Takes a commit's time on the clock of its worker, which a pause of the plan does not stop. */
+  void observePlanCommit(SimulatedWorker worker, long workloadMillis) {
+    planCommitsByWorker.computeIfAbsent(worker, _ -> new TickSet()).addSample(workloadMillis, true);
+    TickSet commits = getSamples(worker.database).planCommits();
+    commits.addSample(workloadMillis, true);
+    commits.addSample(
+        run.simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) - run.clockPauseMillis,
+        true);
   }
 
   long countCommits(SimulatedDatabase database) {
@@ -112,18 +161,26 @@ final class RunObserver {
         && sweptClusters.contains(fault.specification().computeClusterIndex())) {
       lateHealIds.add(fault.id());
     }
+    if (record instanceof FaultRecord fault
+        && fault.effective()
+        && fault.stuckParts().stream().anyMatch(FaultRecord.StuckPart::lost)) {
+      confirmedFaultIds.add((long) fault.id());
+    }
     if (record instanceof ClusterSwept sweep) {
       if (loggedSweeps.add(sweep)) {
         sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
       }
       if (sweep.failure() == null) {
         sweptClusters.add(sweep.clusterIndex());
+        firstSweptMillisByCluster.putIfAbsent(sweep.clusterIndex(), logEndMillis);
       }
       if (sweep.revealedKey() != null) {
         clustersWithLoggedConfirmation.add(sweep.clusterIndex());
       }
     }
-    if (workloadEndMillis < 0 && run.getPhase().compareTo(RunPhase.RUNNING) > 0) {
+    if (workloadEndMillis < 0
+        && record instanceof ControlRecord.PhaseStarted start
+        && start.phase().compareTo(RunPhase.RUNNING) > 0) {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
@@ -137,12 +194,31 @@ final class RunObserver {
     stopped = true;
   }
 
+  private int countBrokenRoutes(SimulatedMachine machine) {
+    int count = 0;
+    for (SimulatedMachine other : run.fleet.machines) {
+      count += other.isOnline() && !other.hasRoute(machine) ? 1 : 0;
+    }
+    return count;
+  }
+
   private void sampleState() {
     long nowMillis = run.simulator.getNowMillis();
+    coordinated.addSample(
+        nowMillis,
+        run.fleet.listenersByMachine.values().stream()
+            .anyMatch(
+                coordinator ->
+                    coordinator.isRunning()
+                        && !coordinator.isolated
+                        && coordinator.machine.isOnline()));
     for (SimulatedMachine machine : run.fleet.machines) {
       SimulatedAgent agent = machine.getAgent();
       MachineSamples samples = getSamples(machine);
       samples.silent().addSample(nowMillis, !machine.isOnline());
+      samples
+          .unreachable()
+          .addSample(nowMillis, !machine.isOnline() || countBrokenRoutes(machine) >= 2);
       samples
           .agentAway()
           .addSample(
@@ -151,6 +227,13 @@ final class RunObserver {
                   || !machine.isOnline()
                   || !agent.isRunning()
                   || run.fleet.listenersByMachine.values().stream().noneMatch(agent::canReach));
+      samples
+          .healBlocked()
+          .addSample(
+              nowMillis,
+              machine.undoFails
+                  || (machine.diskFull && run.recorders.getEpoch() > 1)
+                  || samples.agentAway().containsAny(nowMillis, nowMillis));
     }
     for (SimulatedDatabase database : run.databases) {
       ClusterSamples samples = getSamples(database);

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -112,6 +114,115 @@ class RunSimulationTest {
   @Test
   void transientReadFailureIsNoEvidenceAgainstANode() {
     assertThat(runSchedule(567_901, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {1_003_178, 1_004_277, 1_033_946, 1_047_159, 1_060_419, 2_006_966, 2_012_177})
+  void faultThatItsLastAgentAppliesOutsideTheWorkloadIsNoCoverage(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_003_892, 1_005_654})
+  void nodeWhoseHangARebootEndsInTimeDoesNotFailConvergence(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_087_953, 2_010_631})
+  void nodeUnderAStuckPartitionIsNotRead(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_110_582})
+  void machineWithBrokenRoutesToTwoOthersMayBeLost(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_088_593})
+  void runThatIsReopenedBeforeItsWorkloadIsJudgedOnThatWorkload(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_004_495})
+  void faultAfterAPauseOfThePlanIsOnTime(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_015_985, 1_034_482})
+  void failedStandbyDelaysARunWithoutAnotherCoordinator(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_020_287})
+  void faultIsNotSkippedForACheckThatPrecedesTheEndOfAPartition(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_050_725, 2_050_913, 2_062_287})
+  void sweepThatAReturningMachineRestartsIsTimedFromThatReturn(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_105})
+  void healReplacesARecorderWhoseMoveItHasMissed(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_029_051})
+  void fullDiskEndsTheSweepOfAnInvalidRunBeforeANodeFails(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_060_968})
+  void unpinnedReadsAwaitANodeThatNoAgentHasReported(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_050_865})
+  void stopBeforeTheFirstSampleOfASuccessorEndsTheWorkload(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_041_478, 2_046_494})
+  void eventsAfterTheResultsOfACoordinatorDoNotDateTheWorkload(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_044_795, 2_052_765})
+  void nodesOfABrokenClusterWithALostMachineGetTheDocumentedStatuses(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_067_828})
+  void inheritedIntentIsStuckOnAFullDisk(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_044_210})
+  void faultNeedNotBeSkippedWhileANodeRecoversFromAReboot(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_043_818})
+  void intentWithoutAgentsSkipsNoFault(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
   @Test

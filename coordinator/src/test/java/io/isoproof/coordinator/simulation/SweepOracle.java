@@ -57,9 +57,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
             .orElseThrow();
     require(
         expected.failsSweep(database).permits(sweep.failure() != null)
-            // Only a run without a proof is left to a heal, which would repeat the sweep.
-            || (truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
-                && truth.hasLateFailure(failure -> !truth.isTolerated(failure))),
+            || expected.isSweepAbandoned(database),
         "the sweep must end otherwise than with the failure: %s",
         sweep.failure());
     checkDelays(database.reads);
@@ -105,6 +103,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   ? after == before
                   : before != ClusterSwept.Status.LAGGING
                       || after != ClusterSwept.Status.EXEMPT
+                      // Without a confirmation, an append that every node lacks may be lost.
+                      || (last.failure() != null
+                          && !database.reads.lacksAppend(index, /* ignoresUnreadAppends= */ true))
                       || !new ExpectedFindings(truth).wasSeenToLag(clusterNodes.get(index)),
               "a node that was %s ends as %s",
               before,
@@ -173,7 +174,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   && !new ExpectedFindings(truth).lacksAppend(node);
           case FAILED ->
               database.hasDefectOccurred()
-                  && (node.isDefective() || database.defect == DatabaseDefect.HIDES_LAST_APPENDS);
+                  && (node.isDefective()
+                      || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
+                      || losesQuorumToDefect(node));
           case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
           case STUCK -> false; // The log resolves it.
           case EXEMPT -> mayBeExempt(node) && !new ExpectedFindings(truth).wasSeenToLag(node);
@@ -186,11 +189,17 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         result.detail());
   }
 
+  /** An unpinned read needs a quorum, which a broken node and an absent one together prevent. */
+  private boolean losesQuorumToDefect(Node node) {
+    return !database.pinsReads
+        && truth.isBroken(truth.getDefectiveNode(database))
+        && new ExpectedFindings(truth).missesRecovery(node);
+  }
+
   private boolean mayBeExempt(Node node) {
     return !database.pinsReads
         || (node.isDefective() && database.hasUnreadableNode)
         || truth.mayBeExempt(node)
-        || truth.log.getStuckFaults().stream()
-            .anyMatch(fault -> fault.listStuckNodes().contains(node.name()));
+        || new ExpectedFindings(truth).isListedAsStuck(node);
   }
 }

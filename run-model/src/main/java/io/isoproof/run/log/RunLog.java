@@ -15,7 +15,6 @@ import io.isoproof.run.log.ControlRecord.RereadsEnded;
 import io.isoproof.run.log.ControlRecord.SweepEnded;
 import io.isoproof.run.log.ControlRecord.WorkerAssigned;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.WorkerActivity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,7 @@ public final class RunLog {
 
   private final List<CoordinatorStarted> coordinatorStarts = new ArrayList<>();
   private final List<PhaseStarted> phases = new ArrayList<>();
+  private final List<PlanPass> endedPasses = new ArrayList<>();
   private final Map<String, String> directoriesByAgent = new HashMap<>();
   private final List<RecorderReplaced> recorderReplacements = new ArrayList<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
@@ -57,6 +58,8 @@ public final class RunLog {
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable LogsRead logsRead;
   private long workloadMillis;
+  private long maxWorkloadMillis = Long.MAX_VALUE;
+  private int workloadSampleCount;
   private boolean finalStopStarted;
   private final List<String> announcedAnomalyTypes = new ArrayList<>();
 
@@ -127,10 +130,24 @@ public final class RunLog {
                   : phase.elapsedMillis() - workloadMillis;
           workloadMillis += Math.clamp(unsampledMillis, 0, MAX_UNSAMPLED_MILLIS);
           hasMeasuredEarlyEnd = phase.reason() != null && unsampledMillis <= MAX_UNSAMPLED_MILLIS;
+        } else if (getLastPhase() == RunPhase.RUNNING
+            && phase.requestedByUser()
+            && phase.elapsedMillis() != null
+            && endedPasses.isEmpty()) {
+          // A successor has no sample yet, but it has the workers' clock.
+          maxWorkloadMillis = phase.elapsedMillis();
         }
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);
       }
+      case ControlRecord.PlanResumed resumption ->
+          endedPasses.add(
+              new PlanPass(
+                  resumption,
+                  faults.getFaults().stream()
+                      .filter(FaultRecord::effective)
+                      .map(FaultRecord::id)
+                      .collect(Collectors.toSet())));
       case ControlRecord.FinalStopStarted _ -> finalStopStarted = true;
       case ControlRecord.AnomalyAnnounced anomaly ->
           announcedAnomalyTypes.add(anomaly.anomalyType());
@@ -156,6 +173,7 @@ public final class RunLog {
         if (getLastPhase() == RunPhase.RUNNING) {
           healTimes.addSample(sample);
           workloadMillis = sample.elapsedMillis();
+          workloadSampleCount = samples.size();
         }
       }
       case ClusterSwept sweep -> sweepsByClusterIndex.put(sweep.clusterIndex(), sweep);
@@ -199,6 +217,11 @@ public final class RunLog {
 
   public List<PhaseStarted> getPhases() {
     return Collections.unmodifiableList(phases);
+  }
+
+  /** Returns every pass over the plan but the last, in order. Most runs have only one pass. */
+  public List<PlanPass> getEndedPasses() {
+    return Collections.unmodifiableList(endedPasses);
   }
 
   public RunPhase getLastPhase() {
@@ -262,6 +285,11 @@ public final class RunLog {
     return Collections.unmodifiableList(samples);
   }
 
+  /** Returns the samples up to the last one of phase {@link RunPhase#RUNNING}. */
+  public List<MetricsSample> getWorkloadSamples() {
+    return getSamples().subList(0, workloadSampleCount);
+  }
+
   /** Returns the result of each cluster's final sweep, or none if the test has no sweep. */
   public List<ClusterSwept> listSweeps() {
     ExemptNodes exemptNodes = getExemptNodes();
@@ -314,7 +342,7 @@ public final class RunLog {
     }
     return activities.stream()
         .flatMap(recorded -> recorded.activity().periods().stream())
-        .mapToLong(WorkerActivity.Period::endMillis)
+        .mapToLong(period -> Math.min(period.endMillis(), maxWorkloadMillis))
         .reduce(workloadMillis, Math::max);
   }
 
