@@ -321,7 +321,8 @@ final class CatchUp {
       int stream = peerLengths.getStreamAt(i);
       long length = localLengths.applyAsLong(stream);
       if (length < peerLengths.getCountAt(i)
-          && (urgent ? storage.hasSpaceToCatchUp(stream) : storage.hasSpaceFor(stream))
+          && storage.hasSpaceToCatchUp(stream)
+          && (urgent || storage.hasSpaceFor(stream))
           && !isWriterDelivering(stream)) {
         firstSequences.put(stream, length);
       }

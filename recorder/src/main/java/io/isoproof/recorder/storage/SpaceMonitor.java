@@ -15,7 +15,7 @@ final class SpaceMonitor {
   private final long lowSpaceBytes;
   private long freeBytes;
 
-  /** The free space that the last copy from a peer needed, if it did not fit, and otherwise 0. */
+  /** The free space that the last copy from a peer needs while it does not fit, and otherwise 0. */
   private long requiredCopyBytes;
 
   SpaceMonitor(Disk disk, long maxBytes) {
@@ -26,7 +26,11 @@ final class SpaceMonitor {
   }
 
   void measureSpace(long usedBytes) {
-    freeBytes = Math.max(0, Math.min(disk.getFreeBytes(), maxBytes - usedBytes));
+    long diskFreeBytes = disk.getFreeBytes();
+    freeBytes = Math.max(0, Math.min(diskFreeBytes, maxBytes - usedBytes));
+    if (diskFreeBytes > requiredCopyBytes) {
+      requiredCopyBytes = 0;
+    }
     if (!hasSpaceForWorkers()) {
       releaseReserve();
     }
@@ -45,7 +49,7 @@ final class SpaceMonitor {
   }
 
   boolean hasSpaceToCatchUp() {
-    return freeBytes > Math.max(lowSpaceBytes / 512, requiredCopyBytes);
+    return requiredCopyBytes == 0 && freeBytes > lowSpaceBytes / 512;
   }
 
   /**

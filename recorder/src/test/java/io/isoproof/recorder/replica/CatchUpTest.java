@@ -12,11 +12,14 @@ import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.storage.Disk;
 import io.isoproof.recorder.storage.FileDisk;
 import io.isoproof.recorder.storage.ManualExecutor;
 import io.isoproof.recorder.storage.RecorderStore;
 import io.isoproof.recorder.storage.StoreOptions;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recorder 0 of three, whose two peers have more batches of stream 0. */
@@ -44,15 +48,23 @@ final class CatchUpTest {
   private RecorderStore store;
   private CatchUp catchUp;
   private long nowMillis;
+  private long freeBytes = Long.MAX_VALUE;
 
   private record Transfer(FetchReply reply, long endMillis) {}
 
   @BeforeEach
   void openStore() throws IOException {
     disk = new FileDisk(directory);
+    InvocationHandler spaceLimiter =
+        (_, method, arguments) ->
+            method.getName().equals("getFreeBytes")
+                ? (Object) freeBytes
+                : method.invoke(disk, arguments);
     store =
         new RecorderStore(
-            disk,
+            (Disk)
+                Proxy.newProxyInstance(
+                    Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, spaceLimiter),
             new StoreOptions("test", new Membership(0, 3), 1 << 20, 4 << 20, 1),
             new ManualExecutor());
     LongSupplier timer = () -> TimeUnit.MILLISECONDS.toNanos(nowMillis);
@@ -111,6 +123,26 @@ final class CatchUpTest {
     assertThat(takeFetches()).isEmpty();
 
     advanceTick(true, 0);
+    assertThat(takeFetches()).hasSize(1);
+  }
+
+  /** The log and the segment of the larger batch together exceed the store's size limit. */
+  @ParameterizedTest
+  @CsvSource({"false, 100000", "true, 600000"})
+  void replyThatDoesNotFitIsFetchedAgainOnlyAfterSpaceIsFreed(boolean urgent, int batchBytes) {
+    freeBytes = batchBytes;
+    store.measureSpace();
+    advanceTick(urgent, 0);
+    List<Batch> batches = List.of(new Batch(0, 0, new byte[batchBytes]));
+
+    catchUp.onReply(new FetchReply(takeFetches().getFirst().requestId(), batches), () -> {});
+    store.measureSpace();
+    advanceTick(urgent, 0);
+    assertThat(takeFetches()).isEmpty();
+
+    freeBytes = Long.MAX_VALUE;
+    store.measureSpace();
+    advanceTick(urgent, 0);
     assertThat(takeFetches()).hasSize(1);
   }
 
