@@ -128,6 +128,10 @@ public record ProcessEntry(
     return readStatusField("Uid:");
   }
 
+  Optional<Long> readProcessGroupId() {
+    return readStatusField("NSpgid:");
+  }
+
   public Optional<Long> readGroupId() {
     return readStatusField("Gid:");
   }

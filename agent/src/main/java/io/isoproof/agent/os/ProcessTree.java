@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A process with all its descendants. The boot ID and the start time tell it from a later process
@@ -24,8 +26,10 @@ import java.util.function.Predicate;
  * @param marker the argument of {@link #createMarkerPrefix}, which identifies orphans: daemons, and
  *     the rest of the session once the root has exited
  * @param leadTicks how long before the root the first process with {@code marker} started
+ * @param managerPid a service manager that has {@code marker} but is no member, or 0
  */
-public record ProcessTree(long pid, long startTicks, String bootId, String marker, long leadTicks) {
+public record ProcessTree(
+    long pid, long startTicks, String bootId, String marker, long leadTicks, long managerPid) {
   public static final String MARKER_VARIABLE = "ISOPROOF_PROCESS";
   public static final String CURRENT_BOOT_ID = readBootId();
 
@@ -35,7 +39,7 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
       ProcessEntry.readCurrent().readFileLockLimits().endsWith(" unlimited");
 
   public ProcessTree(long pid, long startTicks, String bootId, String marker) {
-    this(pid, startTicks, bootId, marker, 0);
+    this(pid, startTicks, bootId, marker, 0, 0);
   }
 
   /**
@@ -69,7 +73,33 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
   public ProcessTree identifyService(long servicePid) throws IOException {
     long serviceTicks = identify(servicePid, marker).startTicks;
     return new ProcessTree(
-        servicePid, serviceTicks, CURRENT_BOOT_ID, marker, Math.max(0, serviceTicks - startTicks));
+        servicePid,
+        serviceTicks,
+        CURRENT_BOOT_ID,
+        marker,
+        Math.max(0, serviceTicks - startTicks),
+        findManagerPid(servicePid));
+  }
+
+  /**
+   * Returns the oldest marked ancestor of {@code servicePid} if it is a manager, which may run
+   * other nodes too, and otherwise 0. Unlike a wrapper script, a manager gives a service a process
+   * group.
+   */
+  private long findManagerPid(long servicePid) {
+    List<ProcessEntry> chain =
+        Stream.iterate(
+                ProcessEntry.find(servicePid),
+                Optional::isPresent,
+                child -> ProcessEntry.find(child.orElseThrow().parentPid()))
+            .flatMap(Optional::stream)
+            .toList();
+    return chain.reversed().stream()
+        .filter(this::hasMarker)
+        .findFirst()
+        .filter(entry -> !entry.readProcessGroupId().equals(chain.getFirst().readProcessGroupId()))
+        .map(ProcessEntry::pid)
+        .orElse(0L);
   }
 
   private static String readBootId() {
@@ -101,7 +131,11 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
     knownParents.remove(1L); // In a container, this process may be the one that adopts orphans.
     // An orphan's new parent is older than the tree, so few markers have to be read.
     return findMembers(
-        candidates, entry -> !knownParents.contains(entry.parentPid()) && hasMarker(entry));
+        candidates,
+        entry ->
+            entry.pid() != managerPid
+                && !knownParents.contains(entry.parentPid())
+                && hasMarker(entry));
   }
 
   /** Returns this tree's processes in {@code table}, except daemons, which are slower to find. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.network.NodeProcess;
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
@@ -68,6 +69,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   /** A service's start command, while that runs. */
   private volatile @Nullable ProcessTree runningStart;
 
+  private volatile boolean startAborted;
   private volatile List<String> stopCommand = List.of();
 
   /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */
@@ -163,6 +165,12 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
               .startService(logFile, this::storeStartProcess);
       stopCommand = command.stopCommand();
       incarnationStore.accept(createServiceIncarnation(tree, plan));
+    } catch (IOException e) {
+      if (startAborted) { // A service manager continues the start without the killed command.
+        Commands.runWithLog(
+            command.stopCommand(), plan.workingDirectory(), logFile, getStopTimeout());
+      }
+      throw e;
     } finally {
       runningStart = null;
       Files.deleteIfExists(resolveStartFile());
@@ -183,11 +191,13 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     ProcessTree startProcess = runningStart;
     if (startProcess != null && startProcess.isRootAlive()) {
       LOGGER.warn("Killing the start command of {}", name);
+      startAborted = true;
       startProcess.kill();
     }
   }
 
   private void storeStartProcess(ProcessTree startProcess) {
+    startAborted = false;
     runningStart = startProcess;
     try {
       DurableFiles.writeJson(resolveStartFile(), startProcess);

@@ -44,22 +44,57 @@ class DaemonMembershipTest {
   @ParameterizedTest
   @ValueSource(strings = {"env", "env -i"})
   void killReachesADaemonThatIsOlderThanItsService(String prefix) throws IOException {
+    verifyKillReachesDaemon(
+        startService(DAEMON_SCRIPT.formatted(prefix) + "setsid sleep 600 & echo $! > pid"));
+  }
+
+  @Test
+  void killReachesTheWrapperOfAServiceAndItsOtherChildren() throws IOException {
+    verifyKillReachesDaemon(
+        startService(
+            "(sleep 600 & echo $! > daemon.pid; touch started; sleep 600 & echo $! > pid; wait) &"));
+  }
+
+  /** As tmux and pm2 do, the first node's start command launches the manager of all nodes. */
+  @Test
+  void killExcludesTheManagerOfAServiceAndItsOtherServices() throws IOException {
+    Files.writeString(
+        directory.resolve("manager.sh"),
+        """
+        setsid sleep 600 & echo $! > other.pid
+        setsid sh -c 'echo $$ > pid; exec sleep 600' &
+        wait
+        """);
+    ProcessTree service =
+        startService(DAEMON_SCRIPT.formatted("env") + "setsid --fork sh manager.sh");
+    ProcessEntry otherService = findProcess("other.pid");
+    ProcessEntry manager = ProcessEntry.find(otherService.parentPid()).orElseThrow();
+    try {
+      verifyKillReachesDaemon(service);
+
+      assertThat(service.isRootAlive()).isFalse();
+      assertThat(List.of(manager, otherService)).allMatch(ProcessEntry::isAlive);
+    } finally {
+      ProcessTree.killProcesses(List.of(manager, otherService));
+    }
+  }
+
+  private ProcessTree startService(String script) throws IOException {
     var command =
         new NodeCommand.Service(
-            List.of(
-                "sh", "-c", DAEMON_SCRIPT.formatted(prefix) + "setsid sleep 600 & echo $! > pid"),
-            List.of("true"),
-            List.of("cat", "pid"),
-            List.of());
+            List.of("sh", "-c", script), List.of("true"), List.of("cat", "pid"), List.of());
+    return new ServiceStart("n1", command, directory)
+        .startService(directory.resolve("log"), _ -> {});
+  }
 
-    verifyKillReachesDaemon(
-        new ServiceStart("n1", command, directory).startService(directory.resolve("log"), _ -> {}));
+  private ProcessEntry findProcess(String pidFileName) throws IOException {
+    long pid = Long.parseLong(Files.readString(directory.resolve(pidFileName)).strip());
+    return ProcessEntry.find(pid).orElseThrow();
   }
 
   private void verifyKillReachesDaemon(ProcessTree tree) throws IOException {
     Polling.waitUntil(Duration.ofSeconds(60), () -> Files.exists(directory.resolve("started")));
-    long pid = Long.parseLong(Files.readString(directory.resolve("daemon.pid")).strip());
-    ProcessEntry daemon = ProcessEntry.find(pid).orElseThrow();
+    ProcessEntry daemon = findProcess("daemon.pid");
     try {
       tree.kill();
 

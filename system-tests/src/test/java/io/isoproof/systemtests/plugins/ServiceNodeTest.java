@@ -3,6 +3,7 @@ package io.isoproof.systemtests.plugins;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.TestRun;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.nio.file.Files;
@@ -50,6 +51,32 @@ class ServiceNodeTest {
   @Test
   @Requires(Prerequisite.SUPERVISOR)
   void appliesFaultsToANodeUnderAServiceManagerOutsideTheRun() throws Exception {
+    try (var _ = startSupervisord(0)) {
+      RedisRuns.assertValidRun(directory, writeSupervisordTestFile(), RedisRuns.PROCESS_FAULTS);
+
+      assertThat(readServiceStatus()).contains("STOPPED");
+    }
+  }
+
+  @Test
+  @Requires(Prerequisite.SUPERVISOR)
+  void endOfTheRunStopsAServiceThatItsManagerIsStillStarting() throws Exception {
+    try (var _ = startSupervisord(3_600);
+        TestRun run =
+            new TestRun(
+                directory.resolve("run"),
+                RedisRuns.createRunCommand(writeSupervisordTestFile(), RedisRuns.PROCESS_FAULTS))) {
+      IsoproofProcess.waitUntil("n1 is starting", () -> readServiceStatus().contains("STARTING"));
+
+      run.requestStop();
+      run.awaitExit(2);
+
+      assertThat(readServiceStatus()).contains("STOPPED");
+    }
+  }
+
+  /** {@code supervisorctl start} returns once the service has run for {@code startSeconds}. */
+  private IsoproofProcess startSupervisord(int startSeconds) throws Exception {
     Files.writeString(
         directory.resolve("supervisord.conf"),
         """
@@ -66,13 +93,22 @@ class ServiceNodeTest {
         command=redis-server n1.conf --appendonly yes --appendfsync always
         autostart=false
         autorestart=false
-        startsecs=0
-        """);
-    Path testFile =
-        RedisRuns.writeTestFile(
-            directory,
-            CLIENT,
-            """
+        startsecs=START_SECONDS
+        """
+            .replace("START_SECONDS", Integer.toString(startSeconds)));
+    IsoproofProcess process =
+        IsoproofProcess.startProcess(
+            directory, new ProcessBuilder("supervisord", "-c", "supervisord.conf"));
+    IsoproofProcess.waitUntil(
+        "supervisord listens", () -> Files.exists(directory.resolve("socket")));
+    return process;
+  }
+
+  private Path writeSupervisordTestFile() throws Exception {
+    return RedisRuns.writeTestFile(
+        directory,
+        CLIENT,
+        """
         nodes: 1
         host-network: true
         options:
@@ -82,19 +118,13 @@ class ServiceNodeTest {
           stop-command: supervisorctl -c "${TEST_DIRECTORY}/supervisord.conf" stop n1
           pid-command: supervisorctl -c "${TEST_DIRECTORY}/supervisord.conf" pid n1
         """);
+  }
 
-    try (var _ =
+  private String readServiceStatus() throws Exception {
+    try (IsoproofProcess process =
         IsoproofProcess.startProcess(
-            directory, new ProcessBuilder("supervisord", "-c", "supervisord.conf"))) {
-      IsoproofProcess.waitUntil(
-          "supervisord listens", () -> Files.exists(directory.resolve("socket")));
-      RedisRuns.assertValidRun(directory, testFile, RedisRuns.PROCESS_FAULTS);
-      assertThat(
-              RedisRuns.runCommand(
-                  directory,
-                  new ProcessBuilder("supervisorctl", "-c", "supervisord.conf", "status"),
-                  3))
-          .contains("STOPPED");
+            directory, new ProcessBuilder("supervisorctl", "-c", "supervisord.conf", "status"))) {
+      return process.awaitResult().standardOutput();
     }
   }
 }

@@ -1,0 +1,13 @@
+# A fault on one service hit its manager and the manager's other services
+
+**Found by** an independent reviewer of [the fix for daemons](BUG-daemon-without-environment-escapes-crash.md), which caused it.
+
+**How it showed.** A node's start command launched a service manager on demand, as tmux and pm2 do. Killing that node's process tree also killed the manager and its other service.
+
+**Cause.** The manager inherited the start command's marker, so it counted as the node's daemon, with all its descendants.
+
+**Fix.** The service's oldest marked ancestor is no member if it is in another process group than the service. A wrapper script shares the group, and stays a member.
+
+**Remaining limit.** If another service of that manager inherits the marker and leaves a daemon, that daemon counts for the node that launched the manager.
+
+**Test.** `DaemonMembershipTest.killExcludesTheManagerOfAServiceAndItsOtherServices`. `killReachesTheWrapperOfAServiceAndItsOtherChildren` is its control.
