@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
@@ -255,6 +256,50 @@ class RunScenarioTest {
 
     assertThat(run.healRun()).isTrue();
     awaitOutcome(RunOutcome.Kind.VALID);
+  }
+
+  @Test
+  void endOfTheWorkloadIsLoggedWithItsMonotonicTime() {
+    startRun(DatabaseDefect.NONE);
+
+    assertThat(awaitOutcome(RunOutcome.Kind.VALID).getPhases())
+        .filteredOn(start -> start.phase() == RunPhase.HEALING)
+        .singleElement()
+        .satisfies(start -> assertThat(start.elapsedMillis()).isBetween(30_000L, 31_000L));
+  }
+
+  /** The stop, the start and the recovery are each within their timeouts of 20, 80 and 60 s. */
+  @Test
+  void sweepWaitsForARestartWhoseStepsAreAllSlow() {
+    startRun(
+        DatabaseDefect.NONE,
+        createFault(5, 6, FaultKind.RESTART, TargetSelector.NAMED, "n1"),
+        createFault(15, 16, FaultKind.RESTART, TargetSelector.NAMED, "n2"),
+        createFault(29, 30, FaultKind.RESTART, TargetSelector.NAMED, "n3"));
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        28_500,
+        () -> {
+          fleet.getMachine("node-3").replyDelayMillis =
+              request ->
+                  switch (request) {
+                    case AgentRequest.ApplyFault _ -> 19_000;
+                    case AgentRequest.HealFault _ -> 93_000;
+                    default -> 0;
+                  };
+          simulator.scheduleAction(30_000, () -> run.database.getNode(2).broken = true);
+          simulator.scheduleAction(150_000, () -> run.database.getNode(2).broken = false);
+        });
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(log.getPhases())
+        .filteredOn(start -> start.phase() == RunPhase.SWEEPING)
+        .singleElement()
+        .satisfies(
+            start ->
+                assertThat(start.timeMillis())
+                    .isGreaterThanOrEqualTo(log.getFaults().getLast().healedAtMillis()));
   }
 
   @Test

@@ -89,13 +89,7 @@ final class SimulatedConnection {
 
     @Override
     public CompletableFuture<Void> sendReport(CoordinatorRequest.Report report) {
-      int delayMillis = agent.machine.reportDelayMillis;
-      if (delayMillis == 0) {
-        return sendRequest(report);
-      }
-      CompletableFuture<Void> delay = new CompletableFuture<>();
-      simulator.scheduleAction(delayMillis, () -> delay.complete(null));
-      return delay.thenCompose(_ -> sendRequest(report));
+      return delayCall(agent.machine.reportDelayMillis, () -> sendRequest(report));
     }
 
     CompletableFuture<Void> sendRequest(CoordinatorRequest request) {
@@ -115,7 +109,9 @@ final class SimulatedConnection {
 
     @Override
     public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
-      return callPeer(agentEndpoint, () -> agent.serveRequest(agentEndpoint, request));
+      CompletableFuture<R> reply =
+          callPeer(agentEndpoint, () -> agent.serveRequest(agentEndpoint, request));
+      return delayCall(agent.machine.replyDelayMillis.applyAsInt(request), () -> reply);
     }
 
     @Override
@@ -168,6 +164,15 @@ final class SimulatedConnection {
     agentEndpoint.closeIfBroken(coordinatorEndpoint);
     coordinatorEndpoint.closeIfBroken(agentEndpoint);
     return !agentEndpoint.isOpen() && !coordinatorEndpoint.isOpen();
+  }
+
+  private <R> CompletableFuture<R> delayCall(int delayMillis, Supplier<CompletableFuture<R>> call) {
+    if (delayMillis == 0) {
+      return call.get();
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    simulator.scheduleAction(delayMillis, () -> delay.complete(null));
+    return delay.thenCompose(_ -> call.get());
   }
 
   private void deliverMessage(Endpoint receiver, Runnable onDelivery) {

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.run.log.RunLog;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** A machine with its processes and its disk. Like systemd, it keeps its agent running. */
 final class SimulatedMachine {
@@ -53,6 +55,9 @@ final class SimulatedMachine {
 
   /** Whether a foreign process listens on the port of its node. */
   boolean nodePortInUse;
+
+  /** The extra time that each reply of the agent takes to arrive, as after a slow node command. */
+  ToIntFunction<AgentRequest<?>> replyDelayMillis = _ -> 0;
 
   /** How long each of its new worker processes uses CPU time before it does any work. */
   int workerStartupMillis;

@@ -116,20 +116,46 @@ class TutorialTest {
   @Test
   @ExtendedTest
   void findsLostWritesWithSnapshotPersistence() throws Exception {
-    ProcessBuilder builder =
+    try (TestRun run = startSnapshotRun("{interval: 3s, duration: 1s, random: [crash]}")) {
+      run.awaitFaultsAfterCommits(1);
+      run.requestStop();
+      assertThat(run.awaitExit(1).standardOutput()).contains("lost-write");
+    }
+  }
+
+  /** A schedule cannot wait for commits, so the test itself causes the run's only crash. */
+  @Test
+  @ExtendedTest
+  void findsLostWritesAfterExactlyOneCrash() throws Exception {
+    try (TestRun run = startSnapshotRun("none")) {
+      run.awaitCommits();
+      // Redis overwrites its environment, so only its ancestors identify its run.
+      List<ProcessHandle> servers =
+          run.findProcesses("").stream()
+              .flatMap(ProcessHandle::descendants)
+              .distinct()
+              .filter(
+                  process ->
+                      TestRun.readProcessFile(process, "comm").strip().equals("redis-server"))
+              .toList();
+      assertThat(servers).isNotEmpty();
+      TestRun.sendSignal("KILL", servers);
+      run.awaitCommits();
+      run.requestStop();
+      assertThat(run.awaitExit(1).standardOutput()).contains("lost-write");
+    }
+  }
+
+  private TestRun startSnapshotRun(String faults) throws Exception {
+    return new TestRun(
+        directory.resolve("run"),
         IsoproofProcess.createBuilder(
             "run",
             tutorialCopy.resolve("java/redis.yaml"),
             "--directory=run",
             "--duration=5m",
             "--set=database.options.persistence=snapshot",
-            "--set=faults={interval: 3s, duration: 1s, random: [crash]}");
-
-    try (TestRun run = new TestRun(directory.resolve("run"), builder)) {
-      run.awaitFaultsAfterCommits(1);
-      run.requestStop();
-      assertThat(run.awaitExit(1).standardOutput()).contains("lost-write");
-    }
+            "--set=faults=" + faults));
   }
 
   private void assertDefectNamed(String correctCode, String wrongCode, String expectedPattern)
