@@ -8,8 +8,8 @@ import io.isoproof.systemtests.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Short runs of the tutorial's test files. */
 final class RedisRuns {
@@ -24,10 +24,13 @@ final class RedisRuns {
    * that the caller stops.
    */
   static ProcessBuilder createRunCommand(Path testFile, List<String> faults) {
-    List<String> schedule =
-        IntStream.range(0, faults.size())
-            .mapToObj(index -> "{at: %ds, %s}".formatted(2 + 3 * index, faults.get(index)))
-            .toList();
+    List<String> schedule = new ArrayList<>();
+    int startSecond = 2;
+    for (String fault : faults) {
+      schedule.add("{at: %ds, %s}".formatted(startSecond, fault));
+      // A fault has no effect if the start command of an earlier heal outlasts it.
+      startSecond += fault.matches("kind: (crash|restart)") ? 15 : 3;
+    }
     return IsoproofProcess.createBuilder(
         "run",
         testFile,
