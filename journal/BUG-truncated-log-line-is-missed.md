@@ -8,6 +8,8 @@
 
 **Fix.** Any truncation may lose lines, unless the node was stopped since the last read. The follower then looks for its cursor in a copy, also in the newest compressed one. Without a copy, the node is not checked.
 
-**Still open.** A start command that overwrites a log with the bytes that it held before the run cannot be told from one that appends. The modification time changes in both cases, and inotify reports both alike. Reading the old content again would fail correct databases for an earlier run's lines. An independent reviewer also showed that an empty log that is written, truncated and compressed between two polls looks unchanged. Reading every new compressed file would cover that, and was not tried.
+**Two more cases.** An independent reviewer showed that an empty log that is written, truncated and compressed between two polls looks unchanged. While a log has no cursor, each new compressed form of it is now read.
 
-**Test.** `LogFollowerTest.copyThatIsCompressedBetweenPollsIsReadFromTheCursor` and `truncationWithoutACopyIsAGapUnlessItIsPartOfAStart`. `fileThatIsOverwrittenWithItsOwnContentIsReadAgain` and `firstLineOfAnEmptyLogIsReadFromACompressedCopy` are expected to fail.
+A start command that wrote a log's earlier bytes again was taken for one that appends. The modification time and inotify report both alike. But Linux discards a privately modified page of a mapping when its file is truncated, and `TruncationDetector` watches such a page. A log that was truncated or replaced is no longer taken for a copy of itself. The mapping needs write access, and ends with the agent's process.
+
+**Test.** `LogFollowerTest`: `copyThatIsCompressedBetweenPollsIsReadFromTheCursor`, `truncationWithoutACopyIsAGapUnlessItIsPartOfAStart`, `firstLineOfAnEmptyLogIsReadFromACompressedCopy`, `fileThatIsOverwrittenWithItsOwnContentIsReadAgain` and `logThatRepeatsItsRotatedContentIsRead`.

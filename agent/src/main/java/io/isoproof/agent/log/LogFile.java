@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** An open log file, which stays readable when it is renamed or deleted. Not thread-safe. */
 final class LogFile implements Closeable {
@@ -43,8 +44,10 @@ final class LogFile implements Closeable {
     void acceptSegment(String fileName, Segment segment);
   }
 
+  private final Path path;
   private final String name;
   private final RandomAccessFile file;
+  private @Nullable TruncationDetector truncationDetector;
   private Cursor cursor = Cursor.START;
   private boolean behind;
   private boolean writerStopped;
@@ -52,12 +55,13 @@ final class LogFile implements Closeable {
   private long lastReadNanos = lastUseNanos;
 
   LogFile(Path path) throws IOException {
-    this(String.valueOf(path.getFileName()), path);
+    this(path, path);
   }
 
-  private LogFile(String name, Path path) throws IOException {
-    this.name = name;
-    file = new RandomAccessFile(path.toFile(), "r");
+  private LogFile(Path path, Path textFile) throws IOException {
+    this.path = path;
+    name = String.valueOf(path.getFileName());
+    file = new RandomAccessFile(textFile.toFile(), "r");
   }
 
   /** Opens the text of a compressed file, which is held in a temporary file without a name. */
@@ -65,7 +69,7 @@ final class LogFile implements Closeable {
     Path textFile = Files.createTempFile("isoproof-log", null);
     try (OutputStream output = Files.newOutputStream(textFile)) {
       LogPaths.readCompressed(path, text -> text.transferTo(output));
-      return new LogFile(String.valueOf(path.getFileName()), textFile);
+      return new LogFile(path, textFile);
     } finally {
       Files.delete(textFile);
     }
@@ -79,6 +83,11 @@ final class LogFile implements Closeable {
   /** Returns whether lines may have been written since the last read. */
   boolean mayHaveUnreadLines() {
     return !writerStopped;
+  }
+
+  /** Returns the path at which the file was opened. */
+  Path getPath() {
+    return path;
   }
 
   String getName() {
@@ -109,6 +118,31 @@ final class LogFile implements Closeable {
   /** Returns whether the last {@link #readLines} stopped before the end of the file. */
   boolean isBehind() {
     return behind;
+  }
+
+  /** Moves the cursor to the end. The same bytes are read if they are written again. */
+  void skipContent() throws IOException {
+    truncationDetector = TruncationDetector.watchFile(path);
+    setCursor(createEndCursor());
+  }
+
+  /**
+   * Returns whether the content before the cursor was removed. The caller must reset the cursor.
+   */
+  boolean pollTruncation() throws IOException {
+    if (containsCursor(cursor)
+        && (truncationDetector == null || !truncationDetector.isOverwritten())) {
+      return false;
+    }
+    closeDetector();
+    return true;
+  }
+
+  private void closeDetector() {
+    if (truncationDetector != null) {
+      truncationDetector.close();
+      truncationDetector = null;
+    }
   }
 
   Cursor createEndCursor() throws IOException {
@@ -202,6 +236,7 @@ final class LogFile implements Closeable {
 
   @Override
   public void close() throws IOException {
+    closeDetector();
     file.close();
   }
 }

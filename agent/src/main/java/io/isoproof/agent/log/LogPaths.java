@@ -39,6 +39,19 @@ public final class LogPaths {
     return files.stream().distinct().filter(Files::isRegularFile).toList();
   }
 
+  /** Returns the uncompressed files of {@code paths} that are no rotated form of any of them. */
+  static List<Path> listCurrentFiles(List<Path> paths) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      files.addAll(listTextFiles(path));
+    }
+    for (Path path : paths) {
+      PathMatcher matcher = createNameMatcher(path);
+      files.removeIf(file -> isRotatedName(String.valueOf(file.getFileName()), matcher));
+    }
+    return files;
+  }
+
   private static boolean isRotatedName(String name, PathMatcher matcher) {
     return ROTATION_SUFFIX
         .matcher(name)
@@ -58,6 +71,10 @@ public final class LogPaths {
 
   static List<Path> listTextFiles(Path path) throws IOException {
     return listAllFiles(path).stream().filter(file -> !isCompressed(file)).toList();
+  }
+
+  static List<Path> listCompressedFiles(Path path) throws IOException {
+    return listAllFiles(path).stream().filter(LogPaths::isCompressed).toList();
   }
 
   /** Passes the text of a compressed file to {@code reader}. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,7 @@ final class NodeLogs {
    * @param initialCursors the ends of what the logs held before the run
    * @param logFileFound whether one of {@link LogSource#listLogFiles} has existed
    * @param gap why some lines can no longer be read
+   * @param compressedIds identifies the compressed files that need no read
    */
   record State(
       String bootId,
@@ -39,7 +41,8 @@ final class NodeLogs {
       long lineCount,
       List<LogMatch> matches,
       boolean logFileFound,
-      @Nullable String gap) {}
+      @Nullable String gap,
+      @Nullable Set<String> compressedIds) {}
 
   /** A kind of pattern that has no match yet. */
   private record Search(boolean crash, LineMatcher matcher) {}
@@ -92,6 +95,7 @@ final class NodeLogs {
     lineCount.set(state.lineCount());
     logFileFound = state.logFileFound();
     gap = state.gap();
+    files.restoreCompressedIds(state.compressedIds());
   }
 
   private void addSearch(boolean crash, List<String> patterns) {
@@ -108,10 +112,7 @@ final class NodeLogs {
   void skipExistingContent() {
     try {
       logFiles = source.listLogFiles(node);
-      files.updateFiles(listPaths(), List.of());
-      for (LogFile file : files.getFiles()) {
-        file.setCursor(file.createEndCursor());
-      }
+      files.skipExistingContent(listPaths());
     } catch (IOException | UncheckedIOException | PatternSyntaxException e) {
       LOGGER.warn("Cannot find the earlier logs of {}: {}", node, e.toString());
     }
@@ -243,7 +244,8 @@ final class NodeLogs {
             lineCount.get(),
             getMatches(),
             logFileFound,
-            gap);
+            gap,
+            files.getKnownCompressedIds());
     try {
       if (!state.equals(storedState)) {
         DurableFiles.writeJson(stateFile, state);

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogFollowerTest implements LogSource {
   private static final String LOG = "server.log";
@@ -218,7 +217,6 @@ class LogFollowerTest implements LogSource {
   }
 
   @Test
-  @ExpectedToFail("An empty log that is written and truncated between two polls looks unchanged")
   void firstLineOfAnEmptyLogIsReadFromACompressedCopy() throws IOException {
     appendText(LOG, "");
     startRun();
@@ -242,11 +240,61 @@ class LogFollowerTest implements LogSource {
   }
 
   @Test
-  @ExpectedToFail("A log that is overwritten with the same bytes looks unchanged")
   void fileThatIsOverwrittenWithItsOwnContentIsReadAgain() throws IOException {
     appendText(LOG, "PANIC\n");
     startRun();
     Files.writeString(directory.resolve(LOG), "PANIC\nrecovered\n");
+    verifyMatch("PANIC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logThatRepeatsItsRotatedContentIsRead(boolean copiesAndTruncates) throws IOException {
+    appendText(LOG, "PANIC\n");
+    startRun();
+    rotateLog(copiesAndTruncates);
+    follower.pollLogs();
+    appendText(LOG, "PANIC\n");
+    verifyMatch("server.log: PANIC");
+  }
+
+  @Test
+  void earlierContentThatIsCopiedOverAnotherLogDoesNotMatch() throws IOException {
+    logPath = "*.log";
+    appendText(LOG, "PANIC\n");
+    appendText("previous.log", "PANIC\n");
+    startRun();
+    Files.writeString(directory.resolve("previous.log"), "PANIC\n");
+    Files.writeString(directory.resolve(LOG), "started\n");
+    verifyPass(1);
+  }
+
+  @Test
+  void compressedContentFromBeforeTheRunNeverMatches() throws IOException {
+    appendText(LOG, "PANIC in the first run\n");
+    compressAndTruncateLog();
+    appendText(LOG, "PANIC in the second run\n");
+    startRun();
+    Files.move(directory.resolve(ROTATED_LOG + ".gz"), directory.resolve("server.log.2.gz"));
+    compressAndTruncateLog();
+    verifyPass(0);
+    verifyPass(0);
+
+    stopAgent();
+    startAgent();
+    verifyPass(0);
+  }
+
+  @Test
+  void emptyLogThatIsCompressedWhileTheAgentIsDownIsRead() throws IOException {
+    appendText(LOG, "");
+    startRun();
+    stopAgent();
+    appendText(LOG, "PANIC\n");
+    compressAndTruncateLog();
+    appendText(LOG, "running\n");
+
+    startAgent();
     verifyMatch("PANIC");
   }
 
