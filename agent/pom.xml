@@ -34,5 +34,10 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

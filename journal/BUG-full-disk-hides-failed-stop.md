@@ -10,4 +10,6 @@
 
 **Test.** `NodeJournalTest.exitCodeIsKeptOnAFullDisk` and `stopWhoseExitCodeCannotBeWrittenIsNotClean`, and `NodeExitCheckTest`.
 
-**Open.** The failed stop of a node whose exit watcher was killed counts as clean, so the run can exit with 0. `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled` is expected to fail.
+**Without an exit watcher.** The failed stop of such a node counted as clean. The agent now reads its code from a pidfd: `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled`.
+
+**Open.** That needs Linux 6.15. On earlier kernels only a parent or a tracer learns the code, and Yama commonly forbids tracing. `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` is expected to fail.

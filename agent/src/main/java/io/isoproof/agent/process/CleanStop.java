@@ -1,6 +1,7 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
@@ -11,6 +12,7 @@ import io.isoproof.agent.service.ProcessControl.StopResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,27 +48,54 @@ record CleanStop(
   /** How long a process that outlives the server and the root may take to exit without a signal. */
   private static final Duration REMAINING_EXIT_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The codes of a shell whose {@code kill} or {@code wait} finds that its server is gone. */
+  private static final Set<Integer> MISSING_SERVER_CODES = Set.of(1, 127);
+
+  /**
+   * Death by a signal that a running wrapper may cause: HUP, INT, QUIT, KILL, USR1, USR2 or PIPE.
+   */
+  private static final Set<Integer> WRAPPER_SIGNAL_CODES =
+      Set.of(129, 130, 131, 137, 138, 140, 141);
+
   /**
    * What a stop has learned about the servers under a wrapper.
    *
-   * @param exitCodes each empty if it is unknown and the root has not exited on its own
-   * @param hasWrapper whether the root's exit code is a wrapper's
-   * @param isRootCodeIgnored whether the root had to be signalled after clean exits of all servers,
-   *     so that its exit code results from that signal
+   * @param exitCodes each empty if it is unknown
+   * @param isRootSignalled false if the root has exited on its own
+   * @param isRootSignalLate whether the root got the signal only after all servers had exited
    */
   private record ServerExits(
-      List<OptionalInt> exitCodes, boolean hasWrapper, boolean isRootCodeIgnored) {
+      List<OptionalInt> exitCodes, boolean isRootSignalled, boolean isRootSignalLate) {
     static final ServerExits NONE = new ServerExits(List.of(), false, false);
+
+    ServerExits withCodes(List<OptionalInt> codes) {
+      return new ServerExits(codes, isRootSignalled, isRootSignalLate);
+    }
   }
 
   /** See {@link ProcessControl#stopProcess}. */
   StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException {
+    try (ExitCodeReader reader = new ExitCodeReader()) {
+      return stopProcess(role, timeout, onExitRequested, reader);
+    }
+  }
+
+  StopResult stopProcess(
+      Role role, Duration timeout, Runnable onExitRequested, ExitCodeReader reader)
+      throws IOException {
     ProcessTree tree = incarnation.tree();
     List<ProcessEntry> members = tree.findMembers();
-    if (members.isEmpty()) {
-      return createResult(true, true, ServerExits.NONE);
-    }
     ExitWatcher watcher = incarnation.exitWatcher();
+    Set<Integer> excusedRootCodes = new HashSet<>();
+    if (members.size() != 1) {
+      // The root may be a wrapper. One in Python passes on its server's death by signal N as -N.
+      excusedRootCodes.add(256 - incarnation.stopSignal().getNumber());
+    }
+    if (members.isEmpty()) {
+      return watcher == null
+          ? new StopResult(false, OptionalInt.empty())
+          : judgeCodes(watcher.awaitExitCode(), excusedRootCodes, true, ServerExits.NONE);
+    }
     boolean isWatched = watcher != null && watcher.process().isRootAlive();
     tree.resume();
     List<ProcessEntry> servers = serverFinder.get();
@@ -76,30 +105,59 @@ record CleanStop(
     boolean isServerUnknown = servers.isEmpty() && role == Role.NODE && stopCommand.isEmpty();
     List<ProcessEntry> targets = isServerUnknown ? members : servers;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    WrappedServers wrapped = WrappedServers.selectServers(targets, members);
     ServerExits serverExits = ServerExits.NONE;
     if (child != null && role == Role.WORKER) {
       child.closeInput();
       onExitRequested.run();
     } else if (stopCommand.isEmpty()) {
+      reader.watchProcesses(watcher == null || isWatched ? List.of() : root);
+      reader.watchProcesses(wrapped.servers());
+      reader.watchProcesses(wrapped.siblings());
       onExitRequested.run();
-      serverExits =
-          signalServersThenRoot(
-              targets, WrappedServers.selectServers(targets, members), root, deadlineNanos);
+      serverExits = signalServersThenRoot(targets, wrapped, root, deadlineNanos, reader);
     } else {
       onExitRequested.run();
       runStopCommand(timeout);
+    }
+    List<ProcessEntry> children =
+        members.stream().filter(member -> !root.contains(member)).toList();
+    long nowNanos = System.nanoTime();
+    if (serverExits.isRootSignalLate()
+        && !awaitExits(root, deadlineNanos - (deadlineNanos - nowNanos) / 10)) {
+      // A shell defers its trap during a command such as tail -f, so nothing may have signalled
+      // them.
+      ProcessTree.sendSignal(Signal.TERM, children);
     }
     awaitExits(Stream.concat(targets.stream(), root.stream()).toList(), deadlineNanos);
     boolean exited = (targets.isEmpty() ? root : targets).stream().noneMatch(ProcessEntry::isAlive);
     boolean rootExited = !tree.isRootAlive();
     if (role == Role.NODE && exited && rootExited) {
       exited = stopRemainingMembers(members, deadlineNanos);
+    } else if (role == Role.NODE && exited && serverExits.isRootSignalLate()) {
+      exited = children.stream().noneMatch(ProcessEntry::isAlive);
     }
     tree.kill();
     ProcessTree.killProcesses(members); // Includes children that left the session.
-    return exited
-        ? createResult(isWatched, rootExited, serverExits)
-        : new StopResult(true, OptionalInt.empty());
+    if (!exited || watcher == null) {
+      return new StopResult(!exited, OptionalInt.empty());
+    }
+    OptionalInt rootCode = rootExited ? watcher.awaitExitCode() : OptionalInt.empty();
+    if (rootExited && rootCode.isEmpty() && !root.isEmpty()) {
+      rootCode = reader.readExitCode(root.getFirst());
+    }
+    serverExits =
+        serverExits.withCodes(completeCodes(serverExits.exitCodes(), wrapped.servers(), reader));
+    if (serverExits.isRootSignalLate() && hasCleanServerExit(serverExits.exitCodes())) {
+      excusedRootCodes.addAll(MISSING_SERVER_CODES);
+      for (ProcessEntry sibling : wrapped.siblings()) {
+        // The wrapper may have passed on this code.
+        reader.readExitCode(sibling).ifPresent(excusedRootCodes::remove);
+      }
+    }
+    StopResult result = judgeCodes(rootCode, excusedRootCodes, rootExited, serverExits);
+    // Like a service, a node that has outlived its exit watcher needs no exit code.
+    return isWatched ? result : new StopResult(false, result.abnormalExitCode());
   }
 
   /**
@@ -124,35 +182,48 @@ record CleanStop(
         .toList();
   }
 
-  /**
-   * Judges a stop that ended in time.
-   *
-   * @param isWatched false for a node that has outlived its exit watcher, as when the whole harness
-   *     was killed. Like a service, it has no exit code.
-   */
-  private StopResult createResult(boolean isWatched, boolean rootExited, ServerExits serverExits)
-      throws IOException {
-    ExitWatcher watcher = incarnation.exitWatcher();
-    if (watcher == null) {
-      return new StopResult(false, OptionalInt.empty());
-    }
-    OptionalInt rootExitCode = rootExited ? watcher.awaitExitCode() : OptionalInt.empty();
-    // A wrapper in Python passes on its server's death by signal N as -N.
-    int negatedSignalCode = 256 - incarnation.stopSignal().getNumber();
+  /** Judges a stop that ended in time. */
+  private StopResult judgeCodes(
+      OptionalInt rootExitCode,
+      Set<Integer> excusedRootCodes,
+      boolean rootExited,
+      ServerExits serverExits) {
     IntStream rootExitCodes =
-        rootExitCode.stream()
-            .filter(_ -> !serverExits.isRootCodeIgnored())
-            .filter(code -> !serverExits.hasWrapper() || code != negatedSignalCode);
+        rootExitCode.stream().filter(code -> !excusedRootCodes.contains(code));
     List<OptionalInt> serverExitCodes = serverExits.exitCodes();
     OptionalInt abnormalExitCode =
         IntStream.concat(rootExitCodes, serverExitCodes.stream().flatMapToInt(OptionalInt::stream))
             .filter(code -> !isCleanExit(code))
             .findFirst();
-    // A wrapper that handles the signal and exits with 0 answers for its server.
+    // A wrapper that exits on its own, or handles the signal and exits with 0, answers for its
+    // server.
     boolean lacksExitCode =
         (rootExited && rootExitCode.isEmpty())
-            || (rootExitCode.orElse(-1) != 0 && serverExitCodes.contains(OptionalInt.empty()));
-    return new StopResult(false, abnormalExitCode, isWatched && lacksExitCode);
+            || (serverExits.isRootSignalled()
+                && rootExitCode.orElse(-1) != 0
+                && serverExitCodes.contains(OptionalInt.empty()));
+    return new StopResult(false, abnormalExitCode, lacksExitCode);
+  }
+
+  /**
+   * Adds the codes of {@code servers} that were running or reaped when {@code exitCodes} were read.
+   */
+  private static List<OptionalInt> completeCodes(
+      List<OptionalInt> exitCodes, List<ProcessEntry> servers, ExitCodeReader reader)
+      throws IOException {
+    List<OptionalInt> codes = new ArrayList<>(exitCodes);
+    for (int index = 0; index < codes.size(); index++) {
+      OptionalInt code = reader.readExitCode(servers.get(index));
+      if (codes.get(index).isEmpty() && !WRAPPER_SIGNAL_CODES.contains(code.orElse(0))) {
+        codes.set(index, code);
+      }
+    }
+    return codes;
+  }
+
+  private boolean hasCleanServerExit(List<OptionalInt> exitCodes) {
+    return !exitCodes.isEmpty()
+        && exitCodes.stream().allMatch(code -> isCleanExit(code.orElse(-1)));
   }
 
   private boolean isCleanExit(int exitCode) {
@@ -175,7 +246,8 @@ record CleanStop(
       List<ProcessEntry> servers,
       WrappedServers wrapped,
       List<ProcessEntry> root,
-      long deadlineNanos)
+      long deadlineNanos,
+      ExitCodeReader reader)
       throws IOException {
     ProcessTree tree = incarnation.tree();
     Signal signal = incarnation.stopSignal();
@@ -183,21 +255,30 @@ record CleanStop(
     boolean hasWrapperHandler =
         !rootIsServer && root.stream().anyMatch(entry -> entry.catchesSignal(signal));
     long fallbackNanos =
-        hasWrapperHandler ? computeFallbackNanos(servers, deadlineNanos) : deadlineNanos;
-    wrapped.suspendParents();
+        hasWrapperHandler ? computeFallbackNanos(servers, deadlineNanos, reader) : deadlineNanos;
+    boolean areParentsIdle = wrapped.suspendParents();
+    // A wrapper that polls may have had no other child in the first scan.
+    boolean hasBusyHandler =
+        hasWrapperHandler
+            && (!areParentsIdle
+                || !wrapped.siblings().isEmpty()
+                || !WrappedServers.selectServers(servers, tree.findMembers()).siblings().isEmpty());
     boolean exited = signalServers(servers, fallbackNanos);
     List<OptionalInt> exitCodes = wrapped.readExitCodes();
-    boolean areCodesClean = exitCodes.stream().allMatch(code -> isCleanExit(code.orElse(-1)));
-    boolean hasCleanServerExit = areCodesClean && !exitCodes.isEmpty();
-    // A handler that runs after its server's exit may fail, for example in kill(1).
-    boolean awaitsWrapper = exited && (!areCodesClean || (hasCleanServerExit && hasWrapperHandler));
-    if (awaitsWrapper) {
+    boolean hasCleanServerExit = hasCleanServerExit(exitCodes);
+    // A wrapper that only waits for its server goes on by itself, and may pass on a code. A busy
+    // one
+    // needs the signal at once, because it would take the server's exit for a crash.
+    boolean needsSignal =
+        hasBusyHandler
+            ? hasCleanServerExit(completeCodes(exitCodes, wrapped.servers(), reader))
+            : hasCleanServerExit && !hasWrapperHandler;
+    if (exited && !exitCodes.isEmpty() && !needsSignal) {
       tree.resume();
       long timeoutNanos = (deadlineNanos - System.nanoTime()) / (hasCleanServerExit ? 2 : 1);
       if (awaitExits(
           root, System.nanoTime() + Math.min(WRAPPER_EXIT_TIMEOUT.toNanos(), timeoutNanos))) {
-        return new ServerExits(
-            exitCodes.stream().filter(OptionalInt::isPresent).toList(), true, false);
+        return new ServerExits(exitCodes, false, false);
       }
     }
     if (!rootIsServer) {
@@ -206,21 +287,24 @@ record CleanStop(
     if (!wrapped.parents().isEmpty()) {
       tree.resume();
     }
-    if (awaitsWrapper && hasWrapperHandler) {
+    if (exited && !exitCodes.isEmpty() && hasWrapperHandler) {
       // A shell defers its trap while a server that it has restarted runs in the foreground.
       ProcessTree.sendSignal(signal, serverFinder.get());
     }
-    return new ServerExits(exitCodes, !exitCodes.isEmpty(), awaitsWrapper && hasCleanServerExit);
+    return new ServerExits(exitCodes, true, exited);
   }
 
   /**
    * Returns when a wrapper's handler gets to stop {@code servers}. The wrapper may then exit, which
-   * loses their exit codes. So servers that may be in their shutdown get 90% of the timeout.
+   * loses their exit codes on an old kernel. There, servers that may be in their shutdown get 90%
+   * of the timeout.
    */
-  private long computeFallbackNanos(List<ProcessEntry> servers, long deadlineNanos) {
-    boolean isSignalIgnored =
-        servers.stream().anyMatch(server -> server.ignoresSignal(incarnation.stopSignal()));
-    return deadlineNanos - (deadlineNanos - System.nanoTime()) / (isSignalIgnored ? 2 : 10);
+  private long computeFallbackNanos(
+      List<ProcessEntry> servers, long deadlineNanos, ExitCodeReader reader) {
+    boolean isEarly =
+        servers.stream().allMatch(reader::keepsExitCode)
+            || servers.stream().anyMatch(server -> server.ignoresSignal(incarnation.stopSignal()));
+    return deadlineNanos - (deadlineNanos - System.nanoTime()) / (isEarly ? 2 : 10);
   }
 
   /** Returns whether all have exited. A server's children are signalled only if they outlive it. */

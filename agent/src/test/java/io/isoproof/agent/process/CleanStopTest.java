@@ -1,26 +1,52 @@
 package io.isoproof.agent.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl.StopResult;
+import io.isoproof.testsupport.Prerequisite;
+import io.isoproof.testsupport.Requires;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+@Requires(Prerequisite.PYTHON)
 class CleanStopTest {
   private static final int FAILED_STOP_EXIT_CODE = 101;
 
+  /** Runs its arguments, and reaps their orphans at once, which a container's init may not do. */
+  private static final String REAPER_SCRIPT =
+      """
+      import contextlib, ctypes, os, sys
+      ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER
+      os.posix_spawnp(sys.argv[1], sys.argv[1:], os.environ)
+      with contextlib.suppress(ChildProcessError):
+          while True:
+              os.wait()
+      """;
+
   @TempDir Path directory;
+
+  /** False closes the stop's pidfds before any exit, which gives the results of an old kernel. */
+  private boolean keepsPidfds = true;
+
+  private static void assumeExitCodesInPidfds() {
+    assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
+  }
 
   /** Stops a server that exits with {@link #FAILED_STOP_EXIT_CODE} on SIGTERM. */
   private StopResult stopFailingServer(boolean killsWatcher) throws Exception {
@@ -37,22 +63,27 @@ class CleanStopTest {
     Path codeFile = directory.resolve("exit-code");
     ProcessBuilder builder = new ProcessBuilder();
     ExitWatcher.wrapCommand(builder, Commands.concatenate(List.of("setsid"), command), codeFile);
-    Process watcherProcess = builder.start();
-    long serverPid = Long.parseLong(watcherProcess.inputReader().readLine());
+    Process reaper =
+        builder
+            .command(
+                Commands.concatenate(List.of("python3", "-c", REAPER_SCRIPT), builder.command()))
+            .start();
+    long serverPid = Long.parseLong(reaper.inputReader().readLine());
     ProcessEntry server = ProcessEntry.find(serverPid).orElseThrow();
     ProcessTree tree = ProcessTree.identify(server.sessionId(), marker);
-    try {
+    try (ExitCodeReader reader = new ExitCodeReader()) {
       var watcher =
-          new ExitWatcher(ProcessTree.identify(watcherProcess.pid(), marker), codeFile.toString());
+          new ExitWatcher(
+              ProcessTree.identify(ProcessEntry.find(tree.pid()).orElseThrow().parentPid(), marker),
+              codeFile.toString());
       if (killsWatcher) {
-        watcherProcess.toHandle().destroyForcibly();
-        watcherProcess.waitFor();
+        ProcessTree.killProcesses(ProcessEntry.find(watcher.process().pid()).stream().toList());
       }
       var incarnation =
           new Incarnation(tree, Signal.TERM, false, directory.toString(), watcher, null);
       return new CleanStop(
               "n1", incarnation, List.of(), null, () -> List.of(server), directory.resolve("log"))
-          .stopProcess(Role.NODE, timeout, () -> {});
+          .stopProcess(Role.NODE, timeout, keepsPidfds ? () -> {} : reader::close, reader);
     } finally {
       tree.kill();
     }
@@ -65,21 +96,130 @@ class CleanStopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node without its exit watcher stops like a service",
-      withExceptions = AssertionError.class)
   void failedStopIsNotCleanAfterTheExitWatcherWasKilled() throws Exception {
-    assertThat(stopFailingServer(true)).isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+    assumeExitCodesInPidfds();
+    assertThat(stopFailingServer(true))
+        .isEqualTo(new StopResult(false, OptionalInt.of(FAILED_STOP_EXIT_CODE)));
   }
 
   @Test
   @ExpectedToFail(
-      value = "the wrapper exits on the stop signal, and the orphan's exit code is lost",
+      value = "before Linux 6.15, a node without its exit watcher stops like a service",
       withExceptions = AssertionError.class)
+  void failedStopIsNotCleanWithoutAnExitWatcherOrPidfds() throws Exception {
+    keepsPidfds = false;
+    assertThat(stopFailingServer(true)).isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
   void serverThatExitsJustBeforeTheTimeoutStopsCleanly() throws Exception {
-    String script = "trap 'sleep 29.5; exit 0' TERM; echo $$; while :; do sleep 0.1; done";
+    assumeExitCodesInPidfds();
+    verifyLateExitIsClean();
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  @ExpectedToFail(
+      value = "before Linux 6.15, the exit code of a reaped orphan is lost",
+      withExceptions = AssertionError.class)
+  void serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds() throws Exception {
+    keepsPidfds = false;
+    verifyLateExitIsClean();
+  }
+
+  /** The server exits in the last tenth of the timeout, and after its wrapper. */
+  private void verifyLateExitIsClean() throws Exception {
+    String script =
+        "trap 'sleep 27.1; while kill -0 $PPID; do sleep 0.05; done 2>&-; exit 0' TERM; echo $$; while :; do sleep 0.1; done";
     List<String> command = List.of("bash", "-c", "trap : EXIT; bash -c \"$0\"", script);
     assertThat(stopServer(command, false, Duration.ofSeconds(30)))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  /**
+   * Stops bash script {@code wrapper}, in which SERVER is a server that exits with 0 on SIGTERM.
+   */
+  private StopResult stopWrapper(String wrapper) throws Exception {
+    // The server reports its start once its wrapper waits.
+    String script =
+        "trap 'exit 0' TERM; until grep -q wait /proc/$PPID/wchan; do sleep 0.01; done; echo $$; while :; do sleep 0.1; done";
+    return stopServer(
+        List.of("bash", "-c", wrapper.replace("SERVER", "bash -c \"$0\""), script),
+        false,
+        Duration.ofSeconds(20));
+  }
+
+  @Test
+  void wrapperThatPollsItsServerStopsCleanly() throws Exception {
+    assertThat(
+            stopWrapper(
+                "SERVER & pid=$!; trap 'kill $pid; wait $pid; exit $?' TERM; while kill -0 $pid; do sleep 1; done; exit 3"))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, FAILED_STOP_EXIT_CODE})
+  void wrapperReportsTheFailureOfAnotherProcess(int exitCode) throws Exception {
+    if (exitCode == 1) {
+      assumeExitCodesInPidfds();
+    }
+    String wrapper =
+        """
+        (trap 'exit %d' TERM; touch %2$s; while :; do sleep 0.1; done) & engine=$!
+        until test -e %2$s; do sleep 0.01; done
+        trap 'kill $engine; wait $engine; exit $?' TERM
+        SERVER & wait
+        """
+            .formatted(exitCode, directory.resolve("started"));
+    assertThat(stopWrapper(wrapper)).isEqualTo(new StopResult(false, OptionalInt.of(exitCode)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the code of the failed kill cannot be told from that of a failed shutdown step",
+      withExceptions = AssertionError.class)
+  void exitTrapThatKillsTheExitedServerStopsCleanly() throws Exception {
+    assertThat(stopWrapper("set -e; SERVER & pid=$!; trap 'kill $pid' EXIT; wait $pid"))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  void processThatHangsUnderAWaitingWrapperExceedsTheTimeout() throws Exception {
+    assertThat(stopWrapper("trap '' TERM; sleep 600 & trap wait TERM; SERVER & wait"))
+        .isEqualTo(new StopResult(true, OptionalInt.empty()));
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  void foregroundCommandThatDefersATrapIsNoHang() throws Exception {
+    assertThat(stopWrapper("trap 'kill $!' TERM; SERVER & sleep 600"))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  void serverThatOnlyItsWrapperCanStopGetsHalfOfTheTimeout() throws Exception {
+    assumeExitCodesInPidfds();
+    verifyTranslatedStopIsClean(3);
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  @ExpectedToFail(
+      value = "the wrapper gets the signal only after half of the timeout",
+      withExceptions = AssertionError.class)
+  void serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout() throws Exception {
+    verifyTranslatedStopIsClean(15);
+  }
+
+  private void verifyTranslatedStopIsClean(int shutdownSeconds) throws Exception {
+    String script =
+        "trap : TERM; trap 'sleep %d; exit 0' USR1; echo $$; while :; do sleep 0.1; done"
+            .formatted(shutdownSeconds);
+    String wrapper = "trap 'kill -USR1 $!; wait $!; exit $?' TERM; bash -c \"$0\" & wait";
+    assertThat(stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20)))
         .isEqualTo(new StopResult(false, OptionalInt.empty()));
   }
 }

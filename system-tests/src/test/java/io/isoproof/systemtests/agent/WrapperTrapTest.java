@@ -9,6 +9,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.protocol.AgentRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -104,5 +105,30 @@ class WrapperTrapTest {
 
     assertThat(restartNode(environment, directory, CONVERTING_WRAPPER, "signal.SIG_IGN"))
         .contains("stopped cleanly");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void negatedSignalNumberIsCleanBeforeTheServerListens(
+      Environment environment, @TempDir Path directory) throws Exception {
+    Path script =
+        Files.writeString(
+            directory.resolve("wrapper.py"),
+            """
+        import signal, subprocess, sys
+        child = subprocess.Popen(["sleep", "600"])
+        signal.signal(signal.SIGTERM, lambda *_: child.terminate())
+        open("ready", "w").close()
+        child.wait()
+        sys.exit(child.returncode)
+        """);
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "exec /usr/bin/python3 " + script)) {
+      agent.openRun(RUN_ID, 1, Map.of());
+      agent.call(new AgentRequest.StartNode("n1"));
+      waitUntil("n1 has a child", () -> Files.exists(agent.resolveRunFile("nodes/n1/ready")));
+      agent.call(new AgentRequest.StopProcess("n1", Duration.ofSeconds(20)));
+      assertThat(agent.listExits("n1")).isEmpty();
+    }
   }
 }
